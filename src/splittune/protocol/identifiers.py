@@ -1,0 +1,35 @@
+"""Hash-derived values that every client and server must compute identically."""
+
+import hashlib
+import struct
+
+from splittune.protocol.messages import StepPayload
+
+HASH_SIZE_BYTES = 16
+EMPTY_CHAIN_HASH = bytes(HASH_SIZE_BYTES)
+_SEED_MASK = (1 << 53) - 1  # Seeds stay exact in JSON and JavaScript numbers.
+
+
+def derive_device_key(device_id: str) -> int:
+    """Return the 64-bit key under which the pool stores the steps of device_id."""
+    return int.from_bytes(hashlib.sha256(device_id.encode()).digest()[:8], "little")
+
+
+def derive_seed(job_id: str, device_key: int, sequence: int) -> int:
+    """Return the direction seed of one step. Every retry of the step has the same seed."""
+    digest = hashlib.sha256(job_id.encode() + struct.pack("<QQ", device_key, sequence)).digest()
+    return int.from_bytes(digest[:8], "little") & _SEED_MASK
+
+
+def extend_chain_hash(chain_hash: bytes, seed: int, scalar: float) -> bytes:
+    """Return the hash of an acked list after (seed, scalar) is appended to it."""
+    return hashlib.sha256(chain_hash + struct.pack("<Qf", seed, scalar)).digest()[:HASH_SIZE_BYTES]
+
+
+def hash_payload(payload: StepPayload) -> bytes:
+    """Return the hash by which an ack identifies the payload that was committed."""
+    digest = hashlib.sha256()
+    for field in (payload.note_lengths, payload.labels, payload.plus, payload.minus):
+        digest.update(struct.pack("<I", len(field)))
+        digest.update(field)
+    return digest.digest()[:HASH_SIZE_BYTES]

@@ -1,0 +1,139 @@
+"""Bodies of the device API: MessagePack maps over HTTPS, with `Authorization: Bearer TOKEN`.
+
+| Request                           | Body             | 200 response           |
+|-----------------------------------|------------------|------------------------|
+| `GET /v1/job`                     |                  | `JobDescription`       |
+| `GET /v1/bundle/NAME` (`Range`)   |                  | the file               |
+| `POST /v1/begin`                  | `BeginRequest`   | `Grant` or `Ack`       |
+| `POST /v1/submit`                 | `SubmitRequest`  | `Ack`                  |
+| `POST /v1/history`                | `HistoryRequest` | `HistoryPage`          |
+| `POST /v1/predict`                | `PredictRequest` | `Prediction`           |
+
+Statuses 429 and 503 carry a `Refusal` and `Retry-After`; other 4xx statuses carry a `Rejection`.
+Sequences and step numbers start at 1. Versions start at 0, the base weights.
+"""
+
+from enum import StrEnum
+
+import msgspec
+
+PROTOCOL_VERSION = 1
+CONTENT_TYPE = "application/msgpack"
+
+
+class StepPayload(msgspec.Struct, frozen=True, kw_only=True):
+    """Both perturbed passes of one step, as little-endian arrays.
+
+    A note with tokens t1..tn has inputs (end-of-text, t1..tn) and labels (t1..tn, end-of-text).
+    Positions restart at 0 in each note, and attention does not cross notes.
+    """
+
+    note_lengths: bytes  # uint16 [note_count]; the sum is token_count
+    labels: bytes  # int32 [token_count]
+    plus: bytes  # float16 [token_count, hidden_size]
+    minus: bytes  # float16 [token_count, hidden_size]
+
+    @property
+    def token_count(self) -> int:
+        return len(self.labels) // 4
+
+
+class BeginRequest(msgspec.Struct, frozen=True, kw_only=True):
+    job_id: str
+    base_digest: str  # Identifies the base front that the device holds.
+    device_id: str
+    sequence: int
+    chain_hash: bytes  # Covers the acks with sequences 1 to sequence - 1.
+
+
+class SubmitRequest(msgspec.Struct, frozen=True, kw_only=True):
+    ticket: bytes  # Opaque; binds the job, device, sequence, chain hash and version.
+    payload: StepPayload
+
+
+class HistoryRequest(msgspec.Struct, frozen=True, kw_only=True):
+    """Asks for the caller's acks with sequence > after_sequence, newest page first."""
+
+    job_id: str
+    after_sequence: int
+    cursor: int | None = None
+
+
+class PredictRequest(msgspec.Struct, frozen=True, kw_only=True):
+    job_id: str
+    activations: bytes  # float16 [token_count, hidden_size] of one unfinished note
+
+
+class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
+    seed: int
+    ticket: bytes
+    version: int
+    upload_url: str | None  # None selects the server that answered.
+
+
+class Ack(msgspec.Struct, frozen=True, kw_only=True, tag="ack"):
+    sequence: int
+    step_number: int
+    seed: int
+    scalar: float  # A float32 value: (loss_plus - loss_minus) / (2 * epsilon), with per-token mean losses.
+    scored_version: int
+    staleness: int
+    payload_hash: bytes
+
+
+class HistoryPage(msgspec.Struct, frozen=True, kw_only=True, tag="history"):
+    acks: list[Ack]  # Ascending sequences.
+    next_cursor: int | None  # Selects the next older page; None on the oldest.
+
+
+class Prediction(msgspec.Struct, frozen=True, kw_only=True, tag="prediction"):
+    token_id: int
+    version: int
+
+
+class BundleFile(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    size_bytes: int
+    sha256: str
+
+
+class JobDescription(msgspec.Struct, frozen=True, kw_only=True, tag="job"):
+    protocol_version: int
+    job_id: str
+    bundle_files: list[BundleFile]
+    server_urls: list[str]
+
+
+class RefusalCause(StrEnum):
+    OVERLOADED = "overloaded"
+    RATE_LIMITED = "rate_limited"
+    STALE = "stale"  # The retry needs a new ticket and new forward passes.
+    UNAVAILABLE = "unavailable"
+    PAUSED = "paused"
+    FINISHED = "finished"  # The token budget is spent; the operator may extend it.
+
+
+class Refusal(msgspec.Struct, frozen=True, kw_only=True, tag="refusal"):
+    """A valid request that may succeed later. An earlier attempt of the step may still commit."""
+
+    cause: RefusalCause
+    retry_after_seconds: float
+
+
+class RejectionCause(StrEnum):
+    MALFORMED = "malformed"
+    INVALID_PAYLOAD = "invalid_payload"  # The device reuses the sequence with other notes.
+    INVALID_TICKET = "invalid_ticket"
+    UNAUTHORIZED = "unauthorized"
+    REVOKED = "revoked"
+    WRONG_JOB = "wrong_job"
+    WRONG_BASE = "wrong_base"
+    BEHIND = "behind"  # The device downloads its history and replays it.
+    DIVERGED = "diverged"  # The device's list is not a prefix of the pool's.
+
+
+class Rejection(msgspec.Struct, frozen=True, kw_only=True, tag="rejection"):
+    """A request that cannot succeed unchanged."""
+
+    cause: RejectionCause
+    message: str

@@ -1,0 +1,37 @@
+"""The pool's fixed-width record of a committed step, as stored and as served to operators."""
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed
+from splittune.protocol.messages import Ack
+
+STEP_RECORD_DTYPE = np.dtype(
+    [
+        ("step_number", "<u8"),
+        ("previous_step_number", "<u8"),  # The same device's preceding step; 0 for its first.
+        ("device_key", "<u8"),
+        ("scored_version", "<u8"),
+        ("sequence", "<u4"),
+        ("scalar", "<f4"),
+        ("loss", "<f4"),
+        ("staleness", "<u2"),
+        ("token_count", "<u2"),
+        ("payload_hash", f"V{HASH_SIZE_BYTES}"),
+    ]
+)
+StepRecords = npt.NDArray[np.void]
+
+
+def build_ack(job_id: str, record: np.void) -> Ack:
+    """Return the ack of a committed step, identical on every member."""
+    sequence = int(record["sequence"])
+    return Ack(
+        sequence=sequence,
+        step_number=int(record["step_number"]),
+        seed=derive_seed(job_id, int(record["device_key"]), sequence),
+        scalar=float(record["scalar"]),
+        scored_version=int(record["scored_version"]),
+        staleness=int(record["staleness"]),
+        payload_hash=record["payload_hash"].tobytes(),
+    )

@@ -1,0 +1,1 @@
+"""Admission, commit, membership and recovery logic. All I/O goes through `protocol.ports`."""
