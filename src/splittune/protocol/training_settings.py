@@ -1,0 +1,62 @@
+"""The `[training]` section of the job settings: token budget and server optimizer."""
+
+import math
+from enum import StrEnum
+
+import msgspec
+
+from splittune.protocol.errors import InvalidInputError
+
+
+class MatrixOptimizer(StrEnum):
+    MUON = "muon"
+    ADAMW = "adamw"
+
+
+class TensorEncoding(StrEnum):
+    INT8 = "int8"  # One scale per row.
+    BFLOAT16 = "bfloat16"
+    FLOAT32 = "float32"
+
+
+class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    # The job ends after this many tokens; the learning rate decays over them.
+    token_budget: int = 60_000_000
+    # A round admits about token_budget / min_round_count tokens at most.
+    min_round_count: int = 250
+
+    # Peak root mean square of a block matrix's update in a round of reference_round_tokens tokens.
+    learning_rate: float = 2e-4
+    reference_round_tokens: int = 1024
+    head_learning_rate: float = 2e-4
+    vector_learning_rate: float = 1e-3
+    warmup_fraction: float = 0.05
+    final_learning_rate_fraction: float = 0.02
+
+    matrix_optimizer: MatrixOptimizer = MatrixOptimizer.MUON
+    momentum: float = 0.9
+    muon_iteration_count: int = 5
+    # Muon orthogonalizes each group of this many rows of a tile separately; its cost is proportional.
+    muon_block_rows: int = 128
+
+    update_encoding: TensorEncoding = TensorEncoding.INT8
+    state_encoding: TensorEncoding = TensorEncoding.BFLOAT16
+
+    def __post_init__(self) -> None:
+        for name in (
+            "token_budget",
+            "min_round_count",
+            "reference_round_tokens",
+            "muon_iteration_count",
+            "muon_block_rows",
+        ):
+            if getattr(self, name) < 1:
+                raise InvalidInputError(f"training.{name}={getattr(self, name)} must be at least 1")
+        for name in ("learning_rate", "head_learning_rate", "vector_learning_rate"):
+            if not 0 <= getattr(self, name) < math.inf:
+                raise InvalidInputError(
+                    f"training.{name}={getattr(self, name)} must be finite and at least 0"
+                )
+        for name in ("warmup_fraction", "final_learning_rate_fraction", "momentum"):
+            if not 0 <= getattr(self, name) < 1:
+                raise InvalidInputError(f"training.{name}={getattr(self, name)} must be in [0, 1)")

@@ -1,0 +1,20 @@
+"""The learning-rate schedule: a function of the job's progress and of the round's size."""
+
+import math
+
+from splittune.protocol.ports import RoundProgress
+from splittune.protocol.training_settings import TrainingSettings
+
+
+def compute_decay_factor(trained_fraction: float, settings: TrainingSettings) -> float:
+    """Return the linear warm-up and linear decay factor after trained_fraction of the token budget."""
+    if trained_fraction < settings.warmup_fraction:
+        return trained_fraction / settings.warmup_fraction
+    return max((1 - trained_fraction) / (1 - settings.warmup_fraction), settings.final_learning_rate_fraction)
+
+
+def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSettings) -> float:
+    """Return the multiplier of the configured learning rates for one round."""
+    trained_fraction = (progress.trained_token_count + progress.round_token_count / 2) / progress.token_budget
+    size_factor = min(math.sqrt(progress.round_token_count / settings.reference_round_tokens), 1.5)
+    return compute_decay_factor(trained_fraction, settings) * size_factor
