@@ -1,0 +1,46 @@
+"""The operator API: JSON over HTTPS under `/v1/operator`, with an operator's bearer token.
+
+| Request                                     | 200 response                                         |
+|---------------------------------------------|------------------------------------------------------|
+| `GET /status`                               | `PoolStatus`                                         |
+| `GET /version`                              | `PoolVersion`, linearizable                          |
+| `GET /checkpoint`                           | the back as safetensors, linearizable                |
+| `GET /checkpoint/pinned`                    | the pinned back as safetensors                       |
+| `POST /checkpoint/pinned`                   | `PinnedCheckpoint`; pins the current version         |
+| `GET /steps?first_step_number=N&count=N`    | `STEP_RECORD_DTYPE` records as bytes, linearizable   |
+| `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
+| `GET /device?device_id=ID`                  | `DeviceStatus`                                       |
+| `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
+
+Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
+`GET /readyz` (the member is serving) have no prefix and need no credential.
+"""
+
+import msgspec
+
+from splittune.protocol.messages import Ack
+
+OPERATOR_PREFIX = "/v1/operator"
+MAX_STEP_RECORDS_PER_REQUEST = 65_536
+CHECKPOINT_FORMAT_VERSION = 1
+
+
+class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
+    """A committed version. A checkpoint's safetensors metadata holds the same fields as strings."""
+
+    job_id: str
+    version: int
+    step_count: int  # The version contains exactly the steps numbered 1 to step_count.
+    token_count: int
+
+
+class Checkpoint(PoolVersion, frozen=True, kw_only=True):
+    safetensors: bytes  # The back in float32, with the tensor names of back.safetensors.
+
+
+class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True):
+    device_id: str
+    is_revoked: bool
+    acked_step_count: int
+    recent_acks: list[Ack]  # Ascending sequences.
+    recent_loss: float | None  # Token-weighted mean over recent_acks.

@@ -1,0 +1,154 @@
+"""The pool-wide status document.
+
+"Recent" figures cover about the last minute, or 20 rounds if that is longer. Counters restart at zero
+with their server process; version, step_count and the curves are durable.
+"""
+
+from enum import StrEnum
+
+import msgspec
+
+from splittune.protocol.control import PinnedCheckpoint
+
+
+class Distribution(msgspec.Struct, frozen=True, kw_only=True):
+    """A histogram's summary. Quantiles are upper bounds, at most 10% above the exact value."""
+
+    count: int = 0
+    mean: float = 0.0
+    p50: float = 0.0
+    p90: float = 0.0
+    p99: float = 0.0
+    max: float = 0.0
+    buckets: list[tuple[float, int]] = []  # Ascending (inclusive upper bound, count); empty ones omitted.
+
+
+class StepFigures(msgspec.Struct, frozen=True, kw_only=True):
+    """Recent acked steps of one site, one server or the pool."""
+
+    steps_per_second: float
+    ack_seconds: Distribution  # From the end of the upload to the ack.
+    staleness_versions: Distribution
+    staleness_steps: Distribution  # Steps committed between the ticket's version and the scored version.
+    staleness_seconds: Distribution  # From the ticket's issue to the start of the round that scored it.
+
+
+class RequestCounters(msgspec.Struct, kw_only=True):
+    acked_step_count: int = 0
+    duplicate_count: int = 0  # Retries that were answered with the original ack.
+    refusal_counts: dict[str, int] = {}  # By `RefusalCause`.
+    rejection_counts: dict[str, int] = {}  # By `RejectionCause`.
+    upload_bytes: int = 0
+    peer_sent_bytes: int = 0
+    disk_written_bytes: int = 0
+
+
+class ServerFigures(msgspec.Struct, frozen=True, kw_only=True):
+    epoch: int
+    version: int
+    snapshot_version: int
+    copy_count: int
+    has_full_history: bool
+    aborted_round_count: int
+    uptime_seconds: float
+    resident_bytes: int
+    connection_count: int
+    queued_step_count: int
+    round_token_budget: int
+    compute_tokens_per_second: float
+    steps_per_second: float  # Recent steps that this server computed.
+    phase_seconds: dict[str, float]  # Recent mean of each round phase.
+    max_event_loop_lag_seconds: float  # Recent.
+    counters: RequestCounters
+
+
+class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    member_id: str
+    url: str
+    zone: str
+    state: str  # A `MemberState`, "draining" or "unreachable".
+    detail: str  # Why the server is not serving.
+    is_coordinator: bool
+    figures: ServerFigures | None  # None if unreachable.
+
+
+class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
+    site: str
+    limit_steps_per_second: float | None  # 0: paused.
+    acked_step_count: int
+    refusal_count: int
+    recent_loss: float | None
+    recent: StepFigures
+
+
+class LossPoint(msgspec.Struct, frozen=True, kw_only=True):
+    """A mean over consecutive steps that end at step_number."""
+
+    step_number: int
+    version: int
+    loss: float
+    scalar_rms: float
+
+
+class HeldoutPoint(msgspec.Struct, frozen=True, kw_only=True):
+    """The base front and the back at version, on the operator's held-out text."""
+
+    step_number: int
+    version: int
+    loss: float
+
+
+class TrainingHealth(msgspec.Struct, frozen=True, kw_only=True):
+    loss: float | None
+    heldout_loss: float | None
+    scalar_rms: float | None
+    scalar_agreement: float | None  # Correlation of scalars with the gradient at the cut.
+    loss_curve: list[LossPoint]
+    heldout_curve: list[HeldoutPoint]
+
+
+class WarningKind(StrEnum):
+    STALL = "stall"
+    DIVERGENCE = "divergence"
+    NOISY_SCALARS = "noisy_scalars"
+    ROUND_SIZE_LIMITED = "round_size_limited"
+    SERVER_DOWN = "server_down"
+    LOW_COPY_COUNT = "low_copy_count"
+
+
+class PoolWarning(msgspec.Struct, frozen=True):
+    kind: WarningKind
+    message: str
+
+
+class JobState(StrEnum):
+    TRAINING = "training"
+    PAUSED = "paused"
+    FINISHED = "finished"
+    UNAVAILABLE = "unavailable"  # The answering server is not serving, so its figures may be old.
+
+
+class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
+    job_id: str
+    pool_id: str
+    state: JobState
+    epoch: int
+    version: int
+    step_count: int
+    token_count: int
+    token_budget: int
+    device_count: int  # Devices with at least one acked step.
+    revoked_device_count: int
+    pinned_checkpoint: PinnedCheckpoint | None
+    max_staleness_versions: int
+    copy_count: int
+    serving_server_count: int
+    tokens_per_second: float
+    rounds_per_second: float
+    phase_seconds: dict[str, float]  # Recent mean over rounds and servers.
+    recent: StepFigures
+    counters: RequestCounters  # Summed over the reachable servers.
+    health: TrainingHealth
+    warnings: list[PoolWarning]
+    servers: list[ServerStatus]
+    sites: list[SiteStatus]
