@@ -1,0 +1,1 @@
+"""Reading notes files and packing notes into steps. Imports only `protocol`."""

@@ -1,0 +1,41 @@
+"""The job settings that devices receive in their bundle."""
+
+import math
+
+import msgspec
+
+from splittune.protocol.errors import InvalidInputError
+
+_MAX_NOTE_LENGTH = 2**16 - 1  # StepPayload.note_lengths is uint16.
+
+
+class DeviceSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The `[device]` section of job.toml. Replay depends on it, so it is fixed for the life of a job."""
+
+    # Each pass perturbs every trainable weight by +epsilon or -epsilon.
+    epsilon: float = 1e-3
+    # RMS of an update, as a fraction of epsilon. 0 freezes the fronts.
+    step_ratio: float = 0.1
+    # Number of recent steps over which the scalar's mean square is averaged.
+    scalar_window_steps: int = 100
+    # Token counts of steps are log-normal with this mean and sigma, and at most max_step_tokens.
+    mean_step_tokens: int = 32
+    step_tokens_sigma: float = 0.6
+    max_step_tokens: int = 256
+    # A device trains on each note this many times, then idles until notes are appended.
+    max_passes_per_note: int = 4
+
+    def __post_init__(self) -> None:
+        limits = {
+            "epsilon": (1e-8, 1),
+            "step_ratio": (0, 10),
+            "scalar_window_steps": (1, math.inf),
+            "max_step_tokens": (1, _MAX_NOTE_LENGTH),
+            "mean_step_tokens": (1, self.max_step_tokens),
+            "step_tokens_sigma": (0, 10),
+            "max_passes_per_note": (1, math.inf),
+        }
+        for name, (minimum, maximum) in limits.items():
+            value = getattr(self, name)
+            if not minimum <= value <= maximum:
+                raise InvalidInputError(f"device.{name}={value} must be between {minimum} and {maximum}")
