@@ -1,0 +1,1 @@
+"""The transformer: its definition, its fused kernels and its Hugging Face counterparts."""

@@ -1,0 +1,174 @@
+"""The one definition of the transformer, over canonical weight names (see `protocol.architecture`).
+
+`run_blocks` and `run_back` state the data flow in terms of `Operations`. `TorchOperations` evaluates it
+in PyTorch, the front's export overrides two of its methods to perturb weights, and the fused kernels
+trace it. Values have shape [token_count, width]: notes are concatenated without padding, and
+`positions` restarts at 0 at the first token of each note.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property, partial
+from typing import Protocol, TypeVar
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from splittune.protocol.architecture import ActivationKind, Architecture, NormKind
+
+Weights = Mapping[str, Tensor]
+Value = TypeVar("Value")
+
+_ACTIVATIONS: dict[ActivationKind, Callable[[Tensor], Tensor]] = {
+    ActivationKind.GELU: functional.gelu,
+    ActivationKind.GELU_TANH: partial(functional.gelu, approximate="tanh"),
+    ActivationKind.RELU: functional.relu,
+    ActivationKind.SILU: functional.silu,
+}
+
+
+class Operations(Protocol[Value]):
+    """The primitives of a block. A name is a canonical weight name without `.weight` or `.bias`."""
+
+    @property
+    def architecture(self) -> Architecture: ...
+
+    def apply_linear(self, name: str, inputs: Value) -> Value:
+        """Return inputs @ weight.T, plus the bias if the layer has one."""
+
+    def apply_norm(self, name: str, inputs: Value) -> Value:
+        """Normalize each token, then apply the weight, and the bias if the layer has one."""
+
+    def apply_attention(self, projections: Value) -> Value:
+        """Rotate queries and keys, then attend causally within each note."""
+
+    def apply_activation(self, inputs: Value) -> Value:
+        """Apply the MLP's nonlinearity; if gated, to the first half of inputs, times the second half."""
+
+    def add_residual(self, hidden: Value, branch: Value) -> Value:
+        """Return hidden + branch."""
+
+
+def run_blocks(operations: Operations[Value], hidden: Value, layer_indexes: range) -> Value:
+    """Return the residual stream after the blocks at layer_indexes."""
+    for layer_index in layer_indexes:
+        prefix = f"blocks.{layer_index}"
+        normalized = operations.apply_norm(f"{prefix}.attention_norm", hidden)
+        context = operations.apply_attention(operations.apply_linear(f"{prefix}.attention_input", normalized))
+        branch = operations.apply_linear(f"{prefix}.attention_output", context)
+        attended = operations.add_residual(hidden, branch)
+
+        mlp_source = hidden if operations.architecture.has_parallel_residual else attended
+        normalized = operations.apply_norm(f"{prefix}.mlp_norm", mlp_source)
+        expanded = operations.apply_activation(operations.apply_linear(f"{prefix}.mlp_input", normalized))
+        hidden = operations.add_residual(attended, operations.apply_linear(f"{prefix}.mlp_output", expanded))
+    return hidden
+
+
+def run_back(operations: Operations[Value], hidden: Value, cut_layer: int) -> Value:
+    """Return the logits, given the residual stream that enters block cut_layer."""
+    hidden = run_blocks(operations, hidden, range(cut_layer, operations.architecture.layer_count))
+    return operations.apply_linear("head", operations.apply_norm("final_norm", hidden))
+
+
+class TorchOperations:
+    """Differentiable, exportable operations. All but the linear layers' GEMMs run in the inputs' dtype.
+
+    Attention uses one dense mask, so its cost is quadratic in token_count (keep that to about 1,000), and
+    a non-finite value in one note reaches the other notes.
+    """
+
+    def __init__(
+        self,
+        architecture: Architecture,
+        weights: Weights,
+        positions: Tensor,
+        gemm_dtype: torch.dtype = torch.float32,
+    ) -> None:
+        self.architecture = architecture
+        self.weights = weights
+        self.positions = positions  # int64 [token_count]
+        self.gemm_dtype = gemm_dtype
+
+    def add_positions(self, embeddings: Tensor) -> Tensor:
+        """Return the input of block 0, given each token's row of `embedding.weight`."""
+        if not self.architecture.has_learned_positions:
+            return embeddings
+        return embeddings + functional.embedding(self.positions, self.weights["position_embedding.weight"])
+
+    def embed_tokens(self, token_ids: Tensor) -> Tensor:
+        """Return the input of block 0 for token_ids [token_count]."""
+        return self.add_positions(functional.embedding(token_ids, self.weights["embedding.weight"]))
+
+    def apply_linear(self, name: str, inputs: Tensor) -> Tensor:
+        weight = self.weights[f"{name}.weight"].to(self.gemm_dtype)
+        return self._add_bias(name, functional.linear(inputs.to(self.gemm_dtype), weight).to(inputs.dtype))
+
+    def apply_norm(self, name: str, inputs: Tensor) -> Tensor:
+        weight, epsilon = self.weights[f"{name}.weight"], self.architecture.norm_epsilon
+        if self.architecture.norm_kind == NormKind.RMS:
+            return inputs * torch.rsqrt(inputs.square().mean(-1, keepdim=True) + epsilon) * weight
+        return functional.layer_norm(inputs, weight.shape, weight, self.weights[f"{name}.bias"], epsilon)
+
+    def apply_attention(self, projections: Tensor) -> Tensor:
+        head_count, group_count = self.architecture.head_count, self.architecture.key_value_head_count
+        heads = projections.unflatten(1, (head_count + 2 * group_count, self.architecture.head_size))
+        heads = heads.transpose(0, 1).unsqueeze(0)  # [1, heads, token_count, head_size]
+        query, key = self._rotate_heads(heads[:, :head_count]), heads[:, head_count:-group_count]
+        key, value = self._rotate_heads(key), heads[:, -group_count:]
+        if group_count != head_count:
+            key = key.repeat_interleave(head_count // group_count, dim=1)
+            value = value.repeat_interleave(head_count // group_count, dim=1)
+        context = functional.scaled_dot_product_attention(query, key, value, self._attention_mask)
+        return context.squeeze(0).transpose(0, 1).flatten(1)
+
+    def apply_activation(self, inputs: Tensor) -> Tensor:
+        activate = _ACTIVATIONS[self.architecture.activation_kind]
+        if not self.architecture.has_gated_mlp:
+            return activate(inputs)
+        mlp_size = self.architecture.mlp_size
+        return activate(inputs[:, :mlp_size]) * inputs[:, mlp_size:]
+
+    def add_residual(self, hidden: Tensor, branch: Tensor) -> Tensor:
+        return hidden + branch
+
+    def _add_bias(self, name: str, outputs: Tensor) -> Tensor:
+        bias = self.weights.get(f"{name}.bias")
+        return outputs if bias is None else outputs + bias
+
+    def _rotate_heads(self, heads: Tensor) -> Tensor:
+        pair_count = len(self.architecture.rotary_frequencies)
+        if pair_count == 0:
+            return heads
+        cosines, sines = self._rotation
+        first, second = heads[..., :pair_count], heads[..., pair_count : 2 * pair_count]
+        rotated = [first * cosines - second * sines, second * cosines + first * sines]
+        return torch.cat([*rotated, heads[..., 2 * pair_count :]], -1)
+
+    @cached_property
+    def _rotation(self) -> tuple[Tensor, Tensor]:
+        return compute_rotation(self.architecture, self.positions)
+
+    @cached_property
+    def _attention_mask(self) -> Tensor:
+        token_indexes = torch.arange(self.positions.shape[0])
+        distances = token_indexes[:, None] - token_indexes[None, :]  # [query, key]
+        return (distances >= 0) & (distances <= self.positions[:, None])
+
+
+def compute_rotation(architecture: Architecture, positions: Tensor) -> tuple[Tensor, Tensor]:
+    """Return the rotary cosines and sines, each [token_count, len(rotary_frequencies)]."""
+    angles = positions[:, None].float() * torch.tensor(architecture.rotary_frequencies, dtype=torch.float32)
+    return angles.cos(), angles.sin()
+
+
+def build_positions(note_lengths: Sequence[int] | Tensor) -> Tensor:
+    """Return each token's index within its note, as int64 [sum(note_lengths)]."""
+    lengths = torch.as_tensor(note_lengths, dtype=torch.int64)
+    note_offsets = (lengths.cumsum(0) - lengths).repeat_interleave(lengths)
+    return torch.arange(len(note_offsets)) - note_offsets
+
+
+def run_model(operations: TorchOperations, token_ids: Tensor) -> Tensor:
+    """Return the unsplit model's logits for token_ids [token_count]."""
+    return run_back(operations, operations.embed_tokens(token_ids), cut_layer=0)
