@@ -1,0 +1,28 @@
+"""Argument types that reject out-of-range values."""
+
+import argparse
+import math
+
+
+def parse_count(text: str) -> int:
+    """Parse an integer of at least 1."""
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text!r} must be a positive integer")
+    return int(text)
+
+
+def parse_index(text: str) -> int:
+    """Parse an integer of at least 0."""
+    if not text.isdecimal():
+        raise argparse.ArgumentTypeError(f"{text!r} must be a non-negative integer")
+    return int(text)
+
+
+def parse_positive_number(text: str) -> float:
+    """Parse a finite number greater than 0."""
+    try:
+        if 0 < float(text) < math.inf:
+            return float(text)
+    except ValueError:
+        pass
+    raise argparse.ArgumentTypeError(f"{text!r} must be a positive number")

@@ -1,0 +1,95 @@
+"""Subcommand discovery and error reporting.
+
+Every public module of this package is a subcommand. Its docstring is the help text, and it defines
+`add_arguments(parser)` and `run_command(arguments) -> int`. Only the selected module is imported.
+"""
+
+import argparse
+import ast
+import importlib
+import logging
+import os
+import signal
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NoReturn
+
+from splittune.protocol.errors import SplittuneError
+
+
+class _HelpFormatter(argparse.ArgumentDefaultsHelpFormatter):
+    """Shows a default only where an option has one."""
+
+    def _get_help_string(self, action: argparse.Action) -> str | None:
+        if action.default is False or action.default in (None, "", []):
+            return action.help
+        return super()._get_help_string(action)
+
+
+class _Parser(argparse.ArgumentParser):
+    """Reports a usage error as one line."""
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**{"formatter_class": _HelpFormatter, "allow_abbrev": False, **options})
+
+    def error(self, message: str) -> NoReturn:
+        self.exit(2, f"{self.prog}: error: {message} (see `{self.prog} --help`)\n")
+
+
+def list_commands() -> dict[str, str]:
+    """Return the help line of each subcommand without importing it."""
+    return {
+        path.stem.replace("_", "-"): (ast.get_docstring(ast.parse(path.read_bytes())) or "").split("\n")[0]
+        for path in sorted(Path(__file__).parent.glob("[!_]*.py"))
+        if path.stem != "main"
+    }
+
+
+def _dispatch_command(argv: Sequence[str]) -> int:
+    parser = _Parser(prog="splittune", description="Fine-tune a model split between devices and servers.")
+    parser.add_argument("--version", action="store_true", dest="show_version", help="print the version")
+    subparsers = parser.add_subparsers(title="commands", metavar="COMMAND")
+    for name, summary in list_commands().items():
+        subparser = subparsers.add_parser(name, help=summary, description=summary)
+        if name in argv[:1]:
+            module = importlib.import_module(f"splittune.cli.{name.replace('-', '_')}")
+            module.add_arguments(subparser)
+            subparser.set_defaults(run_command=module.run_command)
+    arguments = parser.parse_args(argv)
+    if arguments.show_version:
+        from importlib.metadata import version
+
+        print(f"splittune {version('splittune')}")
+        return 0
+    if "run_command" not in arguments:
+        parser.print_help(sys.stderr)
+        return 2
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    logging.getLogger("splittune").setLevel(logging.INFO)
+    return int(arguments.run_command(arguments))
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    """Run the subcommand in argv and return its exit code."""
+    argv = sys.argv[1:] if argv is None else argv
+    try:
+        return _dispatch_command(argv)
+    except KeyboardInterrupt:
+        print("splittune: interrupted", file=sys.stderr)
+        return 128 + signal.SIGINT
+    except BrokenPipeError:
+        # The reader of stdout has exited. Without the redirection, the flush at exit would fail too.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return 128 + signal.SIGPIPE
+    except (SplittuneError, OSError) as error:
+        message = " ".join(str(error).splitlines()) or type(error).__name__
+    except ModuleNotFoundError as error:
+        if error.name is None or error.name.startswith("splittune"):
+            raise
+        message = (
+            f"`{argv[0]}` needs the module {error.name}; install splittune with the `server` extra "
+            "(in a checkout: pip install '.[server]')"
+        )
+    print(f"splittune: error: {message}", file=sys.stderr)
+    return 1

@@ -1,0 +1,1 @@
+"""Generated notes, local pools, emulated fleets, the demo and the benchmarks."""
