@@ -99,7 +99,7 @@ class DigestEvent(_EventFields, frozen=True, kw_only=True, tag="digest"):
     """The digest of the front in memory after `sequence` updates."""
 
     digest: str
-    reason: Literal["snapshot", "exit"]
+    reason: Literal["start", "periodic", "snapshot", "exit"]
 
 
 Event = (

@@ -1,0 +1,1 @@
+"""The handheld client. Imports no PyTorch."""

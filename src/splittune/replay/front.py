@@ -1,0 +1,99 @@
+"""A device's trainable weights: the base weights plus its acked (seed, scalar) list.
+
+Training, recovery, export and verification all update weights through `Front.apply_steps`.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable
+from pathlib import Path
+
+import numpy as np
+from safetensors import SafetensorError, safe_open
+
+from splittune.protocol.bundle import WEIGHTS_FILE_NAME, BundleManifest, load_manifest
+from splittune.protocol.errors import InvalidInputError
+from splittune.replay.directions import Float32Array, generate_signs
+from splittune.replay.step_rule import StepRule
+from splittune.replay.updates import add_updates
+
+_REPLAY_BATCH_STEPS = 512  # The signs of one batch take 210 MB for a front of 100M weights.
+
+
+class Front:
+    """Holds `weights`, which are views of one float32 array, `flat_weights`, in manifest order."""
+
+    def __init__(
+        self, manifest: BundleManifest, weights_path: Path, applied_scalars: Iterable[float] = ()
+    ) -> None:
+        """Load a safetensors file: the base weights, or a snapshot that includes applied_scalars."""
+        self.manifest = manifest
+        sizes = [math.prod(tensor.shape) for tensor in manifest.tensors]
+        self.flat_weights: Float32Array = np.empty(sum(sizes), "<f4")
+        views = np.split(self.flat_weights, np.cumsum(sizes)[:-1])
+        self.weights = {
+            tensor.name: view.reshape(tensor.shape)
+            for tensor, view in zip(manifest.tensors, views, strict=True)
+        }
+        for name, weight in self.weights.items():
+            _read_tensor(weights_path, name, weight)
+        self._sign_count = manifest.sign_count
+        self._step_rule = StepRule(manifest.device)
+        for scalar in applied_scalars:
+            self._step_rule.compute_next_coefficient(scalar)
+
+    @property
+    def step_count(self) -> int:
+        return self._step_rule.step_count
+
+    def apply_step(self, seed: int, scalar: float) -> None:
+        self.apply_steps([(seed, scalar)])
+
+    def apply_steps(self, steps: Iterable[tuple[int, float]]) -> None:
+        """Apply (seed, scalar) pairs in order. The result does not depend on how they are batched."""
+        updates = [(seed, self._step_rule.compute_next_coefficient(float(scalar))) for seed, scalar in steps]
+        # A zero coefficient is no update: adding it could turn a weight of -0.0 into +0.0.
+        updates = [(seed, coefficient) for seed, coefficient in updates if coefficient != 0]
+        for start in range(0, len(updates), _REPLAY_BATCH_STEPS):
+            self._add_directions(updates[start : start + _REPLAY_BATCH_STEPS])
+
+    def compute_digest(self) -> str:
+        """Return the hexadecimal SHA-256 of the weights as little-endian float32, in manifest order."""
+        return hashlib.sha256(self.flat_weights.data).hexdigest()
+
+    def _add_directions(self, updates: list[tuple[int, float]]) -> None:
+        coefficients = np.array([coefficient for _, coefficient in updates], np.float32)
+        signs = np.empty((len(updates), self._sign_count), np.float32)
+        for index, (seed, _) in enumerate(updates):
+            signs[index] = generate_signs(seed, self._sign_count)
+        offset = 0
+        for weight in self.weights.values():
+            row_signs = signs[:, offset : offset + len(weight)]
+            column_signs = signs[:, offset + len(weight) : offset + sum(weight.shape)]
+            offset += sum(weight.shape)
+            if weight.ndim == 2:
+                add_updates(weight, coefficients, row_signs, column_signs)
+            else:
+                for coefficient, step_signs in zip(coefficients, row_signs, strict=True):
+                    weight += coefficient * step_signs
+
+
+def replay_front(bundle_directory: Path, steps: Iterable[tuple[int, float]] = ()) -> Front:
+    """Return the bundle's base front after the (seed, scalar) pairs in steps."""
+    front = Front(load_manifest(bundle_directory), bundle_directory / WEIGHTS_FILE_NAME)
+    front.apply_steps(steps)
+    return front
+
+
+def _read_tensor(path: Path, name: str, destination: Float32Array) -> None:
+    # Mapping the file once per tensor keeps its pages from doubling the peak resident memory.
+    try:
+        with safe_open(path, framework="numpy") as file:
+            tensor = file.get_tensor(name)
+    except SafetensorError as error:
+        raise InvalidInputError(f"{path}: cannot read tensor {name}: {error}") from error
+    if tensor.shape != destination.shape or tensor.dtype != np.float32:
+        raise InvalidInputError(
+            f"{path}: tensor {name} is {tensor.dtype} {tensor.shape}; expected float32 {destination.shape}"
+        )
+    destination[...] = tensor
