@@ -36,7 +36,8 @@ LANGUAGES = (
         incidents=(
             (
                 "short pick|not enough stock|slot empty|ran out|quantity short",
-                "replenishment requested|called forklift|took rest from overflow|backordered|waiting on refill",
+                "replenishment requested|called forklift|took rest from overflow|"
+                "backordered|waiting on refill",
             ),
             (
                 "carton crushed|box damaged|outer torn|dented by forks|seal broken",
@@ -71,12 +72,14 @@ LANGUAGES = (
     Language(
         name="Spanish",
         site_weight=3,
-        items="aceite de oliva|papel de cocina|guantes|arroz|pilas|detergente|café molido|tornillos|bombillas|"
+        items="aceite de oliva|papel de cocina|guantes|arroz|pilas|detergente|café molido|"
+        "tornillos|bombillas|"
         "agua mineral|pañales|cinta adhesiva|atún en lata|lejía",
         locations="pasillo|ubicación|hueco",
         levels="nivel|altura",
         units="cajas|unidades|bultos",
-        quantities="recogidas {picked} de {ordered} {unit}|{picked}/{ordered} {unit}|solo hay {picked} {unit}",
+        quantities="recogidas {picked} de {ordered} {unit}|{picked}/{ordered} {unit}|"
+        "solo hay {picked} {unit}",
         incidents=(
             ("falta mercancía|hueco vacío|sin existencias", "reposición pedida|aviso al carretillero"),
             ("caja aplastada|embalaje roto|caja mojada", "apartado para calidad|llevado a roturas"),
@@ -100,7 +103,8 @@ LANGUAGES = (
             ("Etikett fehlt|Barcode nicht lesbar", "von Hand eingegeben|Etikett nachgedruckt"),
             ("falscher Artikel|Charge abgelaufen", "Zählung beantragt|Charge gesperrt"),
         ),
-        remarks="Auftrag eilt|gestern auch schon|bitte vor der Spätschicht prüfen|Schichtleiter weiß Bescheid",
+        remarks="Auftrag eilt|gestern auch schon|bitte vor der Spätschicht prüfen|"
+        "Schichtleiter weiß Bescheid",
     ),
     Language(
         name="Ukrainian",
@@ -153,7 +157,8 @@ LANGUAGES = (
 
 ABBREVIATIONS = dict(
     pair.split("=")
-    for pair in "replenishment=replen|requested=req|damaged=dmg|damages=dmgs|quantity=qty|location=loc|"  # noqa: SIM905
+    for pair in "replenishment=replen|requested=req|damaged=dmg|damages=dmgs|quantity=qty|"
+    "location=loc|"  # noqa: SIM905
     "level=lvl|cases=cs|each=ea|cartons=ctns|carton=ctn|pieces=pcs|packs=pks|pallet=plt|supervisor=supv|"
     "inventory=inv|label=lbl|barcode=bc|picked=pkd|expired=exp|returns=rtns|customer=cust|please=pls|"
     "check=chk|before=b4|receiving=recv|maintenance=maint|quality=QA|forklift=FLT|yesterday=yday|"

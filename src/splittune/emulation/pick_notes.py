@@ -44,7 +44,7 @@ def _choose_skewed(rng: random.Random, values: Sequence[_T]) -> _T:
 def _add_typo(word: str, rng: random.Random) -> str:
     """Drop, double or transpose one letter of word, which has at least 3."""
     index = rng.randrange(1, len(word) - 1)
-    first, second = word[index : index + 2]
+    first, second = word[index], word[index + 1]
     return word[:index] + rng.choice((second, first * 2 + second, second + first)) + word[index + 2 :]
 
 

@@ -1,0 +1,78 @@
+"""Run a whole pool on this machine until Ctrl-C."""
+
+import argparse
+import contextlib
+import logging
+import time
+from pathlib import Path
+
+from splittune.cli._values import parse_count
+from splittune.protocol.errors import InvalidInputError
+
+_logger = logging.getLogger(__name__)
+_MAX_PORT = 65_535
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--job-directory", type=Path, required=True, help="output of `splittune prepare`")
+    parser.add_argument(
+        "--data-directory", type=Path, required=True, help="the servers' state and logs; reuse it to resume"
+    )
+    parser.add_argument("--servers", type=parse_count, default=3, help="number of server processes")
+    parser.add_argument("--port", type=parse_count, default=8470, help="first of consecutive HTTPS ports")
+    parser.add_argument(
+        "--threads", type=parse_count, help="per server (default: an equal share of the cores)"
+    )
+    parser.add_argument(
+        "--etcd",
+        action="append",
+        default=[],
+        metavar="URL",
+        help="etcd endpoint, repeatable (default: SQLite)",
+    )
+    parser.add_argument(
+        "--heldout", type=Path, metavar="FILE", help="notes on which the pool tracks its loss"
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.emulation.local_pool import LocalPool, ServerFailedError
+    from splittune.emulation.processes import interrupt_on_termination
+    from splittune.protocol.job import JobDirectory
+
+    if arguments.port + arguments.servers - 1 > _MAX_PORT:
+        raise InvalidInputError(
+            f"--port {arguments.port} with {arguments.servers} servers exceeds {_MAX_PORT}"
+        )
+    job = JobDirectory(arguments.job_directory)
+    job.load_settings()
+    interrupt_on_termination()
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        LocalPool(
+            job,
+            arguments.data_directory,
+            server_count=arguments.servers,
+            thread_count=arguments.threads,
+            etcd_endpoints=arguments.etcd,
+            first_port=arguments.port,
+        ) as pool,
+    ):
+        for server in pool.servers:
+            server.extra_arguments = [f"--heldout={arguments.heldout}"] if arguments.heldout else []
+        pool.start_servers()
+        for server in pool.servers:
+            print(f"{server.member_id}  {server.url}  pid {server.get_process().pid}  {server.log_path}")
+        print(f"Operator credential: {pool.secrets.operator_credential_path}")
+        print("The pool is serving. Press Ctrl-C to stop it.", flush=True)
+        # The pool tolerates the loss of servers, so only the exit of the last one is fatal.
+        while running := [server for server in pool.servers if server.process]:
+            time.sleep(0.5)
+            for server in running:
+                if (exit_code := server.get_process().poll()) is not None:
+                    _logger.warning(
+                        "%s exited with code %d: %s", server.member_id, exit_code, server.describe_log()
+                    )
+                    server.process = None
+        raise ServerFailedError("every server has exited")
+    return 0
