@@ -56,6 +56,11 @@ class PendingStep:
     payload_hash: bytes
     outcome: asyncio.Future[StepOutcome]
 
+    def set_outcome(self, outcome: StepOutcome) -> None:
+        """Answer the step, unless it is already answered or its request was cancelled."""
+        if not self.outcome.done():
+            self.outcome.set_result(outcome)
+
 
 @dataclass(frozen=True, kw_only=True)
 class RoundReport:
@@ -106,6 +111,6 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_version: int
     members: list[MemberInfo]  # The epoch's members in rank order; the first is the coordinator.
     registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.
-    copy_count: int  # Copies of the last committed round on the epoch's members.
+    copy_count: int  # Copies of the last committed round on reachable members, at least.
     has_full_history: bool
     aborted_round_count: int

@@ -1,0 +1,168 @@
+"""Runs the rounds of an epoch on one member, and answers the steps and commands in them."""
+
+import asyncio
+from collections.abc import Sequence
+
+from splittune.protocol.control import Command
+from splittune.protocol.messages import RefusalCause
+from splittune.protocol.ports import Buffer
+from splittune.rounds.catch_up import StateTransfer
+from splittune.rounds.context import MemberContext
+from splittune.rounds.interface import PendingStep, RoundReport
+from splittune.rounds.placement import place_tiles
+from splittune.rounds.planning import Verdict
+from splittune.rounds.records import PoolRecord
+from splittune.rounds.transaction import RoundAttempt
+from splittune.rounds.waiting import get_time, run_until_first
+
+RETRY_INTERVAL_SECONDS = 0.2
+_REFUSAL_CAUSES: dict[int, RefusalCause] = {
+    Verdict.PAUSED: RefusalCause.PAUSED,
+    Verdict.FINISHED: RefusalCause.FINISHED,
+    Verdict.STALE: RefusalCause.STALE,
+}
+
+
+class EpochRunner:
+    def __init__(self, context: MemberContext, transfer: StateTransfer) -> None:
+        self.aborted_round_count = 0
+        self.is_between_rounds = True
+        self._context = context
+        self._transfer = transfer
+        self._is_suspended = False
+        self._attempt: RoundAttempt | None = None  # Kept until its outcome is known.
+        self._optimizer_states: dict[int, Buffer] = {}
+        self._optimizer_version = 0
+        # A command's future receives the version that contains it, or None if the outcome is unknown.
+        self._commands: dict[asyncio.Future[int | None], Command] = {}
+        self._proposed_commands: list[asyncio.Future[int | None]] = []
+
+    def set_suspended(self, is_suspended: bool) -> None:
+        """While suspended, this member joins no new round, so no member starts computing one."""
+        if is_suspended != self._is_suspended:
+            self._is_suspended = is_suspended
+            self._context.signal.notify()
+
+    async def execute_command(self, command: Command) -> int | None:
+        """Return the version that contains command, or None if the outcome is unknown."""
+        future: asyncio.Future[int | None] = asyncio.get_running_loop().create_future()
+        self._commands[future] = command
+        self._context.signal.notify()
+        try:
+            return await future
+        finally:
+            del self._commands[future]
+
+    def refuse_pending_work(self) -> None:
+        """Tell waiting clients to retry on another member. Proposed work may still commit."""
+        proposed_steps = self._attempt.steps if self._attempt else []
+        for step in (*proposed_steps, *self._context.step_source.take_steps()):
+            step.set_outcome(RefusalCause.UNAVAILABLE)
+        for future in self._get_pending_commands():
+            future.set_result(None)
+
+    async def run_epoch(self, record: PoolRecord) -> None:
+        """Run rounds until the epoch ends. Raises if this member has to abort one."""
+        context = self._context
+        placement = place_tiles(
+            context.replica.trainer.tile_sizes, [member.zone for member in record.members]
+        )
+        epoch = record.epoch
+        try:
+            await self._load_state(record, placement)
+            next_start_time = get_time()
+            while record.epoch == epoch:
+                self.is_between_rounds = True
+                context.signal.notify()
+                await self._wait_for_round(record, next_start_time)
+                self.is_between_rounds = False
+                context.activity.record_progress()
+                next_start_time = get_time() + context.settings.min_round_seconds
+                self._proposed_commands = self._get_pending_commands()
+                commands = [self._commands[future] for future in self._proposed_commands]
+                steps = context.step_source.take_steps()
+                self._attempt = RoundAttempt(context, record, placement, steps, commands)
+                await self._attempt.run(self._optimizer_states)
+                record = context.view.record
+                await self.resolve_attempt(record)
+        finally:
+            self.is_between_rounds = True
+
+    async def resolve_attempt(self, record: PoolRecord) -> None:
+        """Apply the last attempt if record commits it, and discard it if record fences it."""
+        attempt = self._attempt
+        if attempt is None:
+            return
+        if attempt.manifest_hash == record.manifest_hash:
+            await self._context.activity.track_operation(self._apply_attempt(attempt))
+        elif record.epoch > attempt.epoch:
+            # If it was committed and later rounds followed, catching up applies it, and the session
+            # table answers its steps.
+            self._attempt = None
+            self.aborted_round_count += 1
+            self._return_unanswered_steps(attempt.steps)
+
+    async def _load_state(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> None:
+        """Wait until the replica and the owned tiles' optimizer states are at record.version."""
+        rank = record.members.index(self._context.info)
+        owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == rank]
+        if self._optimizer_version != record.version:
+            self._optimizer_states, self._optimizer_version = {}, record.version
+        self.is_between_rounds = False
+        self._context.activity.record_progress()
+        while not (
+            (self._context.replica.version == record.version or await self._transfer.catch_up(record))
+            and await self._transfer.fetch_optimizer_states(record, owned_tiles, self._optimizer_states)
+            # A later version means that the epoch has ended, and this task is about to be cancelled.
+            and self._context.replica.version == record.version
+        ):
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    async def _wait_for_round(self, record: PoolRecord, earliest_start_time: float) -> None:
+        context = self._context
+        context.peers.discard_mailboxes_before(record.epoch, record.version + 1)
+        mailbox = context.peers.get_mailbox(record.epoch, record.version + 1)
+        if earliest_start_time > get_time():
+            await asyncio.sleep(earliest_start_time - get_time())
+        # An epoch's first round restores the copy count, so it does not wait for steps.
+        if record.commit_epoch == record.epoch and not mailbox:
+            await run_until_first(
+                context.step_source.wait_for_steps(),
+                context.signal.wait_until(lambda: mailbox or self._get_pending_commands()),
+            )
+        await context.signal.wait_until(lambda: not self._is_suspended)
+
+    async def _apply_attempt(self, attempt: RoundAttempt) -> None:
+        replica = self._context.replica
+        async with replica.lock:
+            records = await replica.apply_round(attempt.version, attempt.updates)
+        self._attempt = None
+        self._optimizer_states, self._optimizer_version = attempt.optimizer_states, attempt.version
+        # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
+        for step, verdict in zip(attempt.steps, attempt.verdicts, strict=True):
+            answer = replica.ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
+            if outcome := answer or _REFUSAL_CAUSES.get(verdict):
+                step.set_outcome(outcome)
+        self._return_unanswered_steps(attempt.steps)
+        for future in self._proposed_commands:
+            if not future.done():
+                future.set_result(attempt.version)
+        attempt.end_phase("apply")
+        attempt.phase_seconds.setdefault("commit", 0.0)  # Absent if the epoch ended during that phase.
+        self._context.step_source.record_round(
+            RoundReport(
+                version=attempt.version,
+                records=records,
+                local_step_count=len(attempt.admitted_steps),
+                local_token_count=sum(step.payload.token_count for step in attempt.admitted_steps),
+                is_size_limited=attempt.is_size_limited and not replica.ledger.is_finished,
+                phase_seconds=attempt.phase_seconds,
+            )
+        )
+
+    def _get_pending_commands(self) -> list[asyncio.Future[int | None]]:
+        return [future for future in self._commands if not future.done()]
+
+    def _return_unanswered_steps(self, steps: Sequence[PendingStep]) -> None:
+        if unanswered_steps := [step for step in steps if not step.outcome.done()]:
+            self._context.step_source.return_steps(unanswered_steps)

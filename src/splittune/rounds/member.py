@@ -1,0 +1,292 @@
+"""One server's part in the replicated state machine."""
+
+import asyncio
+import logging
+import random
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+from splittune.protocol.control import Command
+from splittune.protocol.ports import Disk, MetadataStore, MetadataUnavailableError, Network, Trainer
+from splittune.rounds.activity import ActivityMonitor
+from splittune.rounds.catch_up import StateTransfer
+from splittune.rounds.committed_log import CommittedLog
+from splittune.rounds.context import MemberContext
+from splittune.rounds.epoch import RETRY_INTERVAL_SECONDS, EpochRunner
+from splittune.rounds.history import StepHistory
+from splittune.rounds.interface import (
+    MemberInfo,
+    MemberSettings,
+    MemberState,
+    MemberStatus,
+    PoolUnavailableError,
+    StepSource,
+)
+from splittune.rounds.ledger import Ledger
+from splittune.rounds.peers import Peers
+from splittune.rounds.placement import COPY_COUNT
+from splittune.rounds.pool_view import POLL_INTERVAL_SECONDS, PoolView
+from splittune.rounds.records import PoolRecord
+from splittune.rounds.replica import Replica
+from splittune.rounds.startup import check_member_id_unused, open_pool
+from splittune.rounds.supervisor import Supervisor
+from splittune.rounds.transaction import RoundAbortedError, StateDigestError
+from splittune.rounds.waiting import ChangeSignal, cancel_tasks, get_time, run_until_first
+from splittune.storage.history_files import HistoryFiles
+from splittune.storage.round_log import RoundLog
+
+_logger = logging.getLogger(__name__)
+
+
+class Member:
+    """All methods run on the event loop that awaits `run`."""
+
+    def __init__(
+        self,
+        *,
+        settings: MemberSettings,
+        info: MemberInfo,
+        trainer: Trainer,
+        disk: Disk,
+        network: Network,
+        metadata: MetadataStore,
+        step_source: StepSource,
+        rng: random.Random,
+    ) -> None:
+        signal, activity = ChangeSignal(), ActivityMonitor()
+        view = PoolView(metadata, info, signal)
+        peers = Peers(
+            network=network, info=info, settings=settings, view=view, activity=activity, signal=signal
+        )
+        self._history_files = HistoryFiles(disk)
+        self.ledger = Ledger(settings.job_id, settings.token_budget)
+        self.history = StepHistory(self._history_files, self.ledger, peers)
+        self._context = MemberContext(
+            settings=settings,
+            info=info,
+            step_source=step_source,
+            signal=signal,
+            activity=activity,
+            view=view,
+            peers=peers,
+            replica=Replica(trainer, self.ledger, signal),
+            log=RoundLog(disk),
+            history=self.history,
+        )
+        self._metadata = metadata
+        self._rng = rng
+        self._committed_log = CommittedLog(self._context.log)
+        self._transfer = StateTransfer(self._context, self._committed_log)
+        self._runner = EpochRunner(self._context, self._transfer)
+        self._supervisor = Supervisor(self._context, self._runner, self._transfer, rng)
+        self._has_stopped = False
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether this member is in the pool and in contact with it, so that it may accept steps."""
+        return not self._supervisor.unavailable_reason
+
+    async def run(self) -> None:
+        """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
+        try:
+            await run_until_first(self._run_tasks(), self._wait_until_released())
+            if not self._is_holder():
+                with suppress(MetadataUnavailableError):
+                    await self._context.view.deregister_member()
+        finally:
+            self._has_stopped = True
+            self._supervisor.unavailable_reason = "stopped"
+            self._runner.refuse_pending_work()
+
+    def leave(self) -> None:
+        """Leave at a round boundary. `run` returns once the others hold this member's copies."""
+        self._supervisor.is_leaving = True
+        self._context.signal.notify()
+
+    def get_status(self) -> MemberStatus:
+        context = self._context
+        record = context.view.record
+        if self._has_stopped:
+            state = MemberState.LEFT
+        elif context.info not in record.members:
+            state = MemberState.JOINING if self._supervisor.is_caught_up else MemberState.CATCHING_UP
+        elif self.is_serving and record.commit_epoch == record.epoch:
+            state = MemberState.SERVING
+        else:
+            state = MemberState.REGROUPING
+        reachable_ids = {context.info.member_id, *context.peers.get_heartbeats()}
+        lost_count = sum(holder.member_id not in reachable_ids for holder in record.holders)
+        return MemberStatus(
+            member_id=context.info.member_id,
+            pool_id=record.pool_id,
+            state=state,
+            detail=self._supervisor.unavailable_reason,
+            epoch=record.epoch,
+            version=self.ledger.version,
+            snapshot_version=record.snapshot_version,
+            members=list(record.members),
+            registered_members=context.view.get_registered_members(),
+            copy_count=max(0, min(COPY_COUNT, len(record.holders)) - lost_count),
+            has_full_history=self._supervisor.is_caught_up and self.history.is_complete,
+            aborted_round_count=self._runner.aborted_round_count,
+        )
+
+    def get_peer_loads(self) -> list[tuple[MemberInfo, bytes]]:
+        """Return the load report of each other member that can take uploads."""
+        members = set(self._context.view.record.members)
+        return [
+            (heartbeat.info, heartbeat.load_report)
+            for heartbeat in self._context.peers.get_heartbeats().values()
+            if heartbeat.info in members and heartbeat.is_eligible and not heartbeat.is_leaving
+        ]
+
+    async def wait_until_current(self) -> int:
+        """Return this member's version once it includes every step acked before the call."""
+        context = self._context
+        if not self._supervisor.is_caught_up:
+            raise PoolUnavailableError(self._supervisor.unavailable_reason)
+        try:
+            version = (await context.view.read_record()).version
+        except MetadataUnavailableError as error:
+            raise PoolUnavailableError(str(error)) from error
+        if not await context.signal.wait_until(
+            lambda: (own_version := context.replica.version) is not None and own_version >= version,
+            context.settings.lag_timeout_seconds,
+        ):
+            raise PoolUnavailableError(f"this server has not reached the committed version={version}")
+        return self.ledger.version
+
+    @asynccontextmanager
+    async def hold_version(self) -> AsyncIterator[int]:
+        """Keep the weights and the ledger unchanged. The whole pool waits meanwhile."""
+        async with self._context.replica.lock:
+            version = self._context.replica.version
+            if version is None or not self._supervisor.is_caught_up:
+                raise PoolUnavailableError("this server is copying the committed state")
+            yield version
+
+    async def execute_command(self, command: Command) -> int:
+        """Commit command and return the version that contains it."""
+        version = await self._runner.execute_command(command) if self.is_serving else None
+        if version is None:
+            raise PoolUnavailableError(self._supervisor.unavailable_reason)
+        return version
+
+    async def _run_tasks(self) -> None:
+        await self._open_pool()
+        await run_until_first(
+            self._context.view.poll_forever(),
+            self._context.peers.serve_requests(self._transfer.answer_query),
+            self._supervisor.send_heartbeats_forever(),
+            self._supervisor.regroup_forever(),
+            self.history.repair_forever(),
+            self._flush_history_forever(),
+            self._truncate_log_forever(),
+            self._follow_pool(),
+        )
+
+    async def _open_pool(self) -> None:
+        context = self._context
+        new_record = PoolRecord(
+            pool_id=self._rng.randbytes(8).hex(),
+            job_id=context.settings.job_id,
+            base_digest=await context.replica.trainer.compute_digest(),
+        )
+        while True:
+            try:
+                await check_member_id_unused(context.info, self._metadata)
+                context.view.record = await open_pool(
+                    new_record, self._metadata, context.log, self._history_files
+                )
+                return
+            except MetadataUnavailableError as error:
+                _logger.warning("%s", error)
+                self._supervisor.update_availability()
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _follow_pool(self) -> None:
+        """Run each epoch that includes this member, and copy committed state outside them."""
+        context, supervisor = self._context, self._supervisor
+        while True:
+            record = context.view.record
+            context.peers.discard_mailboxes_before(record.epoch, 0)
+            await self._runner.resolve_attempt(record)
+            if context.info in record.members and supervisor.failed_epoch != record.epoch:
+                if supervisor.is_caught_up and not supervisor.disk_error:
+                    await self._run_epoch(record)
+                    continue
+                supervisor.failed_epoch = record.epoch  # It was formed from an outdated heartbeat.
+            supervisor.is_caught_up = await self._transfer.catch_up(record)
+            await self._wait_for_record_change(record, RETRY_INTERVAL_SECONDS)
+            if supervisor.disk_error:
+                with suppress(OSError):
+                    await context.log.probe_disk()
+                    supervisor.disk_error = ""
+
+    async def _wait_for_record_change(self, record: PoolRecord, timeout_seconds: float | None) -> None:
+        await self._context.signal.wait_until(
+            lambda: self._context.view.record is not record, timeout_seconds
+        )
+
+    async def _run_epoch(self, record: PoolRecord) -> None:
+        context, supervisor = self._context, self._supervisor
+        member_ids = ", ".join(member.member_id for member in record.members)
+        _logger.info("epoch %d starts at version %d with %s", record.epoch, record.version, member_ids)
+        supervisor.update_availability()
+        task = asyncio.create_task(self._runner.run_epoch(record))
+        task.add_done_callback(lambda _: context.signal.notify())
+        try:
+            await context.signal.wait_until(lambda: task.done() or context.view.record.epoch > record.epoch)
+            if context.info not in context.view.record.members:
+                _logger.info("epoch %d does not include this member", context.view.record.epoch)
+                supervisor.record_eviction()
+            async with context.replica.lock:  # Cancelling a write would leave the weights torn.
+                await cancel_tasks([task])
+            if not task.cancelled():
+                task.result()
+        except (RoundAbortedError, MetadataUnavailableError, OSError) as error:
+            _logger.warning("aborting the round in epoch %d: %s", record.epoch, error)
+            supervisor.failed_epoch = record.epoch
+            if isinstance(error, StateDigestError):
+                supervisor.record_eviction()
+                context.replica.invalidate_state()
+            elif isinstance(error, OSError):
+                supervisor.record_eviction()
+                supervisor.disk_error = f"the disk failed: {error}"
+        finally:
+            await cancel_tasks([task])
+        supervisor.update_availability()
+
+    async def _flush_history_forever(self) -> None:
+        """Write each round's records without waiting for the next round, which an idle pool never starts."""
+        while True:
+            await self._context.signal.wait_until(lambda: not self.history.is_flushed)
+            try:
+                await self.history.flush_records()
+            except OSError:  # The next round repeats the write and reports the failure.
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _truncate_log_forever(self) -> None:
+        truncated_at = None
+        while True:
+            record = self._context.view.record
+            if truncated_at != (record.epoch, record.snapshot_version):
+                truncated_at = (record.epoch, record.snapshot_version)
+                await self._committed_log.delete_obsolete_entries(record)
+            await self._wait_for_record_change(record, None)
+
+    def _is_holder(self) -> bool:
+        holders = self._context.view.record.holders
+        return any(holder.member_id == self._context.info.member_id for holder in holders)
+
+    async def _wait_until_released(self) -> None:
+        """Return after `leave`, once the pool no longer needs this member or cannot continue without it."""
+        context = self._context
+        await context.signal.wait_until(lambda: self._supervisor.is_leaving)
+        deadline = get_time() + 3 * context.settings.lag_timeout_seconds
+        while get_time() < deadline and (context.info in context.view.record.members or self._is_holder()):
+            heartbeats = context.peers.get_heartbeats().values()
+            successor_count = sum(peer.is_eligible and not peer.is_leaving for peer in heartbeats)
+            if successor_count < context.settings.min_member_count and self._runner.is_between_rounds:
+                return
+            await self._wait_for_record_change(context.view.record, RETRY_INTERVAL_SECONDS / 4)

@@ -1,0 +1,70 @@
+"""Checks that a starting server, its disk and the metadata store belong to the same pool."""
+
+import asyncio
+
+import msgspec
+
+from splittune.protocol.ports import MetadataStore
+from splittune.rounds.interface import MemberInfo, PoolMismatchError
+from splittune.rounds.pool_view import POLL_INTERVAL_SECONDS, Registration
+from splittune.rounds.records import POOL_KEY, REGISTRY_PREFIX, PoolRecord, decode_record, encode_record
+from splittune.storage.history_files import HistoryFiles
+from splittune.storage.round_log import RoundLog
+
+
+async def open_pool(
+    new_record: PoolRecord, metadata: MetadataStore, log: RoundLog, history_files: HistoryFiles
+) -> PoolRecord:
+    """Return the pool's record, storing new_record if neither the store nor the disk names a pool.
+
+    Raises PoolMismatchError instead of continuing from a state that would lose acked steps.
+    """
+    disk_pool_id = await log.read_pool_id()
+    entries = await log.list_entries()
+    last_step_number = await history_files.get_last_step_number()
+    while (value := await metadata.get(POOL_KEY)) is None:
+        if disk_pool_id or entries or last_step_number:
+            raise PoolMismatchError(
+                f"the metadata store is behind this server: it is empty, but the data directory belongs to "
+                f"pool_id={disk_pool_id}"
+            )
+        await metadata.compare_and_swap(POOL_KEY, None, encode_record(new_record))
+    record = decode_record(value)
+    if record.job_id != new_record.job_id:
+        raise PoolMismatchError(f"the pool runs job_id={record.job_id}, not job_id={new_record.job_id}")
+    if record.base_digest != new_record.base_digest:
+        raise PoolMismatchError(f"this server's base weights differ from those of job_id={record.job_id}")
+    if disk_pool_id not in (None, record.pool_id):
+        raise PoolMismatchError(
+            f"the metadata store names another pool: pool_id={record.pool_id}, but the data directory "
+            f"belongs to pool_id={disk_pool_id}"
+        )
+    # An entry for version v + 1 proves that version v was committed.
+    if last_step_number > record.step_count or any(
+        entry.epoch > record.epoch or entry.version > record.version + 1 for entry in entries
+    ):
+        raise PoolMismatchError(
+            f"the metadata store is behind this server's log: it has epoch={record.epoch}, "
+            f"version={record.version} and step_count={record.step_count}, as after a restore from an old backup"
+        )
+    if disk_pool_id is None:
+        await log.write_pool_id(record.pool_id)
+    return record
+
+
+async def check_member_id_unused(info: MemberInfo, metadata: MetadataStore) -> None:
+    """Raise PoolMismatchError if a live server at another address has info.member_id."""
+    key = REGISTRY_PREFIX + info.member_id
+    value = await metadata.get(key)
+    if value is None:
+        return
+    address = msgspec.json.decode(value, type=Registration).info.peer_address
+    if address == info.peer_address:
+        return
+    # One change may be a delayed write of a process that has ended.
+    for _ in range(2):
+        await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
+        previous_value, value = value, await metadata.get(key)
+        if value in (None, previous_value):
+            return
+    raise PoolMismatchError(f"member_id={info.member_id} is in use by the server at {address}")

@@ -1,0 +1,63 @@
+"""Concurrency primitives of the round protocol. Time comes only from the event loop."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from contextlib import suppress
+from typing import Any, TypeVar
+
+_Result = TypeVar("_Result")
+
+
+def get_time() -> float:
+    return asyncio.get_running_loop().time()
+
+
+class ChangeSignal:
+    """Lets tasks wait for a condition on state whose writers call `notify`."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event.clear()
+
+    async def wait_until(self, condition: Callable[[], object], timeout_seconds: float | None = None) -> bool:
+        """Return whether condition became true before the timeout."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not condition():
+                    await self._event.wait()
+        return bool(condition())
+
+
+async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel tasks and wait until they have ended, discarding their results."""
+    running_tasks = []
+    for task in tasks:
+        if task.cancel():
+            running_tasks.append(task)
+        elif not task.cancelled():
+            task.exception()
+    await asyncio.gather(*running_tasks, return_exceptions=True)
+
+
+async def run_all(awaitables: Iterable[Awaitable[_Result]]) -> list[_Result]:
+    """Run awaitables concurrently. The first exception cancels the others and is raised unwrapped."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        await cancel_tasks(tasks)
+
+
+async def run_until_first(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Run coroutines until one ends, cancel the others, and raise its exception if it failed."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            if task.done():
+                task.result()
+    finally:
+        await cancel_tasks(tasks)
