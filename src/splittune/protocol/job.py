@@ -43,8 +43,9 @@ class JobSettings(TunableSettings, frozen=True, kw_only=True):
         if not 0 < self.max_activation < math.inf:
             raise InvalidInputError(f"max_activation={self.max_activation} must be positive and finite")
 
-    def build_manifest(self, tensors: tuple[TensorSpecification, ...]) -> BundleManifest:
+    def build_manifest(self) -> BundleManifest:
         """Return the part of these settings that devices receive."""
+        shapes = self.architecture.get_block_shapes(range(self.cut_layer))
         return BundleManifest(
             job_id=self.job_id,
             base_digest=self.base_digest,
@@ -53,7 +54,7 @@ class JobSettings(TunableSettings, frozen=True, kw_only=True):
             max_position_count=self.architecture.max_position_count,
             end_of_text_id=self.end_of_text_id,
             device=self.device,
-            tensors=tensors,
+            tensors=tuple(TensorSpecification(name, shape) for name, shape in shapes.items()),
         )
 
 
@@ -108,6 +109,11 @@ class JobDirectory:
         return self.path / "back.safetensors"
 
     @property
+    def position_weights_path(self) -> Path:
+        """Exists only for a model with learned positions."""
+        return self.path / "positions.safetensors"
+
+    @property
     def bundle_directory(self) -> Path:
         return self.path / "bundle"
 
@@ -138,7 +144,12 @@ class JobDirectory:
 
 def _check_manifest(settings: JobSettings, manifest: BundleManifest) -> None:
     # A server and a device that disagree on a value such as epsilon would train with wrong scalars.
-    expected = settings.build_manifest(manifest.tensors)
+    expected = settings.build_manifest()
+    if expected.tensors != manifest.tensors:
+        raise InvalidInputError(
+            f"cut_layer={settings.cut_layer} and [architecture] do not describe the device bundle's tensors; "
+            "restore them, or prepare a new job"
+        )
     for prefix, section, stored in (("device.", expected.device, manifest.device), ("", expected, manifest)):
         for name, value in msgspec.structs.asdict(section).items():
             if value != getattr(stored, name):

@@ -1,0 +1,149 @@
+"""Split a Hugging Face model into a job directory: settings, device bundle, back weights and secrets."""
+
+import argparse
+import json
+import re
+import tomllib
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from splittune.cli._values import parse_count
+from splittune.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from splittune.protocol.job import JobDirectory
+
+_SIZE_UNITS = {"mb": 10**6, "gb": 10**9, "mib": 2**20, "gib": 2**30}
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--model", required=True, help="Hugging Face name or directory of a GPT-NeoX, OPT or Llama model"
+    )
+    parser.add_argument("--job-directory", type=Path, required=True, help="a new or empty directory")
+    parser.add_argument("--cut-layer", type=parse_count, default=2, help="number of blocks on each device")
+    parser.add_argument("--vocabulary-size", type=parse_count, help="trim the vocabulary to this many tokens")
+    parser.add_argument(
+        "--text",
+        type=Path,
+        action="append",
+        metavar="FILE",
+        help="sample notes that decide which tokens --vocabulary-size keeps; repeatable",
+    )
+    parser.add_argument(
+        "--device-memory",
+        type=_parse_size_bytes,
+        metavar="SIZE",
+        help="refuse a cut that needs more memory on a device, such as 2GB or 512MiB",
+    )
+    parser.add_argument("--token-budget", type=parse_count, help="the job ends after this many tokens")
+    parser.add_argument(
+        "--settings", type=Path, metavar="FILE", help="TOML file with [training], [device] or [pool] values"
+    )
+    parser.add_argument(
+        "--set",
+        dest="assignments",
+        type=_parse_assignment,
+        action="append",
+        metavar="SECTION.NAME=VALUE",
+        help="one setting, such as device.epsilon=0.002; repeatable; takes precedence over --settings",
+    )
+    parser.add_argument(
+        "--previous-job-directory",
+        type=Path,
+        help="reuse this job's settings and secrets, so that its devices need not enroll again",
+    )
+    parser.add_argument("--json", action="store_true", help="print the summary as JSON")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.notes.reader import read_notes
+    from splittune.protocol.job import JobDirectory
+
+    if arguments.text and arguments.vocabulary_size is None:
+        raise InvalidInputError("--text has no effect without --vocabulary-size")
+    texts = [note.text for path in arguments.text or () for note in read_notes(path)]
+    overrides = _collect_overrides(arguments)
+
+    from splittune.preparation.prepare import PrepareOptions, prepare_job
+
+    options = PrepareOptions(
+        model=arguments.model,
+        cut_layer=arguments.cut_layer,
+        vocabulary_size=arguments.vocabulary_size,
+        texts=texts,
+        overrides=overrides,
+        device_memory_bytes=arguments.device_memory,
+        previous_job=arguments.previous_job_directory and JobDirectory(arguments.previous_job_directory),
+    )
+    _print_summary(prepare_job(options, arguments.job_directory), as_json=arguments.json)
+    return 0
+
+
+def _parse_size_bytes(text: str) -> int:
+    match = re.fullmatch(rf"(\d+(?:\.\d+)?) ?({'|'.join(_SIZE_UNITS)})", text.lower())
+    if match is None:
+        raise argparse.ArgumentTypeError(f"{text!r} must be a number followed by MB, GB, MiB or GiB")
+    return round(float(match[1]) * _SIZE_UNITS[match[2]])
+
+
+def _parse_assignment(text: str) -> tuple[str, str, object]:
+    match = re.fullmatch(r"(\w+)\.(\w+)=(.+)", text)
+    if match is None:
+        raise argparse.ArgumentTypeError(f"{text!r} must have the form SECTION.NAME=VALUE")
+    try:
+        return match[1], match[2], tomllib.loads(f"value = {match[3]}")["value"]
+    except tomllib.TOMLDecodeError:
+        return match[1], match[2], match[3]  # A string needs no quotes.
+
+
+def _collect_overrides(arguments: argparse.Namespace) -> dict[str, Any]:
+    from splittune.protocol.job import read_toml
+
+    overrides = read_toml(arguments.settings) if arguments.settings else {}
+    for name, value in overrides.items():
+        if not isinstance(value, dict):
+            raise InvalidInputError(f"{arguments.settings}: {name} must be in [training], [device] or [pool]")
+    for section, name, value in arguments.assignments or ():
+        overrides.setdefault(section, {})[name] = value
+    if arguments.token_budget is not None:
+        overrides.setdefault("training", {})["token_budget"] = arguments.token_budget
+    return overrides
+
+
+def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
+    import msgspec
+
+    from splittune.preparation.device_cost import count_parameters, estimate_device_cost
+
+    settings = job.load_settings()
+    architecture = settings.architecture
+    cost = estimate_device_cost(architecture, settings.cut_layer, settings.device)
+    back_parameter_count = count_parameters(architecture.get_back_shapes(settings.cut_layer))
+    bundle_bytes = sum(path.stat().st_size for path in job.bundle_directory.iterdir())
+    if as_json:
+        summary = {
+            "job_id": settings.job_id,
+            "cut_layer": settings.cut_layer,
+            "vocabulary_size": architecture.vocabulary_size,
+            "token_budget": settings.training.token_budget,
+            "back_parameter_count": back_parameter_count,
+            "bundle_bytes": bundle_bytes,
+            "device": msgspec.to_builtins(cost),
+        }
+        print(json.dumps(summary))
+        return
+    print(
+        f"Prepared job {settings.job_id} in {job.path}\n"
+        f"  Budget          {settings.training.token_budget:,} tokens\n"
+        f"  Vocabulary      {architecture.vocabulary_size:,} tokens\n"
+        f"  Back            {architecture.layer_count - settings.cut_layer} of {architecture.layer_count} "
+        f"blocks and the head, {back_parameter_count / 1e6:,.1f}M parameters\n"
+        f"  Front           {settings.cut_layer} of {architecture.layer_count} blocks, "
+        f"{cost.trainable_parameter_count / 1e6:,.1f}M parameters, {bundle_bytes / 1e6:,.0f} MB to download\n"
+        f"  Device memory   about {cost.memory_bytes / 1e6:,.0f} MB\n"
+        f"  Device compute  {cost.step_flop_count / 1e9:,.2f} GFLOP per step of "
+        f"{settings.device.mean_step_tokens} tokens\n"
+        f"  Device upload   {cost.mean_upload_bytes / 1e3:,.0f} kB per step, "
+        f"at most {cost.max_upload_bytes / 1e3:,.0f} kB"
+    )

@@ -1,0 +1,46 @@
+"""The canonical base weights as a job directory stores them."""
+
+import numpy as np
+import torch
+from safetensors.torch import load_file, save_file
+from torch import Tensor
+
+from splittune.model.transformer import Weights
+from splittune.protocol.architecture import Architecture
+from splittune.protocol.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME
+from splittune.protocol.job import JobDirectory
+
+
+def save_base_weights(
+    job: JobDirectory, architecture: Architecture, cut_layer: int, weights: Weights
+) -> None:
+    """Write the unsplit model's weights. The bundle directory must exist."""
+    names_by_path = {
+        job.bundle_directory / WEIGHTS_FILE_NAME: list(architecture.get_block_shapes(range(cut_layer))),
+        job.back_weights_path: list(architecture.get_back_shapes(cut_layer)),
+    }
+    if architecture.has_learned_positions:
+        names_by_path[job.position_weights_path] = ["position_embedding.weight"]
+    for path, names in names_by_path.items():
+        save_file({name: weights[name].contiguous() for name in names}, path)
+
+    embedding = weights["embedding.weight"]
+    if torch.equal(embedding.half().float(), embedding):
+        embedding = embedding.half()
+    np.save(job.bundle_directory / EMBEDDING_FILE_NAME, embedding.numpy())
+
+
+def load_front_weights(job: JobDirectory) -> dict[str, Tensor]:
+    """Return the float32 embeddings and the base front's blocks."""
+    weights = load_file(job.bundle_directory / WEIGHTS_FILE_NAME)
+    weights["embedding.weight"] = torch.from_numpy(
+        np.load(job.bundle_directory / EMBEDDING_FILE_NAME)
+    ).float()
+    if job.load_settings().architecture.has_learned_positions:
+        weights |= load_file(job.position_weights_path)
+    return weights
+
+
+def load_base_weights(job: JobDirectory) -> dict[str, Tensor]:
+    """Return all float32 weights of the unsplit model at version 0."""
+    return load_front_weights(job) | load_file(job.back_weights_path)
