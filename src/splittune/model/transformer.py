@@ -112,7 +112,7 @@ class TorchOperations:
 
     def apply_attention(self, projections: Tensor) -> Tensor:
         head_count, group_count = self.architecture.head_count, self.architecture.key_value_head_count
-        heads = projections.unflatten(1, (head_count + 2 * group_count, self.architecture.head_size))
+        heads = torch.unflatten(projections, 1, (head_count + 2 * group_count, self.architecture.head_size))
         heads = heads.transpose(0, 1).unsqueeze(0)  # [1, heads, token_count, head_size]
         query, key = self._rotate_heads(heads[:, :head_count]), heads[:, head_count:-group_count]
         key, value = self._rotate_heads(key), heads[:, -group_count:]

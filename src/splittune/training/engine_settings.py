@@ -1,0 +1,54 @@
+"""The configuration of an `Engine`."""
+
+from dataclasses import dataclass, field
+from typing import Literal, Self
+
+import torch
+
+from splittune.protocol.architecture import Architecture
+from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.job import JobSettings
+from splittune.protocol.training_settings import TrainingSettings
+
+Precision = Literal["auto", "float32", "bfloat16"]
+
+
+def select_gemm_dtype(precision: Precision) -> torch.dtype:
+    """Return the input type of matrix products; "auto" selects bfloat16 on CPUs with native support."""
+    if precision == "auto":
+        return torch.bfloat16 if torch.cpu.get_capabilities().get("avx512_bf16") else torch.float32
+    return torch.bfloat16 if precision == "bfloat16" else torch.float32
+
+
+@dataclass(frozen=True, kw_only=True)
+class EngineSettings:
+    architecture: Architecture
+    cut_layer: int
+    epsilon: float  # The size of the devices' perturbation.
+    training: TrainingSettings = field(default_factory=TrainingSettings)
+    precision: Precision = "auto"
+    thread_count: int = 1
+
+    def __post_init__(self) -> None:
+        if self.thread_count < 1:
+            raise InvalidInputError(f"thread_count={self.thread_count} must be at least 1")
+
+    @classmethod
+    def from_job(cls, job: JobSettings, thread_count: int) -> Self:
+        return cls(
+            architecture=job.architecture,
+            cut_layer=job.cut_layer,
+            epsilon=job.device.epsilon,
+            training=job.training,
+            precision=job.pool.precision,
+            thread_count=thread_count,
+        )
+
+    @property
+    def gemm_dtype(self) -> torch.dtype:
+        return select_gemm_dtype(self.precision)
+
+    @property
+    def gradient_dtype(self) -> torch.dtype:
+        """The type in which gradients are sent; it does not depend on the CPU."""
+        return torch.float32 if self.precision == "float32" else torch.bfloat16

@@ -1,0 +1,74 @@
+"""The partition of the back's weights into tiles, the unit of gradient exchange and optimization."""
+
+import math
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+
+from splittune.model.transformer import Weights
+from splittune.protocol.architecture import WeightShapes
+from splittune.protocol.errors import InvalidInputError
+from splittune.training.optimizer import TileKind
+
+TILE_SIDE = 512
+VECTORS_NAME = "vectors"  # A one-row matrix that concatenates all biases and norm weights.
+
+
+@dataclass(frozen=True)
+class Tile:
+    kind: TileKind
+    matrix_name: str
+    rows: slice
+    columns: slice
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.rows.stop - self.rows.start, self.columns.stop - self.columns.start
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+
+def build_tiles(shapes: WeightShapes) -> list[Tile]:
+    """Return the tiles of the weights with shapes, in the order in which a backward pass finishes them."""
+    tiles = [
+        Tile(TileKind.HEAD if name == "head.weight" else TileKind.MATRIX, name, rows, columns)
+        for name, shape in reversed(shapes.items())
+        if len(shape) == 2
+        for rows in _split_range(shape[0], TILE_SIDE)
+        for columns in _split_range(shape[1], TILE_SIDE)
+    ]
+    vector_size = sum(shape[0] for shape in shapes.values() if len(shape) == 1)
+    return tiles + [
+        Tile(TileKind.VECTOR, VECTORS_NAME, slice(0, 1), columns)
+        for columns in _split_range(vector_size, TILE_SIDE**2)
+    ]
+
+
+def _split_range(size: int, max_part_size: int) -> list[slice]:
+    return [slice(start, min(size, start + max_part_size)) for start in range(0, size, max_part_size)]
+
+
+class TiledTensors:
+    """Float32 weights or gradients, initially zero, addressable by canonical name and by tile."""
+
+    def __init__(self, shapes: WeightShapes) -> None:
+        vector_sizes = {name: shape[0] for name, shape in shapes.items() if len(shape) == 1}
+        self.vectors = torch.zeros(sum(vector_sizes.values()))
+        views = dict(zip(vector_sizes, torch.split(self.vectors, list(vector_sizes.values())), strict=True))
+        self.by_name = {name: views[name] if name in views else torch.zeros(shapes[name]) for name in shapes}
+
+    def get_tile(self, tile: Tile) -> Tensor:
+        """Return a writable view with the tile's shape."""
+        matrix = self.vectors[None] if tile.kind is TileKind.VECTOR else self.by_name[tile.matrix_name]
+        return matrix[tile.rows, tile.columns]
+
+    def load_tensors(self, source: Weights) -> None:
+        """Copy each tensor from source, which may contain further tensors."""
+        for name, tensor in self.by_name.items():
+            shape = tuple(source[name].shape) if name in source else None
+            if shape != tuple(tensor.shape):
+                raise InvalidInputError(f"weight {name} has shape={shape}, expected {tuple(tensor.shape)}")
+            tensor.copy_(source[name].detach())

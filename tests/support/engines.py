@@ -1,0 +1,126 @@
+"""Small random models and steps, and a float64 autograd reference for the engine."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from splittune.model.transformer import TorchOperations, Weights, build_positions, run_back
+from splittune.protocol.architecture import ActivationKind, Architecture, NormKind
+from splittune.protocol.messages import StepPayload
+from splittune.protocol.ports import Buffer, RoundProgress, StepScore
+from splittune.training.engine import Engine
+from splittune.training.engine_settings import EngineSettings
+from splittune.training.gradients import sum_gradients
+from splittune.training.tiles import TiledTensors
+
+PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)
+
+_NEOX = Architecture(
+    vocabulary_size=600,
+    hidden_size=64,
+    layer_count=3,
+    head_count=4,
+    key_value_head_count=4,
+    head_size=16,
+    mlp_size=128,
+    max_position_count=512,
+    has_parallel_residual=True,
+    rotary_frequencies=(1.0, 0.01),
+)
+# The sizes include ones that are not multiples of a vector register's width, and ones above a tile's side.
+ARCHITECTURES = {
+    "neox": _NEOX,
+    "neox_tanh": msgspec.structs.replace(
+        _NEOX, activation_kind=ActivationKind.GELU_TANH, has_parallel_residual=False, head_size=80
+    ),
+    "opt": msgspec.structs.replace(
+        _NEOX,
+        vocabulary_size=77,
+        hidden_size=40,
+        head_size=10,
+        mlp_size=531,
+        activation_kind=ActivationKind.RELU,
+        has_parallel_residual=False,
+        rotary_frequencies=(),
+    ),
+    "llama": msgspec.structs.replace(
+        _NEOX,
+        hidden_size=48,
+        key_value_head_count=2,
+        head_size=12,
+        mlp_size=300,
+        norm_kind=NormKind.RMS,
+        activation_kind=ActivationKind.SILU,
+        has_gated_mlp=True,
+        has_attention_bias=False,
+        has_mlp_bias=False,
+        has_parallel_residual=False,
+        rotary_frequencies=tuple(0.3**index for index in range(6)),
+    ),
+}
+
+
+def build_settings(family: str = "neox", **overrides) -> EngineSettings:
+    defaults = {"architecture": ARCHITECTURES[family], "cut_layer": 1, "epsilon": 0.01, "thread_count": 2}
+    return EngineSettings(**defaults | overrides)
+
+
+def generate_weights(architecture: Architecture, seed: int = 0) -> dict[str, Tensor]:
+    generator = torch.Generator().manual_seed(seed)
+    return {
+        name: torch.randn(shape, generator=generator) * (shape[1] ** -0.5 if len(shape) == 2 else 0.2)
+        + name.endswith("norm.weight")
+        for name, shape in architecture.get_weight_shapes().items()
+    }
+
+
+def generate_payloads(
+    architecture: Architecture, step_count: int, seed: int = 0, max_note_length: int = 24
+) -> list[StepPayload]:
+    rng, payloads = np.random.default_rng(seed), []
+    for _ in range(step_count):
+        note_lengths = rng.integers(1, max_note_length + 1, rng.integers(1, 4))
+        center, direction = rng.normal(size=(2, note_lengths.sum(), architecture.hidden_size))
+        payloads.append(
+            StepPayload(
+                note_lengths=note_lengths.astype("<u2").tobytes(),
+                labels=rng.integers(architecture.vocabulary_size, size=len(center)).astype("<i4").tobytes(),
+                plus=(center + 0.05 * direction).astype("<f2").tobytes(),
+                minus=(center - 0.05 * direction).astype("<f2").tobytes(),
+            )
+        )
+    return payloads
+
+
+def compute_round(engine: Engine, payloads: Sequence[StepPayload]) -> tuple[list[StepScore], Weights]:
+    """Return the engine's scores, and its gradient by weight name."""
+    emitted: list[tuple[int, Buffer]] = []
+    scores = engine.compute_steps(payloads, lambda *arguments: emitted.append(arguments))
+    assert sorted(tile_index for tile_index, _ in emitted) == list(range(len(engine.tiles)))
+    gradients = TiledTensors(engine.settings.architecture.get_back_shapes(engine.settings.cut_layer))
+    for tile_index, gradient in emitted:
+        tile = engine.tiles[tile_index]
+        gradients.get_tile(tile).copy_(sum_gradients([gradient], tile.shape))
+    return scores, gradients.by_name
+
+
+def compute_reference(
+    settings: EngineSettings, weights: Weights, payloads: Sequence[StepPayload]
+) -> tuple[list[StepScore], Weights]:
+    """Return the same as compute_round, from autograd in float64 on one step at a time."""
+    names = settings.architecture.get_back_shapes(settings.cut_layer)
+    leaves, scores = {name: weights[name].double().requires_grad_() for name in names}, []
+    for payload in payloads:
+        positions = build_positions(np.frombuffer(payload.note_lengths, "<u2").tolist())
+        operations = TorchOperations(settings.architecture, leaves, positions, torch.float64)
+        labels, losses = torch.tensor(np.frombuffer(payload.labels, "<i4")).long(), []
+        for data in (payload.plus, payload.minus):
+            hidden = torch.tensor(np.frombuffer(data, "<f2")).double().view(len(labels), -1)
+            losses.append(functional.cross_entropy(run_back(operations, hidden, settings.cut_layer), labels))
+        (losses[0] * len(labels)).backward()
+        scores.append(StepScore((losses[0] - losses[1]).item() / (2 * settings.epsilon), losses[0].item()))
+    return scores, {name: leaf.grad.float() for name, leaf in leaves.items()}

@@ -1,0 +1,122 @@
+import math
+import threading
+from concurrent.futures import CancelledError
+from contextlib import closing
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+
+from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.ports import NonFiniteStepsError
+from splittune.training.engine import Engine
+from tests.support.engines import (
+    ARCHITECTURES,
+    PROGRESS,
+    build_settings,
+    compute_reference,
+    compute_round,
+    generate_payloads,
+    generate_weights,
+)
+
+
+def open_engine(family="neox", **overrides):
+    return closing(Engine(build_settings(family, **overrides), generate_weights(ARCHITECTURES[family])))
+
+
+@pytest.mark.parametrize("family", ARCHITECTURES)
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.1)])
+def test_round_matches_autograd(family, precision, tolerance):
+    payloads = generate_payloads(ARCHITECTURES[family], 30)
+    payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
+    with open_engine(family, precision=precision) as engine:
+        scores, gradients = compute_round(engine, payloads)
+    expected_scores, expected_gradients = compute_reference(engine.settings, engine.weights, payloads)
+
+    for score, expected in zip(scores, expected_scores, strict=True):
+        assert score.loss == pytest.approx(expected.loss, abs=tolerance)
+        assert score.scalar == pytest.approx(expected.scalar, abs=10 * tolerance)
+        assert score.scalar == float(np.float32(score.scalar))
+    for name, expected in expected_gradients.items():
+        assert (gradients[name] - expected).norm() <= tolerance * expected.norm(), name
+
+
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+def test_plus_and_minus_take_the_same_numerical_path(precision):
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    swapped = [msgspec.structs.replace(step, plus=step.minus, minus=step.plus) for step in payloads]
+    with open_engine(precision=precision) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+        assert [-score.scalar for score in compute_round(engine, swapped)[0]] == scalars
+
+
+@pytest.mark.parametrize("field", ["plus", "minus"])
+@pytest.mark.parametrize("value", [math.nan, math.inf])
+def test_non_finite_steps_are_identified_and_leave_no_trace(field, value):
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    corrupted = list(payloads)
+    for index in (3, 4, 17):
+        data = getattr(payloads[index], field)[:-2] + np.float16(value).tobytes()
+        corrupted[index] = msgspec.structs.replace(payloads[index], **{field: data})
+    emitted = []
+    with open_engine(precision="float32") as engine:
+        expected_scores, expected_gradients = compute_round(engine, payloads[:11])
+        with pytest.raises(NonFiniteStepsError) as raised:
+            engine.compute_steps(corrupted, lambda _, gradient: emitted.append(gradient))
+        scores, gradients = compute_round(engine, payloads[:11])
+
+    assert list(raised.value.step_indexes) == [3, 4, 17]
+    assert all(np.isfinite(np.frombuffer(gradient, np.float32)).all() for gradient in emitted)
+    assert scores == expected_scores
+    assert all(torch.equal(gradients[name], expected) for name, expected in expected_gradients.items())
+
+
+def test_round_without_steps_has_zero_gradient():
+    with open_engine() as engine:
+        compute_round(engine, generate_payloads(ARCHITECTURES["neox"], 3))
+        scores, gradients = compute_round(engine, [])
+    assert scores == []
+    assert not any(gradient.any() for gradient in gradients.values())
+
+
+def test_cancelled_computation_raises():
+    cancellation = threading.Event()
+    cancellation.set()
+    with open_engine() as engine, pytest.raises(CancelledError):
+        engine.compute_steps(generate_payloads(ARCHITECTURES["neox"], 3), lambda *_: None, cancellation)
+
+
+def test_training_lowers_loss_and_imported_tiles_reproduce_the_engine():
+    payloads, states = generate_payloads(ARCHITECTURES["neox"], 5), {}
+    with open_engine() as engine, open_engine() as replica:
+        losses = [
+            sum(score.loss for score in engine.train_round(payloads, states, PROGRESS)) for _ in range(4)
+        ]
+        assert losses == sorted(set(losses), reverse=True)
+        assert replica.compute_digest() != engine.compute_digest()
+
+        for tile_index in range(len(engine.tiles)):
+            replica.import_tile(tile_index, bytes(engine.export_tile(tile_index)))
+
+        assert replica.compute_digest() == engine.compute_digest()
+        assert compute_round(replica, payloads)[0] == compute_round(engine, payloads)[0]
+
+
+def test_agreement_samples_correlate_with_scalars():
+    with open_engine(precision="float32") as engine:
+        for seed in range(8):
+            compute_round(engine, generate_payloads(ARCHITECTURES["neox"], 4, seed))
+        assert np.corrcoef(np.array(engine.take_agreement_samples()).T)[0, 1] > 0.95
+        assert engine.take_agreement_samples() == []
+
+
+def test_wrong_sizes_are_rejected():
+    with pytest.raises(InvalidInputError, match=r"blocks\.1\.attention_norm\.weight has shape=\(40,\)"):
+        Engine(build_settings("neox"), generate_weights(ARCHITECTURES["opt"]))
+    with open_engine() as engine:
+        with pytest.raises(InvalidInputError, match="tile_index=0"):
+            engine.import_tile(0, bytes(8))
+        with pytest.raises(InvalidInputError, match="gradient of 8 bytes"):
+            engine.reduce_tile(0, [bytes(8)], b"", PROGRESS)
