@@ -1,0 +1,1 @@
+"""Comparison of the service with ordinary full training."""

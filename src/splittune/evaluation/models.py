@@ -1,0 +1,30 @@
+"""Scores models that are stored on disk."""
+
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+from splittune.model.families import read_architecture
+from splittune.model.job_weights import load_base_weights
+from splittune.model.scoring import NoteScorer, NoteTotals
+from splittune.notes.packer import NoteTokenizer
+from splittune.preparation import source_model
+from splittune.protocol.bundle import TOKENIZER_FILE_NAME
+from splittune.protocol.job import JobDirectory
+
+
+def score_base_model(job: JobDirectory, texts: Sequence[str]) -> NoteTotals:
+    """Score the job's model before training."""
+    return NoteScorer.from_job(job, texts).compute_totals(load_base_weights(job))
+
+
+def score_exported_model(model: str, texts: Sequence[str]) -> NoteTotals:
+    """Score model, a Hugging Face name or a directory, with its own tokenizer."""
+    architecture = read_architecture(source_model.load_config(model))
+    source = source_model.load_tokenizer(model, vocabulary_size=None, texts=())
+    with tempfile.TemporaryDirectory() as directory:
+        tokenizer_path = Path(directory) / TOKENIZER_FILE_NAME
+        source.tokenizer.save(str(tokenizer_path))
+        tokenizer = NoteTokenizer(tokenizer_path, source.get_special_token_id("eos_token"))
+    weights = source_model.load_weights(model, original_ids=None)
+    return NoteScorer(architecture, tokenizer, texts).compute_totals(weights)
