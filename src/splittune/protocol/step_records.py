@@ -11,7 +11,8 @@ STEP_RECORD_DTYPE = np.dtype(
         ("step_number", "<u8"),
         ("previous_step_number", "<u8"),  # The same device's preceding step; 0 for its first.
         ("device_key", "<u8"),
-        ("scored_version", "<u8"),
+        ("scored_version", "<u4"),
+        ("member_rank", "<u4"),  # The rank that computed the step.
         ("sequence", "<u4"),
         ("scalar", "<f4"),
         ("loss", "<f4"),

@@ -118,5 +118,7 @@ def build_sessions(plan: RoundPlan, encoded_scores: Sequence[bytes], ledger: Led
     records["step_number"] = ledger.step_count + 1 + np.arange(len(steps))
     records["previous_step_number"] = ledger.get_sessions(steps["device_key"])["record"]["step_number"]
     records["scored_version"] = ledger.version
+    admitted_counts = [np.count_nonzero(verdicts == Verdict.ADMITTED.value) for verdicts in plan.verdicts]
+    records["member_rank"] = np.repeat(np.arange(len(admitted_counts)), admitted_counts)
     records["staleness"] = ledger.version - steps["ticket_version"]
     return sessions.tobytes()

@@ -45,7 +45,7 @@ async def open_pool(
     ):
         raise PoolMismatchError(
             f"the metadata store is behind this server's log: it has epoch={record.epoch}, "
-            f"version={record.version} and step_count={record.step_count}, as after a restore from an old backup"
+            f"version={record.version} and step_count={record.step_count}, as in an old backup"
         )
     if disk_pool_id is None:
         await log.write_pool_id(record.pool_id)

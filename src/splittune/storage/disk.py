@@ -81,3 +81,11 @@ class DirectoryDisk:
         if key not in self._executors:
             self._executors[key] = ThreadPoolExecutor(1, thread_name_prefix="disk")
         return await asyncio.get_running_loop().run_in_executor(self._executors[key], call)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
