@@ -1,1 +1,9 @@
-"""The handheld client. Imports no PyTorch."""
+"""The handheld client. Imports no PyTorch. Start at `Device`."""
+
+from splittune.device.client import RejectedError
+from splittune.device.device import Device
+from splittune.device.options import DeviceOptions
+from splittune.device.runtime import FrontRuntime
+from splittune.device.session import StepResult, StepStatus
+
+__all__ = ["Device", "DeviceOptions", "FrontRuntime", "RejectedError", "StepResult", "StepStatus"]

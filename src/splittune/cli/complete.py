@@ -1,0 +1,52 @@
+"""Complete a note with a device's own front and the pool's pinned or latest checkpoint."""
+
+import argparse
+import json
+import logging
+import tempfile
+from pathlib import Path
+
+from splittune.cli._device_arguments import add_device_arguments
+from splittune.cli._values import parse_count, parse_positive_number
+
+logger = logging.getLogger(__name__)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("text", help="the beginning of a note")
+    add_device_arguments(parser)
+    parser.add_argument(
+        "--data-directory", type=Path, help="the device's state (default: rebuild it from the pool's history)"
+    )
+    parser.add_argument("--max-tokens", type=parse_count, default=32, help="longest continuation")
+    parser.add_argument(
+        "--timeout-seconds", type=parse_positive_number, default=60.0, help="how long to wait for the pool"
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    completion = _complete_text(arguments)
+    if arguments.json:
+        print(json.dumps({"text": arguments.text, "completion": completion}))
+    else:
+        print(arguments.text + completion)
+    return 0
+
+
+def _complete_text(arguments: argparse.Namespace) -> str:
+    from splittune.device import Device, FrontRuntime
+    from splittune.device.files import DirectoryLockedError
+
+    runtime = FrontRuntime(arguments.bundle_directory) if arguments.bundle_directory else None
+
+    def run_device(data_directory: Path) -> str:
+        with Device(arguments.url, arguments.credential, data_directory, runtime=runtime) as device:
+            return device.complete(arguments.text, arguments.max_tokens, arguments.timeout_seconds)
+
+    if arguments.data_directory is not None:
+        try:
+            return run_device(arguments.data_directory)
+        except DirectoryLockedError as error:
+            logger.info("%s; rebuilding its front from the pool's history", error)
+    with tempfile.TemporaryDirectory(prefix="splittune-complete-") as temporary_directory:
+        return run_device(Path(temporary_directory))

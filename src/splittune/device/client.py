@@ -1,0 +1,200 @@
+"""Typed calls of the device API. Each makes one attempt, and never sleeps."""
+
+import logging
+import math
+import random
+import time
+from collections.abc import Sequence
+from http import HTTPStatus
+from typing import Any, NoReturn, TypeVar, cast
+
+import msgspec
+
+from splittune.device.options import DeviceOptions
+from splittune.device.recorder import EventRecorder
+from splittune.protocol.connection import (
+    ConnectionFailedError,
+    PoolConnection,
+    Response,
+    UntrustedServerError,
+)
+from splittune.protocol.credentials import Credential
+from splittune.protocol.errors import SplittuneError
+from splittune.protocol.events import Event, RefusalEvent, RejectionEvent, TimeoutEvent
+from splittune.protocol.messages import (
+    PROTOCOL_VERSION,
+    Ack,
+    BeginRequest,
+    Grant,
+    HistoryPage,
+    HistoryRequest,
+    JobDescription,
+    Prediction,
+    PredictRequest,
+    Refusal,
+    RefusalCause,
+    Rejection,
+    RejectionCause,
+)
+
+_MIN_BACKOFF_SECONDS = 0.1
+_MAX_BACKOFF_SECONDS = 5.0
+_RETRY_AFTER_JITTER = 0.25
+_TIMEOUT_RESPONSE_TIME_RATIO = 3
+_MAX_REQUEST_TIMEOUT_SECONDS = 600.0
+
+_Reply = TypeVar("_Reply")
+_REPLY_DECODER = msgspec.msgpack.Decoder(
+    Grant | Ack | HistoryPage | Prediction | JobDescription | Refusal | Rejection
+)
+
+logger = logging.getLogger(__name__)
+
+
+class RetryableError(SplittuneError):
+    """An attempt failed, and the next should start after delay_seconds."""
+
+    def __init__(self, message: str, delay_seconds: float, cause: RefusalCause | None = None) -> None:
+        super().__init__(message)
+        self.delay_seconds = delay_seconds
+        self.cause = cause
+
+
+class RejectedError(SplittuneError):
+    """The pool rejected a request, which cannot succeed unchanged."""
+
+    def __init__(self, message: str, cause: RejectionCause) -> None:
+        super().__init__(message)
+        self.cause = cause
+
+
+class DeviceClient:
+    """Every call raises RetryableError or RejectedError on failure, after recording an event."""
+
+    def __init__(
+        self, urls: Sequence[str], credential: Credential, recorder: EventRecorder, options: DeviceOptions
+    ) -> None:
+        self.connection = PoolConnection(urls, credential, tcp_segment_bytes=options.tcp_segment_bytes)
+        # The caller sets these: sequence and due_time label events; deadline (monotonic) caps timeouts.
+        self.sequence = 0
+        self.due_time = 0.0
+        self.deadline = math.inf
+        # These describe the latest request.
+        self.request_name = ""
+        self.request_url = ""
+        self.sent_time = 0.0
+        self._recorder = recorder
+        self._min_timeout_seconds = options.min_request_timeout_seconds
+        self._response_seconds: dict[str, float] = {}  # Latest wait, by request name.
+        self._backoff_seconds = _MIN_BACKOFF_SECONDS
+        self._untrusted_urls: set[str] = set()
+
+    def get_job(self) -> JobDescription:
+        job = self._decode_reply(self._send_request("job"), JobDescription)
+        if job.protocol_version != PROTOCOL_VERSION:
+            raise SplittuneError(
+                f"the pool has protocol_version={job.protocol_version}; expected {PROTOCOL_VERSION}"
+            )
+        self.connection.add_urls(job.server_urls)
+        return job
+
+    def read_bundle_range(self, name: str, start: int, end: int) -> bytes:
+        """Return bytes start to end - 1 of a bundle file."""
+        response = self._send_request(f"bundle/{name}", headers={"Range": f"bytes={start}-{end - 1}"})
+        if response.status != HTTPStatus.PARTIAL_CONTENT or len(response.body) != end - start:
+            return self._decode_reply(response, bytes)  # Raises: no reply has this type.
+        self._record_success()
+        return response.body
+
+    def begin_step(self, request: BeginRequest) -> Grant | Ack:
+        response = self._send_request("begin", msgspec.msgpack.encode(request))
+        return cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
+
+    def submit_step(self, encoded_request: bytes) -> Ack:
+        return self._decode_reply(self._send_request("submit", encoded_request), Ack)
+
+    def read_history(self, request: HistoryRequest) -> HistoryPage:
+        return self._decode_reply(self._send_request("history", msgspec.msgpack.encode(request)), HistoryPage)
+
+    def predict_token(self, request: PredictRequest) -> Prediction:
+        return self._decode_reply(self._send_request("predict", msgspec.msgpack.encode(request)), Prediction)
+
+    def raise_with_backoff(self, message: str) -> NoReturn:
+        """Raise RetryableError with a jittered delay that doubles with each consecutive failure."""
+        delay_seconds = self._backoff_seconds
+        self._backoff_seconds = min(2 * delay_seconds, _MAX_BACKOFF_SECONDS)
+        if delay_seconds < self._backoff_seconds == _MAX_BACKOFF_SECONDS:
+            logger.warning("Offline, and retrying until the pool answers: %s", message)
+        raise RetryableError(message, delay_seconds * random.random())
+
+    def _send_request(
+        self, name: str, body: bytes | None = None, headers: dict[str, str] | None = None
+    ) -> Response:
+        self.request_name, self.request_url, self.sent_time = name, self.connection.url, time.time()
+        start_time = time.monotonic()
+        timeout_seconds = min(
+            max(
+                self._min_timeout_seconds, _TIMEOUT_RESPONSE_TIME_RATIO * self._response_seconds.get(name, 0)
+            ),
+            max(self.deadline - start_time, _MIN_BACKOFF_SECONDS),
+            _MAX_REQUEST_TIMEOUT_SECONDS,
+        )
+        method = "GET" if body is None else "POST"
+        try:
+            return self.connection.send_request(
+                method, f"/v1/{name}", body, timeout_seconds=timeout_seconds, headers=headers
+            )
+        except ConnectionFailedError as error:
+            self._record_failure(TimeoutEvent, message=str(error))
+            if isinstance(error, UntrustedServerError):
+                self._untrusted_urls.add(self.request_url)
+                if self._untrusted_urls.issuperset(self.connection.urls):
+                    raise
+            self.raise_with_backoff(str(error))
+        finally:
+            # A timeout counts as a response time, so the timeout grows until it covers a large model's round.
+            self._response_seconds[name] = time.monotonic() - start_time
+
+    def _decode_reply(self, response: Response, *expected_types: type[_Reply]) -> _Reply:
+        try:
+            reply = _REPLY_DECODER.decode(response.body)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            reply = None
+        if isinstance(reply, expected_types):
+            self._record_success()
+            return reply
+        source = f"{self.request_url}/v1/{self.request_name}"
+        if isinstance(reply, Refusal):
+            self._record_failure(
+                RefusalEvent, cause=reply.cause, retry_after_seconds=reply.retry_after_seconds
+            )
+            if reply.cause is RefusalCause.UNAVAILABLE:
+                self.connection.fail_over()
+            delay_seconds = reply.retry_after_seconds * (1 + _RETRY_AFTER_JITTER * random.random())
+            raise RetryableError(f"{source} refused the request ({reply.cause})", delay_seconds, reply.cause)
+        if isinstance(reply, Rejection):
+            self._record_failure(RejectionEvent, cause=reply.cause, message=reply.message)
+            raise RejectedError(
+                f"{source} rejected the request ({reply.cause}): {reply.message}", reply.cause
+            )
+        message = f"{source} returned an unexpected body with status={response.status}"
+        self._record_failure(TimeoutEvent, message=message)
+        self.connection.fail_over()
+        self.raise_with_backoff(message)
+
+    def _record_success(self) -> None:
+        if self._backoff_seconds == _MAX_BACKOFF_SECONDS:
+            logger.info("Online again, through %s", self.request_url)
+        self._backoff_seconds = _MIN_BACKOFF_SECONDS
+        self._untrusted_urls.clear()
+
+    def _record_failure(self, event_type: type[Event], **fields: Any) -> None:
+        self._recorder.record_event(
+            event_type,
+            self.sequence,
+            request=self.request_name,
+            url=self.request_url,
+            due_time=self.due_time,
+            sent_time=self.sent_time,
+            **fields,
+        )

@@ -1,0 +1,284 @@
+"""The Python API of one handheld."""
+
+import contextlib
+import logging
+import math
+import os
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Self, TypeVar
+
+from splittune.device.client import DeviceClient, RejectedError, RetryableError
+from splittune.device.data_directory import DataDirectory
+from splittune.device.download import download_bundle
+from splittune.device.files import lock_directory
+from splittune.device.note_source import NoteSource, validate_text
+from splittune.device.options import DeviceOptions
+from splittune.device.recorder import EventRecorder
+from splittune.device.runtime import FrontRuntime
+from splittune.device.session import JobSession, StepResult, StepStatus
+from splittune.protocol.credentials import Credential, Role, read_credential
+from splittune.protocol.errors import InvalidInputError, SplittuneError
+from splittune.protocol.messages import RefusalCause, RejectionCause
+
+_FLAG_POLL_SECONDS = 0.1
+_JOB_POLL_SECONDS = 300.0
+_POLL_SECONDS = {StepStatus.IDLE: 1.0, StepStatus.FINISHED: 10.0}
+_STATUS_MESSAGES = {
+    StepStatus.ACKED: "Training",
+    StepStatus.IDLE: "Idle: no note is below the pass limit",
+    StepStatus.FINISHED: "Idle: the job's token budget is spent",
+    StepStatus.STOPPED: "Stopped",
+}
+
+_Result = TypeVar("_Result")
+
+logger = logging.getLogger(__name__)
+
+
+class Device:
+    """Trains a personal front on local notes, through a pool.
+
+        with Device("https://pool.example:8443", "credential.json", "state", notes="notes.txt") as device:
+            device.train(step_count=100)
+            print(device.complete("pallet damaged in"))
+
+    The constructor uses no network. The first call downloads the bundle and any acks that data_directory
+    lacks, and later calls follow the pool to a new job. Every method may be called from any thread;
+    `pause`, `resume` and `stop` also from a signal handler. A request that the device cannot correct, such
+    as one with a revoked credential, raises RejectedError.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        credential: Credential | str | os.PathLike[str],
+        data_directory: str | os.PathLike[str],
+        notes: str | os.PathLike[str] | Iterable[str] = (),
+        *,
+        runtime: FrontRuntime | None = None,
+        options: DeviceOptions | None = None,
+    ) -> None:
+        """notes is a list of texts or the path of a notes file. runtime replaces the bundle download."""
+        if not isinstance(credential, Credential):
+            credential = read_credential(Path(credential))
+        if credential.role is not Role.DEVICE:
+            raise InvalidInputError(f"credential has role={credential.role}; expected {Role.DEVICE}")
+        self._credential = credential
+        self._options = options or DeviceOptions()
+        self._directory = DataDirectory(Path(data_directory))
+        self._notes = NoteSource(notes)
+        self._lock = threading.RLock()  # Held during each attempt.
+        self._is_paused = self._is_stopped = self._is_closed = self._has_job_changed = False
+        self._next_job_poll_time = 0.0
+        self._session: JobSession | None = None
+        with contextlib.ExitStack() as resources:
+            resources.enter_context(lock_directory(self._directory.path))
+            self._recorder = EventRecorder(credential.id, self._options)
+            resources.callback(self._recorder.close)
+            urls = [urls] if isinstance(urls, str) else urls
+            self._client = DeviceClient(urls, credential, self._recorder, self._options)
+            resources.callback(self._client.connection.close)
+            if runtime is None and (job := self._directory.load_job()):
+                self._client.connection.add_urls(job.server_urls)
+                runtime = FrontRuntime(self._directory.get_bundle_directory(job.job_id))
+            if runtime is not None:
+                self._open_session(runtime)
+            resources.callback(self._close_session)
+            self._resources = resources.pop_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    @property
+    def job_id(self) -> str | None:
+        """The current job, or None before the first bundle is downloaded."""
+        session = self._session
+        return session.job_id if session else None
+
+    @property
+    def step_count(self) -> int:
+        """The number of this device's acked steps in the current job."""
+        with self._lock:
+            return self._session.get_state().front.step_count if self._session else 0
+
+    def compute_digest(self) -> str | None:
+        """Return the digest of the front, or None before the first bundle is downloaded."""
+        with self._lock:
+            return self._session.get_state().front.compute_digest() if self._session else None
+
+    def add_notes(self, texts: Iterable[str]) -> None:
+        """Train on texts too. They are kept in memory only, but their pass counts are durable."""
+        self._notes.add_texts(texts)
+
+    def run_step(self, due_time: float | None = None, timeout_seconds: float | None = None) -> StepResult:
+        """Take one step, retrying through refusals and failures. Blocks while the device is paused.
+
+        due_time (Unix seconds, default now) is only the start of the reported latency.
+        """
+        due_time = time.time() if due_time is None else due_time
+        deadline = _get_deadline(timeout_seconds)
+        while True:
+            self._wait_while(lambda: self._is_paused, deadline)
+            if self._is_stopped:
+                return StepResult(StepStatus.STOPPED)
+            if time.monotonic() >= deadline:
+                return StepResult(StepStatus.TIMED_OUT)
+            try:
+                result = self._run_attempt(
+                    lambda session: session.attempt_step(self._notes.get_texts()), due_time, deadline
+                )
+                if result.status is not StepStatus.IDLE or not self._poll_for_new_job():
+                    return result
+            except RetryableError as error:
+                if error.cause is RefusalCause.FINISHED:
+                    return StepResult(StepStatus.FINISHED)
+                self._sleep_until(min(time.monotonic() + error.delay_seconds, deadline))
+
+    def train(self, step_count: int | None = None, interval_seconds: float = 0.0) -> int:
+        """Start a step every interval_seconds, and return the number of steps acked.
+
+        With step_count, returns early if the notes or the job's budget are used up. Without it, waits
+        for new notes, a larger budget or a new job, and returns only after `stop`.
+        """
+        if step_count is not None and step_count < 0:
+            raise InvalidInputError(f"{step_count=} must not be negative")
+        if not 0 <= interval_seconds < math.inf:
+            raise InvalidInputError(f"{interval_seconds=} must be finite and not negative")
+        acked_count = 0
+        previous_status = None
+        next_step_time = 0.0
+        while acked_count != step_count:
+            self._sleep_until(next_step_time)
+            start_time = time.monotonic()
+            status = self.run_step().status
+            if status is not previous_status:
+                logger.info("%s (step_count=%d)", _STATUS_MESSAGES[status], self.step_count)
+            previous_status = status
+            if status is StepStatus.ACKED:
+                acked_count += 1
+            elif status is StepStatus.STOPPED or step_count is not None:
+                break
+            next_step_time = start_time + _POLL_SECONDS.get(status, interval_seconds)
+        return acked_count
+
+    def synchronize(self, timeout_seconds: float | None = 60.0) -> int:
+        """Download and apply the acks that the device lacks, without a new step. Returns `step_count`.
+
+        Raises SplittuneError if the pool does not answer in time. Works after `stop` too.
+        """
+        self._retry_operation(JobSession.restore_acks, _get_deadline(timeout_seconds))
+        return self.step_count
+
+    def complete(self, text: str, max_token_count: int = 32, timeout_seconds: float | None = 60.0) -> str:
+        """Return the greedy continuation of an unfinished note, using the device's own front.
+
+        The pool uses its pinned checkpoint, or its latest weights if none is pinned.
+        """
+        validate_text(text)
+        if max_token_count < 1:
+            raise InvalidInputError(f"{max_token_count=} must be positive")
+        deadline = _get_deadline(timeout_seconds)
+        return self._retry_operation(lambda session: session.complete_text(text, max_token_count), deadline)
+
+    def pause(self) -> None:
+        """Start no further attempt of a step until `resume`. An attempt in progress completes."""
+        self._is_paused = True
+
+    def resume(self) -> None:
+        self._is_paused = False
+
+    def stop(self) -> None:
+        """Make `train` and `run_step` return, now and in later calls. An attempt in progress completes."""
+        self._is_stopped = True
+
+    def close(self) -> None:
+        """Stop, record the front's digest in the event log, and release data_directory."""
+        self.stop()
+        with self._lock:
+            self._is_closed = True
+            self._resources.close()
+
+    def _retry_operation(self, operation: Callable[[JobSession], _Result], deadline: float) -> _Result:
+        due_time = time.time()
+        while True:
+            try:
+                return self._run_attempt(operation, due_time, deadline)
+            except RetryableError as error:
+                if time.monotonic() + error.delay_seconds >= deadline:
+                    raise SplittuneError(f"timed out waiting for the pool: {error}") from error
+                time.sleep(error.delay_seconds)
+
+    def _run_attempt(
+        self, operation: Callable[[JobSession], _Result], due_time: float, deadline: float
+    ) -> _Result:
+        with self._lock:
+            if self._is_closed:
+                raise SplittuneError("the device is closed")
+            client = self._client
+            client.sequence, client.due_time, client.deadline = self.step_count + 1, due_time, deadline
+            session = None if self._has_job_changed else self._session
+            if session is None:
+                session = self._follow_job()
+                client.sequence, self._has_job_changed = self.step_count + 1, False
+            try:
+                return operation(session)
+            except RejectedError as error:
+                if error.cause is not RejectionCause.WRONG_JOB:
+                    raise
+                self._has_job_changed = True
+                client.raise_with_backoff(str(error))
+
+    def _poll_for_new_job(self) -> bool:
+        """An idle device sends no step that a new job would reject, so it asks at intervals."""
+        if time.monotonic() >= self._next_job_poll_time:
+            self._next_job_poll_time = time.monotonic() + _JOB_POLL_SECONDS
+            with self._lock, contextlib.suppress(RetryableError):
+                self._has_job_changed = self._client.get_job().job_id != self.job_id
+        return self._has_job_changed
+
+    def _follow_job(self) -> JobSession:
+        """Return a session of the job that the pool runs now, downloading its bundle if needed."""
+        job = self._client.get_job()
+        if self._session is not None and self._session.job_id == job.job_id:
+            return self._session
+        bundle_directory = self._directory.get_bundle_directory(job.job_id)
+        download_bundle(self._client, job, bundle_directory)
+        runtime = FrontRuntime(bundle_directory)
+        self._directory.save_job(job)
+        self._close_session()
+        self._session = None  # Frees the old front before the new one is allocated.
+        return self._open_session(runtime)
+
+    def _open_session(self, runtime: FrontRuntime) -> JobSession:
+        directory = self._directory.get_state_directory(runtime.manifest.job_id)
+        self._session = JobSession(
+            directory, runtime, self._credential, self._client, self._recorder, self._options
+        )
+        logger.info("Opened job %s with step_count=%d", self.job_id, self.step_count)
+        return self._session
+
+    def _close_session(self) -> None:
+        if self._session is not None:
+            self._session.record_digest("exit")
+
+    def _sleep_until(self, deadline: float) -> None:
+        self._wait_while(lambda: True, deadline)
+
+    def _wait_while(self, condition: Callable[[], bool], deadline: float) -> None:
+        # Polls flags because threading.Event.set can deadlock in a signal handler.
+        while condition() and not self._is_stopped and (remaining := deadline - time.monotonic()) > 0:
+            time.sleep(min(remaining, _FLAG_POLL_SECONDS))
+
+
+def _get_deadline(timeout_seconds: float | None) -> float:
+    if timeout_seconds is None:
+        return math.inf
+    if math.isnan(timeout_seconds):
+        raise InvalidInputError(f"{timeout_seconds=} must be a number")
+    return time.monotonic() + timeout_seconds

@@ -1,0 +1,50 @@
+"""Downloads a job's bundle. A file gets its final name only when its checksum matches."""
+
+import hashlib
+import logging
+from pathlib import Path
+
+from splittune.device.client import DeviceClient
+from splittune.device.files import commit_file
+from splittune.protocol.bundle import BUNDLE_FILE_NAMES
+from splittune.protocol.errors import SplittuneError
+from splittune.protocol.messages import BundleFile, JobDescription
+
+RANGE_SIZE_BYTES = 2**20  # The most that a broken connection makes the device download again.
+
+logger = logging.getLogger(__name__)
+
+
+def find_missing_files(job: JobDescription, directory: Path) -> list[BundleFile]:
+    """Return the bundle files that directory lacks or holds with a wrong checksum."""
+    # Only known names become paths, so a job description cannot name a file outside directory.
+    files = [file for file in job.bundle_files if file.name in BUNDLE_FILE_NAMES]
+    return [file for file in files if not _has_checksum(directory / file.name, file.sha256)]
+
+
+def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) -> None:
+    """Download the missing files. After a RetryableError or a crash, the next call resumes."""
+    directory.mkdir(parents=True, exist_ok=True)
+    for file in find_missing_files(job, directory):
+        partial_path = directory / f"{file.name}.partial"
+        with partial_path.open("ab") as output:
+            resume_offset = output.tell()
+            logger.info("Downloading %s: bytes %d to %d", file.name, resume_offset, file.size_bytes)
+            for start in range(resume_offset, file.size_bytes, RANGE_SIZE_BYTES):
+                end = min(start + RANGE_SIZE_BYTES, file.size_bytes)
+                output.write(client.read_bundle_range(file.name, start, end))
+        if not _has_checksum(partial_path, file.sha256):
+            partial_path.unlink()
+            message = f"the download of {file.name} does not have sha256={file.sha256}"
+            # A power loss can damage a partial file, and the pool can change jobs during a download.
+            if resume_offset or client.get_job().job_id != job.job_id:
+                client.raise_with_backoff(message)
+            raise SplittuneError(f"{message}; check the job directory of {client.request_url}")
+        commit_file(partial_path, directory / file.name)
+
+
+def _has_checksum(path: Path, sha256: str) -> bool:
+    if not path.exists():
+        return False
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest() == sha256

@@ -1,0 +1,42 @@
+"""File operations that survive a power loss, and the lock on a device's data directory."""
+
+import fcntl
+import os
+from pathlib import Path
+from typing import BinaryIO
+
+from splittune.protocol.errors import SplittuneError
+
+
+class DirectoryLockedError(SplittuneError):
+    """Another `Device` has the data directory open."""
+
+
+def sync_path(path: Path) -> None:
+    """Flush a file's content, or a directory's entries, to the disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def commit_file(temporary_path: Path, path: Path) -> None:
+    """Rename temporary_path to path. After a power loss, path has either its old or its new content."""
+    sync_path(temporary_path)
+    temporary_path.replace(path)
+    sync_path(path.parent)
+
+
+def lock_directory(directory: Path) -> BinaryIO:
+    """Create and lock directory. Closing the returned file, or exiting the process, releases the lock."""
+    directory.mkdir(parents=True, exist_ok=True)
+    file = (directory / "lock").open("ab")
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        file.close()
+        raise DirectoryLockedError(
+            f"data_directory={directory} is in use by another device process"
+        ) from None
+    return file

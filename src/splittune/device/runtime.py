@@ -1,0 +1,70 @@
+"""The read-only part of a device: a bundle's graph, embedding and tokenizer."""
+
+import os
+from pathlib import Path
+
+import numpy as np
+import numpy.typing as npt
+import onnxruntime  # type: ignore[import-untyped]
+
+from splittune.notes.packer import NoteTokenizer, PackedStep
+from splittune.protocol import bundle
+from splittune.protocol.messages import StepPayload
+from splittune.replay.directions import generate_signs
+from splittune.replay.front import Front
+
+
+class FrontRuntime:
+    """Runs forward passes of any `Front` of one bundle.
+
+    With thread_count=1 it starts no threads, so forked processes can share one instance.
+    """
+
+    def __init__(self, bundle_directory: str | os.PathLike[str], *, thread_count: int = 1) -> None:
+        directory = Path(bundle_directory)
+        self.manifest = bundle.load_manifest(directory)
+        self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME
+        self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.end_of_text_id)
+        self._embedding = np.asarray(np.load(directory / bundle.EMBEDDING_FILE_NAME, mmap_mode="r"))
+        self._sign_count = self.manifest.sign_count
+        options = onnxruntime.SessionOptions()
+        options.intra_op_num_threads = thread_count
+        options.enable_mem_pattern = False  # It would cache one allocation plan per token count.
+        self._session = onnxruntime.InferenceSession(
+            directory / bundle.GRAPH_FILE_NAME, options, providers=["CPUExecutionProvider"]
+        )
+
+    def compute_payload(self, front: Front, step: PackedStep, seed: int) -> StepPayload:
+        """Run step through front at +epsilon and -epsilon along the direction of seed."""
+        positions = np.concatenate([np.arange(length) for length in step.note_lengths.tolist()])
+        plus, minus = self._run_graph(front, step.input_ids, positions, seed, self.manifest.device.epsilon)
+        return StepPayload(
+            note_lengths=step.note_lengths.astype("<u2").tobytes(),
+            labels=step.labels.astype("<i4").tobytes(),
+            plus=plus.tobytes(),
+            minus=minus.tobytes(),
+        )
+
+    def compute_activations(self, front: Front, input_ids: list[int]) -> npt.NDArray[np.float16]:
+        """Return the unperturbed activations [token_count, hidden_size] of one note."""
+        passes = self._run_graph(front, np.array(input_ids), np.arange(len(input_ids)), seed=0, epsilon=0.0)
+        return passes[0, ...]
+
+    def _run_graph(
+        self,
+        front: Front,
+        input_ids: npt.NDArray[np.integer],
+        positions: npt.NDArray[np.integer],
+        seed: int,
+        epsilon: float,
+    ) -> npt.NDArray[np.float16]:
+        inputs = {
+            bundle.EMBEDDED_INPUT_NAME: self._embedding[input_ids].astype(np.float32),
+            bundle.POSITIONS_INPUT_NAME: positions.astype(np.int64),
+            bundle.SIGNS_INPUT_NAME: generate_signs(seed, self._sign_count),
+            bundle.EPSILON_INPUT_NAME: np.array([epsilon], np.float32),
+            **front.weights,
+        }
+        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs)
+        with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
+            return np.asarray(passes, "<f2")  # [2, token_count, hidden_size]

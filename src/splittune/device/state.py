@@ -1,0 +1,122 @@
+"""A device's local state in one job. The ack log defines it; the snapshot only shortens replay."""
+
+import logging
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+from safetensors import SafetensorError, safe_open
+from safetensors.numpy import save_file
+
+from splittune.device.ack_log import AckLog, AckRecord
+from splittune.device.files import commit_file
+from splittune.device.options import DeviceOptions
+from splittune.device.runtime import FrontRuntime
+from splittune.notes.packer import NotePacker
+from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
+from splittune.replay.front import Front
+
+SNAPSHOT_FORMAT_VERSION = 1
+ACK_LOG_FILE_NAME = "acks.log"
+SNAPSHOT_FILE_NAME = "snapshot.safetensors"
+
+logger = logging.getLogger(__name__)
+
+
+class _SnapshotMetadata(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int
+    step_count: int
+    chain_hash: str
+    digest: str
+
+
+class JobState:
+    """Invariant: `front` equals the base weights replayed with the ack log, which `chain_hash` covers."""
+
+    def __init__(
+        self, directory: Path, runtime: FrontRuntime, device_id: str, options: DeviceOptions
+    ) -> None:
+        directory.mkdir(exist_ok=True)
+        manifest = runtime.manifest
+        self._directory = directory
+        self._runtime = runtime
+        self._snapshot_interval_steps = options.snapshot_interval_steps
+        self._log = AckLog(
+            directory / ACK_LOG_FILE_NAME,
+            job_id=manifest.job_id,
+            device_id=device_id,
+            sync_writes=options.sync_writes,
+        )
+        records = self._log.read_records()
+        self.chain_hash = _hash_records(EMPTY_CHAIN_HASH, records)
+        self.front = self._load_snapshot(records) or Front(manifest, runtime.base_weights_path)
+        self._snapshot_step_count = self.front.step_count
+        self.front.apply_steps((record.seed, record.scalar) for record in records[self.front.step_count :])
+        pass_counts = Counter(key for record in records for key in record.segment_keys)
+        self.packer = NotePacker(runtime.tokenizer, manifest.device, pass_counts=pass_counts)
+
+    def commit_records(self, records: Sequence[AckRecord]) -> None:
+        """Log records, then apply them. If this raises, discard the object and open the directory again."""
+        self._log.append_records(records)
+        self.chain_hash = _hash_records(self.chain_hash, records)
+        self.front.apply_steps((record.seed, record.scalar) for record in records)
+        self.packer.record_passes(key for record in records for key in record.segment_keys)
+
+    def save_snapshot_if_due(self) -> str | None:
+        """Save a snapshot if the interval has passed, and return its digest."""
+        step_count = self.front.step_count
+        interval_steps = self._snapshot_interval_steps
+        if interval_steps is None or step_count - self._snapshot_step_count < interval_steps:
+            return None
+        self._snapshot_step_count = step_count
+        metadata = _SnapshotMetadata(
+            format_version=SNAPSHOT_FORMAT_VERSION,
+            step_count=step_count,
+            chain_hash=self.chain_hash.hex(),
+            digest=self.front.compute_digest(),
+        )
+        path = self._directory / SNAPSHOT_FILE_NAME
+        temporary_path = path.with_suffix(".tmp")
+        try:
+            fields = {name: str(value) for name, value in msgspec.structs.asdict(metadata).items()}
+            save_file(self.front.weights, temporary_path, fields)
+            commit_file(temporary_path, path)
+        except (OSError, SafetensorError) as error:
+            logger.warning("Cannot save %s, so the next start replays more steps: %s", path, error)
+            temporary_path.unlink(missing_ok=True)
+        return metadata.digest
+
+    def archive_log(self) -> Path:
+        """Rename the ack log, so that the directory next opens with no steps. Discard the object after."""
+        path = self._directory / f"acks.diverged-{self.chain_hash.hex()}.log"
+        commit_file(self._directory / ACK_LOG_FILE_NAME, path)
+        return path
+
+    def _load_snapshot(self, records: list[AckRecord]) -> Front | None:
+        """Return the snapshot's front if it is intact and covers a prefix of records."""
+        path = self._directory / SNAPSHOT_FILE_NAME
+        if not path.exists():
+            return None
+        try:
+            with safe_open(path, framework="numpy") as file:
+                metadata = msgspec.convert(file.metadata(), _SnapshotMetadata, strict=False)
+            if metadata.format_version != SNAPSHOT_FORMAT_VERSION:
+                raise InvalidInputError(f"format_version={metadata.format_version} is not supported")
+            prefix = records[: metadata.step_count]
+            if _hash_records(EMPTY_CHAIN_HASH, prefix).hex() != metadata.chain_hash:
+                raise InvalidInputError(f"its {metadata.step_count} steps are not a prefix of the ack log")
+            front = Front(self._runtime.manifest, path, (record.scalar for record in prefix))
+            if front.compute_digest() != metadata.digest:
+                raise InvalidInputError(f"its weights do not have digest={metadata.digest}")
+        except (OSError, SafetensorError, msgspec.ValidationError, InvalidInputError) as error:
+            logger.warning("Ignoring %s: %s", path, error)
+            return None
+        return front
+
+
+def _hash_records(chain_hash: bytes, records: Iterable[AckRecord]) -> bytes:
+    for record in records:
+        chain_hash = extend_chain_hash(chain_hash, record.seed, record.scalar)
+    return chain_hash
