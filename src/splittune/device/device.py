@@ -130,9 +130,7 @@ class Device:
             if time.monotonic() >= deadline:
                 return StepResult(StepStatus.TIMED_OUT)
             try:
-                result = self._run_attempt(
-                    lambda session: session.attempt_step(self._notes.get_texts()), due_time, deadline
-                )
+                result = self._run_attempt(JobSession.attempt_step, due_time, deadline)
                 if result.status is not StepStatus.IDLE or not self._poll_for_new_job():
                     return result
             except RetryableError as error:
@@ -258,7 +256,7 @@ class Device:
     def _open_session(self, runtime: FrontRuntime) -> JobSession:
         directory = self._directory.get_state_directory(runtime.manifest.job_id)
         self._session = JobSession(
-            directory, runtime, self._credential, self._client, self._recorder, self._options
+            directory, runtime, self._credential, self._notes, self._client, self._recorder, self._options
         )
         logger.info("Opened job %s with step_count=%d", self.job_id, self.step_count)
         return self._session

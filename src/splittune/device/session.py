@@ -17,11 +17,12 @@ import msgspec
 
 from splittune.device.ack_log import AckRecord
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
+from splittune.device.note_source import NoteSource
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import JobState
-from splittune.notes.packer import PackedStep
+from splittune.notes.packer import NotePacker, PackedStep
 from splittune.protocol.credentials import Credential
 from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.events import AckEvent, DigestEvent, GrantEvent, RestoreEvent, StartEvent, SubmitEvent
@@ -86,6 +87,7 @@ class JobSession:
         directory: Path,
         runtime: FrontRuntime,
         credential: Credential,
+        notes: NoteSource,
         client: DeviceClient,
         recorder: EventRecorder,
         options: DeviceOptions,
@@ -95,6 +97,7 @@ class JobSession:
         self._directory = directory
         self._credential = credential
         self._device_key = derive_device_key(credential.id)
+        self._notes = notes
         self._client = client
         self._recorder = recorder
         self._options = options
@@ -117,24 +120,22 @@ class JobSession:
                 self.record_digest("start")
         return self._state
 
-    def attempt_step(self, texts: list[str]) -> StepResult:
+    def attempt_step(self) -> StepResult:
         """Try to get the next step acked. Raises RetryableError, or RejectedError if no retry can help."""
         state = self.get_state()
-        if texts is not self._packed_texts:
-            state.packer.set_notes(texts)
-            self._packed_texts = texts
+        pending = self._pending
         try:
-            if self._pending.upload is None:
-                if not state.packer.has_notes and not self._pending.sent_steps:
+            if pending.upload is None:
+                packer = self._update_packer()
+                if not packer.has_notes and not pending.sent_steps:
                     return StepResult(StepStatus.IDLE)
                 reply = self._begin_step(state)
-                step = state.packer.pack_step(reply.seed)
                 if isinstance(reply, Ack):
-                    return self._finish_step(reply, step)
-                if step is None:
+                    return self._finish_step(reply)
+                if (step := packer.pack_step(reply.seed)) is None:
                     return StepResult(StepStatus.IDLE)
-                self._pending.upload = self._prepare_upload(state, reply, step)
-            return self._finish_step(self._submit_upload(self._pending.upload), self._pending.upload.step)
+                pending.upload = self._prepare_upload(state, reply, step)
+            return self._finish_step(self._submit_upload(pending.upload))
         except RetryableError as error:
             # After a server failure, another server accepts the same upload.
             if error.cause not in (None, RefusalCause.UNAVAILABLE):
@@ -158,7 +159,9 @@ class JobSession:
                 break
         acks = [ack for page_acks in reversed(self._pending.history_pages) for ack in page_acks]
         self._pending.history_pages.clear()
-        if acks:
+        if len(acks) == 1:
+            self._finish_step(acks[0])
+        elif acks:
             logger.info("Replaying %d steps from the pool's history", len(acks))
             self._commit_acks(acks)
 
@@ -190,6 +193,13 @@ class JobSession:
             self._recorder.record_event(
                 DigestEvent, front.step_count, digest=front.compute_digest(), reason=reason
             )
+
+    def _update_packer(self) -> NotePacker:
+        packer = self.get_state().packer
+        if (texts := self._notes.get_texts()) is not self._packed_texts:
+            packer.set_notes(texts)
+            self._packed_texts = texts
+        return packer
 
     def _begin_step(self, state: JobState) -> Grant | Ack:
         request = BeginRequest(
@@ -234,15 +244,18 @@ class JobSession:
         self._pending.sent_bytes += len(upload.body)
         return self._client.submit_step(upload.body)
 
-    def _finish_step(self, ack: Ack, current_step: PackedStep | None) -> StepResult:
-        # An unknown payload was usually sent before a restart. Packing is deterministic, so it held the
-        # notes of current_step.
-        step = self._pending.sent_steps.get(ack.payload_hash, current_step)
-        if step is not None:
+    def _finish_step(self, ack: Ack) -> StepResult:
+        step = self._pending.sent_steps.get(ack.payload_hash)
+        # An unknown payload was usually sent before a restart. Packing is deterministic, so the packer
+        # selects its notes again.
+        if step is None and (step := self._update_packer().pack_step(ack.seed)):
             self._pending.sent_steps[ack.payload_hash] = step
-        latency_seconds = time.time() - self._client.due_time
         result = StepResult(
-            StepStatus.ACKED, ack, step.token_count if step else 0, latency_seconds, self._pending.sent_bytes
+            StepStatus.ACKED,
+            ack,
+            token_count=step.token_count if step else 0,
+            latency_seconds=time.time() - self._client.due_time,
+            sent_bytes=self._pending.sent_bytes,
         )
         self._commit_acks([ack])
         return result
