@@ -16,22 +16,26 @@ Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the
 `GET /readyz` (the member is serving) have no prefix and need no credential.
 """
 
+from collections.abc import Mapping
+
 import msgspec
 
+from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.messages import Ack
 
 OPERATOR_PREFIX = "/v1/operator"
-MAX_STEP_RECORDS_PER_REQUEST = 65_536
+MAX_STEP_RECORDS_PER_REQUEST = 131_072
 CHECKPOINT_FORMAT_VERSION = 1
 
 
 class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
-    """A committed version. A checkpoint's safetensors metadata holds the same fields as strings."""
+    """A committed version. A checkpoint's safetensors metadata holds it as JSON under `pool_version`."""
 
     job_id: str
     version: int
     step_count: int  # The version contains exactly the steps numbered 1 to step_count.
     token_count: int
+    budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
 
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):
@@ -44,3 +48,23 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True):
     acked_step_count: int
     recent_acks: list[Ack]  # Ascending sequences.
     recent_loss: float | None  # Token-weighted mean over recent_acks.
+
+
+def encode_checkpoint_metadata(version: PoolVersion) -> dict[str, str]:
+    """Return the safetensors metadata of a checkpoint."""
+    return {
+        "format_version": str(CHECKPOINT_FORMAT_VERSION),
+        "pool_version": msgspec.json.encode(version).decode(),
+    }
+
+
+def decode_checkpoint_metadata(metadata: Mapping[str, str]) -> PoolVersion:
+    """Return the version in a checkpoint's safetensors metadata. Raises InvalidInputError."""
+    if (format_version := metadata.get("format_version")) != str(CHECKPOINT_FORMAT_VERSION):
+        raise InvalidInputError(
+            f"the checkpoint has format_version={format_version}; expected {CHECKPOINT_FORMAT_VERSION}"
+        )
+    try:
+        return msgspec.json.decode(metadata.get("pool_version", ""), type=PoolVersion)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"the checkpoint has an invalid pool_version: {error}") from error

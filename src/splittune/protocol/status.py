@@ -50,6 +50,8 @@ class ServerFigures(msgspec.Struct, frozen=True, kw_only=True):
     copy_count: int
     has_full_history: bool
     aborted_round_count: int
+    thread_count: int
+    precision: str  # "float32" or "bfloat16"
     uptime_seconds: float
     resident_bytes: int
     connection_count: int

@@ -1,0 +1,1 @@
+"""Tools that operate a running pool through its operator API."""
