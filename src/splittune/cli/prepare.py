@@ -21,7 +21,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--model", required=True, help="Hugging Face name or directory of a GPT-NeoX, OPT or Llama model"
     )
     parser.add_argument("--job-directory", type=Path, required=True, help="a new or empty directory")
-    parser.add_argument("--cut-layer", type=parse_count, default=2, help="number of blocks on each device")
+    parser.add_argument(
+        "--cut-layer",
+        type=parse_count,
+        help="number of blocks on each device (default: 2, or the previous job's)",
+    )
     parser.add_argument("--vocabulary-size", type=parse_count, help="trim the vocabulary to this many tokens")
     parser.add_argument(
         "--text",

@@ -23,13 +23,14 @@ from splittune.protocol.pool_settings import PoolSettings
 from splittune.replay.step_rule import COEFFICIENT_QUANTUM
 from splittune.security.secrets import create_secrets
 
+DEFAULT_CUT_LAYER = 2
 _REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default round time was chosen.
 
 
 @dataclass(frozen=True, kw_only=True)
 class PrepareOptions:
     model: str  # A Hugging Face name or a directory.
-    cut_layer: int = 2
+    cut_layer: int | None = None  # None selects that of previous_job, or DEFAULT_CUT_LAYER.
     vocabulary_size: int | None = None  # None keeps the whole vocabulary.
     texts: Sequence[str] = ()  # Sample notes that decide which tokens a trimmed vocabulary keeps.
     overrides: Mapping[str, Any] = field(default_factory=dict)  # Such as {"training": {"token_budget": 1}}.
@@ -41,12 +42,16 @@ class PrepareOptions:
 def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     """Create a job in job_directory, which must be absent or empty. A failure leaves no file in it."""
     check_directory_is_empty("job_directory", job_directory)
+    previous = None if options.previous_job is None else options.previous_job.load_settings()
+    default_cut_layer = DEFAULT_CUT_LAYER if previous is None else previous.cut_layer
+    cut_layer = default_cut_layer if options.cut_layer is None else options.cut_layer
+
     config = source_model.load_config(options.model)
     read_architecture(config)  # Rejects an unsupported model before its other files are downloaded.
     source = source_model.load_tokenizer(options.model, options.vocabulary_size, options.texts)
     source_model.adapt_config(config, source)
-    architecture, cut_layer = read_architecture(config), options.cut_layer
-    sections = apply_overrides(_get_default_sections(options, architecture), options.overrides)
+    architecture = read_architecture(config)
+    sections = apply_overrides(_get_default_sections(previous, architecture, cut_layer), options.overrides)
     validate_split(architecture, cut_layer, sections.device)
     if options.device_memory_bytes is not None:
         check_device_memory(architecture, cut_layer, sections.device, options.device_memory_bytes)
@@ -86,12 +91,13 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     return job
 
 
-def _get_default_sections(options: PrepareOptions, architecture: Architecture) -> TunableSettings:
-    if options.previous_job is not None:
-        previous = options.previous_job.load_settings()
+def _get_default_sections(
+    previous: JobSettings | None, architecture: Architecture, cut_layer: int
+) -> TunableSettings:
+    if previous is not None:
         return TunableSettings(training=previous.training, device=previous.device, pool=previous.pool)
     # A round's fixed costs (exchange, optimizer and log) are proportional to the size of the back.
-    size_ratio = count_parameters(architecture.get_back_shapes(options.cut_layer)) / _REFERENCE_BACK_SIZE
+    size_ratio = count_parameters(architecture.get_back_shapes(cut_layer)) / _REFERENCE_BACK_SIZE
     round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio), 1)
     return TunableSettings(pool=PoolSettings(target_round_seconds=round_seconds))
 

@@ -1,6 +1,7 @@
 """Output directories that receive their files only once all of them are complete."""
 
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -29,6 +30,8 @@ def stage_directory(directory: Path, marker_name: str) -> Iterator[Path]:
         staging_directory = Path(staging_name)
         yield staging_directory
         for path in staging_directory.rglob("*"):
+            if path.suffix == ".safetensors":  # safetensors creates files with mode 0600, ignoring the umask.
+                shutil.copymode(staging_directory / marker_name, path)
             _sync_path(path)
         entries = sorted(
             staging_directory.iterdir(), key=lambda path: (path.name == marker_name, path.is_file())

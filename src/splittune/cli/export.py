@@ -1,0 +1,68 @@
+"""Save a running pool's model as a directory that Transformers loads."""
+
+import argparse
+import json
+from pathlib import Path
+
+from splittune.protocol.errors import InvalidInputError
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--job-directory", type=Path, required=True, help="the job that the pool runs")
+    parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
+    parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
+    parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
+    parser.add_argument("--device-id", help="export this device's front instead of the base front")
+    parser.add_argument("--pinned", action="store_true", help="export the pinned checkpoint, not the latest")
+    parser.add_argument("--json", action="store_true", help="print the summary as JSON")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from safetensors.numpy import load
+
+    from splittune.administration.client import OperatorClient
+    from splittune.preparation.export import write_model
+    from splittune.preparation.staging import check_directory_is_empty
+    from splittune.protocol.credentials import read_credential
+    from splittune.protocol.job import JobDirectory
+    from splittune.replay.front import replay_front
+    from splittune.security.secrets import SecretsDirectory
+
+    job = JobDirectory(arguments.job_directory)
+    job_id = job.load_settings().job_id
+    check_directory_is_empty("output_directory", arguments.output_directory)
+    credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
+    with OperatorClient(arguments.url, read_credential(credential_path)) as client:
+        checkpoint = client.download_checkpoint(is_pinned=arguments.pinned)
+        acks = [] if arguments.device_id is None else client.read_device_acks(arguments.device_id)
+    # A successor job accepts the same credential and has tensors of the same shapes.
+    if checkpoint.job_id != job_id:
+        raise InvalidInputError(
+            f"the pool runs job_id={checkpoint.job_id}, but {job.path} has job_id={job_id}"
+        )
+    if arguments.device_id is not None and not acks:
+        raise InvalidInputError(f"device_id={arguments.device_id!r} has no acked step in this job")
+
+    # Later steps are excluded, so that the front and the back are from the same version.
+    steps = [(ack.seed, ack.scalar) for ack in acks if ack.step_number <= checkpoint.step_count]
+    front = replay_front(job.bundle_directory, steps)
+    write_model(job, load(checkpoint.safetensors), arguments.output_directory, front.weights)
+
+    if arguments.json:
+        summary = {
+            "version": checkpoint.version,
+            "step_count": checkpoint.step_count,
+            "device_id": arguments.device_id,
+            "device_step_count": len(steps),
+            "front_digest": front.compute_digest(),
+        }
+        print(json.dumps(summary))
+    else:
+        front_name = (
+            f"the front of {arguments.device_id} ({len(steps):,} steps)" if acks else "the base front"
+        )
+        print(
+            f"Exported version {checkpoint.version} ({checkpoint.step_count:,} steps) with {front_name} "
+            f"to {arguments.output_directory}"
+        )
+    return 0
