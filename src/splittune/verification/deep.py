@@ -1,0 +1,249 @@
+"""Deep mode: recomputes every round in one process from the devices' payloads, and compares bits.
+
+Muon amplifies rounding differences until they exceed the effect of one lost gradient, so no tolerance
+separates a correct run from a faulty one (journal/0070). The reference therefore repeats the pool's
+arithmetic exactly: the same batches, thread count and order of summation.
+"""
+
+from collections.abc import Iterator
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from splittune.protocol.events import read_payload
+from splittune.protocol.identifiers import hash_payload
+from splittune.protocol.job import JobDirectory
+from splittune.protocol.messages import StepPayload
+from splittune.protocol.ports import Buffer, RoundProgress
+from splittune.protocol.step_records import StepRecords
+from splittune.training.engine import Engine
+from splittune.training.trainer import load_engine
+from splittune.training.workers import Priority
+from splittune.verification.device_evidence import DeviceEvidence
+from splittune.verification.pool_evidence import PoolEvidence
+from splittune.verification.read_recorder import ReadRecord, digest_weights
+from splittune.verification.report import Findings, Violation
+
+_MAX_DIAGNOSED_STEP_COUNT = 64  # Identifying a faulty step costs two rounds per step of its round.
+
+
+class _MissingPayloadError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class _Round:
+    steps: StepRecords
+    batches: list[list[StepPayload]]  # One per member that had steps, in rank order.
+    progress: RoundProgress
+
+    @property
+    def scored_version(self) -> int:
+        return int(self.steps["scored_version"][0])
+
+
+@dataclass(frozen=True)
+class _Scores:
+    scalars: npt.NDArray[np.float32]
+    losses: npt.NDArray[np.float32]
+    gradients: list[dict[int, Buffer]]  # For each batch, by tile index.
+
+
+class _Reference:
+    """The back and its optimizer state, with one level of undo."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self._tile_indexes = range(len(engine.tiles))
+        self._states: list[Buffer] = [b""] * len(engine.tiles)
+        self._previous_states = self._states
+        self._previous_tiles: list[Buffer] = []
+
+    def score_batches(self, batches: list[list[StepPayload]]) -> _Scores:
+        scores, gradients = [], []
+        for batch in filter(None, batches):
+            gradient: dict[int, Buffer] = {}
+            scores += self._engine.compute_steps(batch, gradient.__setitem__)
+            gradients.append(gradient)
+        scalars, losses = np.array([(score.scalar, score.loss) for score in scores], np.float32).T
+        return _Scores(scalars, losses, gradients)
+
+    def apply_gradients(self, scores: _Scores, progress: RoundProgress) -> None:
+        def reduce_tile(index: int) -> tuple[Buffer, Buffer]:
+            gradients = [gradient[index] for gradient in scores.gradients]
+            return engine.reduce_tile(index, gradients, self._states[index], progress)
+
+        engine = self._engine
+        results = engine.workers.map_items(Priority.TILE, reduce_tile, self._tile_indexes)
+        self._previous_tiles = engine.workers.map_items(Priority.TILE, engine.export_tile, self._tile_indexes)
+        self._previous_states, self._states = self._states, [state for _, state in results]
+        engine.apply_updates({index: update for index, (update, _) in enumerate(results)})
+
+    def undo_gradients(self) -> None:
+        self._states = self._previous_states
+        for index, weights in enumerate(self._previous_tiles):
+            self._engine.import_tile(index, weights)
+
+    def compute_digest(self) -> str:
+        return digest_weights({name: weight.numpy() for name, weight in self._engine.weights.items()})
+
+
+@dataclass(frozen=True)
+class RoundChecker:
+    job: JobDirectory
+    history_directory: Path
+    pool: PoolEvidence
+    devices: DeviceEvidence
+    reads: list[ReadRecord]
+    findings: dict[str, Findings]
+
+    def check_rounds(self) -> None:
+        """Add to the findings of P1 (gradients), P2 (scalars) and P4 (the contents of checkpoints)."""
+        thread_counts = self.pool.summary.server_thread_counts
+        if len(thread_counts) != 1:
+            self._mark_incomplete(f"deep mode needs one thread count, but servers used {thread_counts}")
+            return
+        with closing(load_engine(self.job, thread_counts[0])) as engine:
+            try:
+                self._compare_rounds(_Reference(engine))
+            except _MissingPayloadError as error:
+                self._mark_incomplete(f"{error}; run every device with --keep-payloads")
+
+    def _compare_rounds(self, reference: _Reference) -> None:
+        previous: _Round | None = None
+        wrong_reads: list[ReadRecord] = []
+        for current in self._iterate_rounds():
+            scores = reference.score_batches(current.batches)
+            # The losses of a round are a fingerprint of the weights that the preceding round produced.
+            is_same_loss = scores.losses == current.steps["loss"]
+            if not is_same_loss.all():
+                if previous and (explained_scores := self._diagnose_round(reference, previous, current)):
+                    scores, wrong_reads = explained_scores, []
+                elif not is_same_loss.any():
+                    self._report_divergence(previous)
+                    return
+            for read in wrong_reads:
+                message = f"{read.describe()} does not hold the weights of steps 1 to {read.step_count}"
+                self.findings["P4"].add_violation(Violation(message, [read.step_count]))
+            self._compare_scalars(current, scores)
+            reference.apply_gradients(scores, current.progress)
+            previous, wrong_reads = current, self._find_wrong_reads(reference, current)
+
+        if wrong_reads:  # No later round tells whether the checkpoint or the weights are wrong.
+            self._report_divergence(previous)
+        elif previous:
+            step_count = len(self.pool.steps)
+            if not self._list_checkpoint_reads(step_count):
+                step_count -= len(previous.steps)
+            self.findings["P1"].add_evidence("recomputed gradients", step_count)
+
+    def _iterate_rounds(self) -> Iterator[_Round]:
+        all_steps = self.pool.steps
+        budgets = [(0, self.job.load_settings().training.token_budget), *self.pool.summary.budget_changes]
+        trained_token_count = 0
+        for update_count, steps in enumerate(_split_steps(all_steps, "scored_version")):
+            version = int(steps["scored_version"][0])
+            progress = RoundProgress(
+                round_token_count=int(steps["token_count"].sum(dtype=np.int64)),
+                trained_token_count=trained_token_count,
+                token_budget=[budget for first_version, budget in budgets if first_version <= version][-1],
+                update_count=update_count,
+            )
+            batches = [list(map(self._load_payload, batch)) for batch in _split_steps(steps, "member_rank")]
+            yield _Round(steps, batches, progress)
+            trained_token_count += progress.round_token_count
+
+    def _load_payload(self, step: np.void) -> StepPayload:
+        payload_hash = step["payload_hash"].tobytes()
+        try:
+            payload = read_payload(self.history_directory, payload_hash.hex())
+            if hash_payload(payload) == payload_hash:
+                return payload
+        except (FileNotFoundError, msgspec.DecodeError):
+            pass
+        raise _MissingPayloadError(f"the payload of {self.devices.describe_step(step)} is missing or corrupt")
+
+    def _compare_scalars(self, current: _Round, scores: _Scores) -> None:
+        steps = current.steps
+        for index in np.flatnonzero((scores.scalars != steps["scalar"]) | (scores.losses != steps["loss"])):
+            step = steps[index]
+            message = (
+                f"{self.devices.describe_step(step)} has scalar={step['scalar']!s} and loss={step['loss']!s}, "
+                f"but both passes at version {current.scored_version} give {scores.scalars[index]!s} and "
+                f"{scores.losses[index]!s}"
+            )
+            self.findings["P2"].add_violation(Violation(message, [int(step["step_number"])]))
+        self.findings["P2"].add_evidence("recomputed scalars", int(steps["step_number"][-1]))
+
+    def _list_checkpoint_reads(self, step_count: int) -> list[ReadRecord]:
+        return [read for read in self.reads if read.checkpoint_digest and read.step_count == step_count]
+
+    def _find_wrong_reads(self, reference: _Reference, applied: _Round) -> list[ReadRecord]:
+        reads = self._list_checkpoint_reads(int(applied.steps["step_number"][-1]))
+        digest = reference.compute_digest() if reads else None
+        return [read for read in reads if read.checkpoint_digest != digest]
+
+    def _diagnose_round(self, reference: _Reference, suspect: _Round, following: _Round) -> _Scores | None:
+        """Report the step of suspect whose lost or doubled gradient reproduces the following losses.
+
+        If there is one, the reference keeps the same fault, and the following round's scores are returned.
+        """
+        if not 1 < len(suspect.steps) <= _MAX_DIAGNOSED_STEP_COUNT:
+            return None
+
+        def repeat_round(batches: list[list[StepPayload]]) -> None:
+            reference.undo_gradients()
+            reference.apply_gradients(reference.score_batches(batches), suspect.progress)
+
+        payloads = [payload for batch in suspect.batches for payload in batch]
+        for step, candidate in zip(suspect.steps, payloads, strict=True):
+            for copy_count in (0, 2):
+                repeat_round(
+                    [
+                        [
+                            payload
+                            for payload in batch
+                            for _ in range(copy_count if payload is candidate else 1)
+                        ]
+                        for batch in suspect.batches
+                    ]
+                )
+                scores = reference.score_batches(following.batches)
+                if np.array_equal(scores.losses, following.steps["loss"]):
+                    message = (
+                        f"the gradient of {self.devices.describe_step(step)} was applied {copy_count} times"
+                    )
+                    self.findings["P1"].add_violation(Violation(message, [int(step["step_number"])]))
+                    return scores
+        repeat_round(suspect.batches)
+        return None
+
+    def _report_divergence(self, last_round: _Round | None) -> None:
+        if last_round is None:
+            self._mark_incomplete(
+                "this machine does not reproduce the pool's losses on the base weights; deep mode needs the "
+                "servers' CPU type and splittune version"
+            )
+            return
+        version, step_numbers = last_round.scored_version + 1, last_round.steps["step_number"].tolist()
+        message = (
+            f"version {version} is the first whose weights differ from those of the acked steps applied "
+            f"once each; it added steps {step_numbers[0]} to {step_numbers[-1]}"
+        )
+        self.findings["P1"].add_violation(Violation(message, step_numbers))
+        if step_numbers[-1] < len(self.pool.steps):
+            self.findings["P2"].mark_incomplete(f"scalars from version {version} on cannot be recomputed")
+
+    def _mark_incomplete(self, reason: str) -> None:
+        for promise in ("P1", "P2"):
+            self.findings[promise].mark_incomplete(reason)
+
+
+def _split_steps(steps: StepRecords, field_name: str) -> list[StepRecords]:
+    """Split steps into maximal consecutive groups with one value of field_name."""
+    values = steps[field_name]
+    return np.split(steps, np.flatnonzero(values[1:] != values[:-1]) + 1) if len(steps) else []
