@@ -1,8 +1,8 @@
 import pytest
-from tests.support.jobs import copy_tiny_job
 
 from splittune.device import Device, DeviceOptions
 from tests.device.fake_pool import FakePool
+from tests.support.jobs import copy_tiny_job
 
 NOTES = [f"pallet {index} short in aisle {index % 17}" for index in range(200)]
 

@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
-from tests.support.jobs import copy_tiny_job
 
 from splittune.device import Device, FrontRuntime, RejectedError, StepStatus
 from splittune.protocol.connection import UntrustedServerError
@@ -18,6 +17,7 @@ from splittune.protocol.messages import RefusalCause, RejectionCause
 from splittune.replay.front import replay_front
 from splittune.security.secrets import create_secrets
 from tests.device.fake_pool import drop_reply, drop_request, refuse_request, reject_request
+from tests.support.jobs import copy_tiny_job
 
 
 def test_steps_are_applied_and_recorded(pool, open_device, tmp_path):

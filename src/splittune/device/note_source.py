@@ -27,6 +27,8 @@ class NoteSource:
             self._file_state = _get_file_state(self._path)
             self._reload_time: float | None = None
             self._set_file_content(self._path, self._path.read_bytes())
+            if not self._file_texts:
+                logger.warning("%s has no notes yet", self._path)
         else:
             self.add_texts(notes)
 

@@ -18,6 +18,9 @@ from splittune.protocol.device_settings import DeviceSettings
 
 TokenIds = npt.NDArray[np.int32]
 
+_CALIBRATION_NOTE_COUNT = 4000
+_CALIBRATION_ITERATION_COUNT = 4
+
 
 class NoteTokenizer:
     """Encodes notes as plain text: a note that spells a special token does not produce that token."""
@@ -77,6 +80,7 @@ class NotePacker:
         self._pass_counts = Counter(pass_counts or {})
         self._texts: list[str] = []
         self._occurrence_counts: Counter[str] = Counter()
+        self._length_counts: Counter[int] = Counter()
         self._segments: dict[int, TokenIds] = {}  # Only segments below the pass limit.
         # Entries are (pass count, order, key). An entry with an outdated pass count is dropped when popped.
         self._heap: list[tuple[int, int, int]] = []
@@ -91,7 +95,8 @@ class NotePacker:
         """Replace the notes. If texts extends the current notes, only the new ones are tokenized."""
         texts = list(texts)
         if texts[: len(self._texts)] != self._texts:
-            self._texts, self._occurrence_counts, self._segments, self._heap = [], Counter(), {}, []
+            self._texts, self._segments, self._heap = [], {}, []
+            self._occurrence_counts, self._length_counts = Counter(), Counter()
         for text in texts[len(self._texts) :]:
             self._occurrence_counts[text] += 1
             segments = self._tokenizer.encode_segments(text, self._settings.max_step_tokens)
@@ -99,8 +104,10 @@ class NotePacker:
             for index, segment in enumerate(segments):
                 key = _hash_bytes(struct.pack("<QQQ", text_key, self._occurrence_counts[text], index))
                 self._segments[key] = segment
+                self._length_counts[len(segment) - 1] += 1
                 self._schedule_segment(key)
         self._texts = texts
+        self._target_log_mean = _compute_target_log_mean(self._settings, self._length_counts)
 
     def pack_step(self, seed: int) -> PackedStep | None:
         """Return the next step, or None if every note has reached the pass limit.
@@ -108,17 +115,14 @@ class NotePacker:
         Counts no pass: until `record_passes` is called, an equal seed gives an equal step.
         """
         settings = self._settings
-        sigma = settings.step_tokens_sigma
-        target = random.Random(seed).lognormvariate(math.log(settings.mean_step_tokens) - sigma**2 / 2, sigma)
+        target = random.Random(seed).lognormvariate(self._target_log_mean, settings.step_tokens_sigma)
         keys: list[int] = []
         token_count = 0
         while self._heap:
             pass_count, _, key = self._heap[0]
             if key in self._segments and pass_count == self._pass_counts[key]:
                 length = len(self._segments[key]) - 1
-                # Stopping at the note boundary nearest to the target preserves the mean.
-                is_full = token_count + length / 2 > target or token_count + length > settings.max_step_tokens
-                if keys and is_full:
+                if keys and _is_step_full(token_count, length, target, settings):
                     break
                 keys.append(key)
                 token_count += length
@@ -153,6 +157,37 @@ class NotePacker:
             del self._segments[key]
         else:
             heapq.heappush(self._heap, (pass_count, _hash_bytes(struct.pack("<QQ", key, pass_count)), key))
+
+
+def _is_step_full(token_count: int, next_length: int, target: float, settings: DeviceSettings) -> bool:
+    """Whether token_count is the allowed note boundary that is nearest to target."""
+    return token_count + next_length / 2 > target or token_count + next_length > settings.max_step_tokens
+
+
+def _compute_target_log_mean(settings: DeviceSettings, length_counts: Mapping[int, int]) -> float:
+    """Return the mean of log(target) at which steps average mean_step_tokens.
+
+    A step takes its first note whatever its target, which adds 10% with notes of 19 tokens. A simulation
+    on these notes' lengths measures the excess. Notes that average more than the mean still exceed it.
+    """
+    sigma = settings.step_tokens_sigma
+    target_mean: float = settings.mean_step_tokens
+    if length_counts:
+        generator = random.Random(0)
+        lengths = generator.choices(
+            list(length_counts), list(length_counts.values()), k=_CALIBRATION_NOTE_COUNT
+        )
+        factors = [generator.lognormvariate(-(sigma**2) / 2, sigma) for _ in lengths]
+        for _ in range(_CALIBRATION_ITERATION_COUNT):
+            step_index, token_count = 0, 0
+            for length in lengths:
+                if token_count and _is_step_full(
+                    token_count, length, target_mean * factors[step_index], settings
+                ):
+                    step_index, token_count = step_index + 1, 0
+                token_count += length
+            target_mean *= settings.mean_step_tokens * sum(factors[: step_index + 1]) / sum(lengths)
+    return math.log(target_mean) - sigma**2 / 2
 
 
 def _hash_bytes(content: bytes) -> int:

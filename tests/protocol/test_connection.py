@@ -1,0 +1,34 @@
+import contextlib
+import socket
+
+import pytest
+
+from splittune.protocol.connection import ConnectionFailedError, PoolConnection, normalize_url
+from splittune.protocol.errors import InvalidInputError
+from splittune.security.secrets import create_secrets
+
+
+@pytest.mark.parametrize(
+    "url", ["", "http://host:1", "https://host:port", "https://host/path", "https://a b", "[::1"]
+)
+def test_invalid_url_raises(url):
+    with pytest.raises(InvalidInputError, match="https://HOST:PORT"):
+        normalize_url(url)
+
+
+def test_failover_tries_every_server_once(tmp_path):
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket()) for _ in range(5)]
+        for bound_socket in sockets:
+            bound_socket.bind(("127.0.0.1", 0))  # Not listening, so it refuses connections.
+        urls = [f"https://127.0.0.1:{bound_socket.getsockname()[1]}" for bound_socket in sockets]
+        credential = create_secrets(tmp_path / "secrets").issue_credential("device")
+        connection = PoolConnection(urls, credential, tcp_segment_bytes=1460)
+        tried_urls = []
+        for _ in urls:
+            tried_urls.append(connection.url)
+            with pytest.raises(ConnectionFailedError, match="refused"):
+                connection.send_request("GET", "/v1/job", timeout_seconds=10)
+
+    assert tried_urls[0] == urls[0]
+    assert sorted(tried_urls) == sorted(urls)
