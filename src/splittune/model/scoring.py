@@ -25,7 +25,8 @@ from splittune.protocol.job import JobDirectory
 # One row per note: summed loss, correctly predicted labels, labels.
 NoteTotals = npt.NDArray[np.float64]
 
-_BATCH_TOKEN_COUNT = 384  # Attention's cost is quadratic in this.
+_BATCH_TOKEN_COUNT = 512
+_ATTENTION_TOKEN_COUNT = 128
 
 
 class Score(msgspec.Struct, frozen=True, kw_only=True):
@@ -119,5 +120,29 @@ def predict_segments(
     """Return the unsplit model's logits and the labels, for results of `NoteTokenizer.encode_segments`."""
     inputs = torch.from_numpy(np.concatenate([segment[:-1] for segment in segments])).long()
     labels = torch.from_numpy(np.concatenate([segment[1:] for segment in segments])).long()
-    positions = build_positions([len(segment) - 1 for segment in segments])
-    return run_model(TorchOperations(architecture, weights, positions, gemm_dtype), inputs), labels
+    return run_model(_GroupedOperations(architecture, weights, segments, gemm_dtype), inputs), labels
+
+
+class _GroupedOperations(TorchOperations):
+    """Attends within small groups of notes, so that the cost is linear in the number of notes."""
+
+    def __init__(
+        self,
+        architecture: Architecture,
+        weights: Weights,
+        segments: Sequence[TokenIds],
+        gemm_dtype: torch.dtype,
+    ) -> None:
+        self._groups = [
+            TorchOperations(architecture, weights, build_positions([len(segment) - 1 for segment in group]))
+            for group in group_segments(segments, _ATTENTION_TOKEN_COUNT)
+        ]
+        super().__init__(
+            architecture, weights, torch.cat([group.positions for group in self._groups]), gemm_dtype
+        )
+
+    def apply_attention(self, projections: Tensor) -> Tensor:
+        parts = torch.split(projections, [len(group.positions) for group in self._groups])
+        return torch.cat(
+            [group.apply_attention(part) for group, part in zip(self._groups, parts, strict=True)]
+        )

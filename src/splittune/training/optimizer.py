@@ -44,7 +44,12 @@ def compute_update(
     moments = decode_matrices(state, shapes) if len(state) else [torch.zeros(size) for size in shapes]
     momentum = moments[0].lerp_(gradient, 1 - settings.momentum)
     if uses_muon:
-        direction = _orthogonalize(gradient.lerp_(momentum, settings.momentum), settings, gemm_dtype)
+        direction = orthogonalize_blocks(
+            gradient.lerp_(momentum, settings.momentum),
+            settings.muon_block_rows,
+            settings.muon_iteration_count,
+            gemm_dtype,
+        )
         update = encode_matrix(direction.mul_(-factor * settings.learning_rate), settings.update_encoding)
         return update, encode_matrix(momentum, settings.state_encoding)
     second_moment = moments[1].lerp_(gradient.square_(), 1 - _SECOND_MOMENT_DECAY)
@@ -62,12 +67,14 @@ def compute_update(
     )
 
 
-def _orthogonalize(matrix: torch.Tensor, settings: TrainingSettings, gemm_dtype: torch.dtype) -> torch.Tensor:
+def orthogonalize_blocks(
+    matrix: torch.Tensor, block_rows: int, iteration_count: int, gemm_dtype: torch.dtype
+) -> torch.Tensor:
     """Return matrix with each block's singular values near-equal, at a root mean square of about 1."""
-    blocks = matrix.reshape(-1, math.gcd(matrix.shape[0], settings.muon_block_rows), matrix.shape[1])
+    blocks = matrix.reshape(-1, math.gcd(matrix.shape[0], block_rows), matrix.shape[1])
     blocks = (blocks / (blocks.norm(dim=(1, 2), keepdim=True) + 1e-20)).to(gemm_dtype)
-    for _ in range(settings.muon_iteration_count):
+    for _ in range(iteration_count):
         gram = blocks @ blocks.mT
         polynomial = torch.baddbmm(gram, gram, gram, beta=-4.775, alpha=2.0315)
         blocks = torch.baddbmm(blocks, polynomial, blocks, beta=3.4445)
-    return blocks.float().view_as(matrix).mul_(math.sqrt(max(blocks.shape[1:])))
+    return blocks.float().view(matrix.shape).mul_(math.sqrt(max(blocks.shape[1:])))

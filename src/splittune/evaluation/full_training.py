@@ -1,0 +1,108 @@
+"""Ordinary centralized training: backpropagation through every weight of the unsplit model."""
+
+import random
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from splittune.model.job_weights import load_base_weights
+from splittune.model.scoring import group_segments, load_tokenizer, predict_segments
+from splittune.notes.packer import TokenIds
+from splittune.protocol.job import JobDirectory
+from splittune.protocol.training_settings import MatrixOptimizer
+from splittune.training.engine_settings import select_gemm_dtype
+from splittune.training.optimizer import orthogonalize_blocks
+
+_MICROBATCH_TOKEN_COUNT = 2048
+_MOMENTUM = 0.9
+_WARMUP_FRACTION = 0.05
+_MUON_ITERATION_COUNT = 5
+_MUON_UPDATE_RMS = 0.2  # That of AdamW, so that both take similar learning rates.
+
+
+class FullTrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    optimizer: MatrixOptimizer  # For the blocks' matrices; all other weights use AdamW.
+    learning_rate: float
+    batch_tokens: int
+    head_learning_rate_ratio: float = 0.1
+
+
+class FullTraining:
+    """Shuffled epochs with linear warm-up and decay, and gradient clipping at a global norm of 1."""
+
+    def __init__(
+        self,
+        job: JobDirectory,
+        texts: Sequence[str],
+        token_budget: int,
+        settings: FullTrainingSettings,
+        seed: int,
+    ) -> None:
+        self._job_settings = job.load_settings()
+        self._settings = settings
+        self._token_budget = token_budget
+        self.token_count = 0
+        self.weights = {name: weight.requires_grad_() for name, weight in load_base_weights(job).items()}
+
+        tokenizer, max_token_count = load_tokenizer(job), self._job_settings.architecture.max_position_count
+        segments = [segment for text in texts for segment in tokenizer.encode_segments(text, max_token_count)]
+        self._batches = group_segments(_repeat_shuffled(segments, random.Random(seed)), settings.batch_tokens)
+
+        self._momenta = {
+            name: torch.zeros_like(weight)
+            for name, weight in self.weights.items()
+            if settings.optimizer is MatrixOptimizer.MUON and name.startswith("blocks.") and weight.ndim == 2
+        }
+        groups = [
+            {"params": [weight], "ratio": settings.head_learning_rate_ratio if name == "head.weight" else 1}
+            for name, weight in self.weights.items()
+            if name not in self._momenta
+        ]
+        self._adamw = torch.optim.AdamW(groups, betas=(_MOMENTUM, 0.95), weight_decay=0, fused=True)
+
+    def train_until(self, token_count: int) -> None:
+        """Take optimizer steps until at least token_count tokens are trained on."""
+        while self.token_count < token_count:
+            self._train_batch(next(self._batches))
+
+    def _train_batch(self, batch: Sequence[TokenIds]) -> None:
+        architecture = self._job_settings.architecture
+        gemm_dtype = select_gemm_dtype(self._job_settings.pool.precision)
+        batch_token_count = sum(len(segment) - 1 for segment in batch)
+        for microbatch in group_segments(batch, _MICROBATCH_TOKEN_COUNT):
+            logits, labels = predict_segments(architecture, self.weights, microbatch, gemm_dtype)
+            torch.autograd.backward(
+                functional.cross_entropy(logits, labels, reduction="sum") / batch_token_count
+            )
+        torch.nn.utils.clip_grad_norm_(self.weights.values(), 1.0)
+
+        fraction = (self.token_count + batch_token_count / 2) / self._token_budget
+        factor = max(0, min(fraction / _WARMUP_FRACTION, (1 - fraction) / (1 - _WARMUP_FRACTION)))
+        learning_rate = self._settings.learning_rate * factor
+        for group in self._adamw.param_groups:
+            group["lr"] = learning_rate * group["ratio"]
+        self._adamw.step()
+        for name, momentum in self._momenta.items():
+            apply_muon_step(self.weights[name], momentum, learning_rate, gemm_dtype)
+        for weight in self.weights.values():
+            weight.grad = None
+        self.token_count += batch_token_count
+
+
+@torch.no_grad()
+def apply_muon_step(weight: Tensor, momentum: Tensor, learning_rate: float, gemm_dtype: torch.dtype) -> None:
+    """Do what `torch.optim.Muon` does; it requires bfloat16, which is too slow on CPUs that emulate it."""
+    assert weight.grad is not None
+    direction = weight.grad.lerp_(momentum.lerp_(weight.grad, 1 - _MOMENTUM), _MOMENTUM)
+    if weight.shape[0] > weight.shape[1]:
+        weight, direction = weight.T, direction.T
+    direction = orthogonalize_blocks(direction, len(direction), _MUON_ITERATION_COUNT, gemm_dtype)
+    weight.add_(direction, alpha=-_MUON_UPDATE_RMS * learning_rate)
+
+
+def _repeat_shuffled(segments: Sequence[TokenIds], rng: random.Random) -> Iterator[TokenIds]:
+    while True:
+        yield from rng.sample(segments, len(segments))
