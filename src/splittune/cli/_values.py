@@ -20,9 +20,20 @@ def parse_index(text: str) -> int:
 
 def parse_positive_number(text: str) -> float:
     """Parse a finite number greater than 0."""
+    if not 0 < _parse_float(text) < math.inf:
+        raise argparse.ArgumentTypeError(f"{text!r} must be a positive number")
+    return float(text)
+
+
+def parse_duration(text: str) -> float:
+    """Parse a finite number of at least 0."""
+    if not 0 <= _parse_float(text) < math.inf:
+        raise argparse.ArgumentTypeError(f"{text!r} must be a non-negative number")
+    return float(text)
+
+
+def _parse_float(text: str) -> float:
     try:
-        if 0 < float(text) < math.inf:
-            return float(text)
+        return float(text)
     except ValueError:
-        pass
-    raise argparse.ArgumentTypeError(f"{text!r} must be a positive number")
+        return math.nan

@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from splittune.cli._values import parse_count
-from splittune.emulation.pick_notes import DEFAULT_SITE_COUNT, PickNoteGenerator
+from splittune.emulation.pick_notes import DEFAULT_NOTE_COUNT, DEFAULT_SITE_COUNT, PickNoteGenerator
 from splittune.protocol.errors import InvalidInputError
 
 
@@ -12,7 +12,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--output-directory", type=Path, required=True, help="directory for the two files")
     parser.add_argument("--devices", type=parse_count, default=32, help="number of devices")
     parser.add_argument("--sites", type=parse_count, default=DEFAULT_SITE_COUNT, help="number of sites")
-    parser.add_argument("--train-notes", type=parse_count, default=500, help="training notes per device")
+    parser.add_argument(
+        "--train-notes", type=parse_count, default=DEFAULT_NOTE_COUNT, help="training notes per device"
+    )
     parser.add_argument("--heldout-notes", type=parse_count, default=50, help="held-out notes per device")
     parser.add_argument("--seed", type=int, default=0, help="seed of sites, habits and notes")
 

@@ -2,14 +2,12 @@
 
 import argparse
 import contextlib
-import logging
 import time
 from pathlib import Path
 
 from splittune.cli._values import parse_count
 from splittune.protocol.errors import InvalidInputError
 
-_logger = logging.getLogger(__name__)
 _MAX_PORT = 65_535
 
 
@@ -36,7 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.emulation.local_pool import LocalPool, ServerFailedError
+    from splittune.emulation.local_pool import LocalPool
     from splittune.emulation.processes import interrupt_on_termination
     from splittune.protocol.job import JobDirectory
 
@@ -65,14 +63,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             print(f"{server.member_id}  {server.url}  pid {server.get_process().pid}  {server.log_path}")
         print(f"Operator credential: {pool.secrets.operator_credential_path}")
         print("The pool is serving. Press Ctrl-C to stop it.", flush=True)
-        # The pool tolerates the loss of servers, so only the exit of the last one is fatal.
-        while running := [server for server in pool.servers if server.process]:
+        while True:
             time.sleep(0.5)
-            for server in running:
-                if (exit_code := server.get_process().poll()) is not None:
-                    _logger.warning(
-                        "%s exited with code %d: %s", server.member_id, exit_code, server.describe_log()
-                    )
-                    server.process = None
-        raise ServerFailedError("every server has exited")
+            pool.restart_exited_servers()
     return 0

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import logging
 import os
 import signal
 import subprocess
@@ -12,16 +13,21 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
-from splittune.emulation.machine import count_usable_cores
+from splittune.administration.client import OperatorClient
 from splittune.emulation.processes import PortReservation, ProcessGroup
 from splittune.protocol.credentials import create_client_context, read_credential
 from splittune.protocol.errors import SplittuneError
 from splittune.protocol.job import JobDirectory
+from splittune.protocol.machine import count_usable_cores
 from splittune.security.secrets import SecretsDirectory
 
 SPLITTUNE_COMMAND = (sys.executable, "-m", "splittune")
 
 _POLL_SECONDS = 0.1
+_MAX_RESTART_COUNT = 3
+_RESTART_WINDOW_SECONDS = 60.0
+
+_logger = logging.getLogger(__name__)
 
 
 class ServerFailedError(SplittuneError):
@@ -43,6 +49,7 @@ class LocalServer:
     launcher: Sequence[str] = SPLITTUNE_COMMAND
     extra_arguments: Sequence[str] = ()  # Last on the command line, so they override other options.
     environment: dict[str, str] = field(default_factory=dict)
+    restart_times: list[float] = field(default_factory=list)  # Monotonic; see restart_exited_servers.
     process: subprocess.Popen[bytes] | None = None  # None until started, and after a kill or stop.
 
     @property
@@ -52,6 +59,12 @@ class LocalServer:
     def get_process(self) -> subprocess.Popen[bytes]:
         assert self.process is not None, f"{self.member_id} is not started"
         return self.process
+
+    def describe_exit(self) -> str | None:
+        """Return an error message if the process has exited without a kill or stop by the pool."""
+        if self.process is None or self.process.poll() is None:
+            return None
+        return f"{self.member_id} exited with code {self.process.returncode}: {self.describe_log()}"
 
     def describe_log(self) -> str:
         lines = self.log_path.read_text(errors="replace").strip().splitlines()
@@ -96,6 +109,9 @@ class LocalPool:
     @property
     def urls(self) -> list[str]:
         return [server.url for server in self.servers]
+
+    def create_client(self) -> OperatorClient:
+        return OperatorClient(self.urls, self.operator_credential)
 
     def add_server(self) -> int:
         """Allocate the ports and directory of a new server and return its index, without starting it."""
@@ -165,10 +181,22 @@ class LocalPool:
     def check_servers(self) -> None:
         """Raise ServerFailedError if a started server has exited by itself."""
         for server in self.servers:
-            if server.process is not None and (exit_code := server.process.poll()) is not None:
-                raise ServerFailedError(
-                    f"{server.member_id} exited with code {exit_code}: {server.describe_log()}"
-                )
+            if failure := server.describe_exit():
+                raise ServerFailedError(failure)
+
+    def restart_exited_servers(self) -> None:
+        """Restart servers that exited by themselves. Raises ServerFailedError if one exits repeatedly."""
+        for index, server in enumerate(self.servers):
+            if failure := server.describe_exit():
+                now = time.monotonic()
+                recent_times = [
+                    start for start in server.restart_times if now - start < _RESTART_WINDOW_SECONDS
+                ]
+                if len(recent_times) >= _MAX_RESTART_COUNT:
+                    raise ServerFailedError(failure)
+                _logger.warning("%s; restarting it", failure)
+                server.restart_times = [*recent_times, now]
+                self.start_server(index)
 
     def wait_until_ready(self, timeout_seconds: float = 600) -> None:
         """Wait until every started server serves. Raises ServerFailedError."""
@@ -177,7 +205,8 @@ class LocalPool:
             self.check_servers()
             if time.monotonic() > deadline:
                 raise ServerFailedError(
-                    f"{pending[0].member_id} is not ready after {timeout_seconds} s: {pending[0].describe_log()}"
+                    f"{pending[0].member_id} is not ready after {timeout_seconds} s: "
+                    f"{pending[0].describe_log()}"
                 )
             time.sleep(_POLL_SECONDS)
 

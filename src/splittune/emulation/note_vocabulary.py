@@ -155,13 +155,13 @@ LANGUAGES = (
     ),
 )
 
-ABBREVIATIONS = dict(
-    pair.split("=")
-    for pair in "replenishment=replen|requested=req|damaged=dmg|damages=dmgs|quantity=qty|"
-    "location=loc|"  # noqa: SIM905
+_ABBREVIATION_PAIRS = (
+    "replenishment=replen|requested=req|damaged=dmg|damages=dmgs|quantity=qty|"
+    "location=loc|"
     "level=lvl|cases=cs|each=ea|cartons=ctns|carton=ctn|pieces=pcs|packs=pks|pallet=plt|supervisor=supv|"
     "inventory=inv|label=lbl|barcode=bc|picked=pkd|expired=exp|returns=rtns|customer=cust|please=pls|"
     "check=chk|before=b4|receiving=recv|maintenance=maint|quality=QA|forklift=FLT|yesterday=yday|"
     "system=sys|missing=msng|moved=mvd|ubicación=ubic|unidades=uds|reposición=repo|etiqueta=etiq|"
-    "pasillo=pas|Stück=Stk|Kartons=Krt|beschädigt=besch.|Artikel=Art.|штук=шт|коробок=кор".split("|")
+    "pasillo=pas|Stück=Stk|Kartons=Krt|beschädigt=besch.|Artikel=Art.|штук=шт|коробок=кор"
 )
+ABBREVIATIONS = dict(pair.split("=") for pair in _ABBREVIATION_PAIRS.split("|"))

@@ -16,6 +16,7 @@ from typing import TypeVar
 from splittune.emulation.note_vocabulary import ABBREVIATIONS, LANGUAGES
 
 DEFAULT_SITE_COUNT = 12
+DEFAULT_NOTE_COUNT = 500  # Training notes per device.
 
 _T = TypeVar("_T")
 _HABIT_PROBABILITY = 0.85  # Probability that a picker uses the habitual wording of a phrase.
@@ -134,6 +135,10 @@ class PickNoteGenerator:
         picker = _Picker(self.seed, self.get_site_index(device_index), device_index)
         rng = random.Random(f"{self.seed}/notes/{device_index}/{split}")
         return [picker.write_note(rng) for _ in range(note_count)]
+
+    def sample_notes(self, device_count: int = 500, notes_per_device: int = 20) -> list[str]:
+        """Return the first training notes of many devices, which represent a whole fleet's."""
+        return [note for index in range(device_count) for note in self.generate_notes(index, notes_per_device)]
 
     def write_corpus(self, path: Path, *, device_count: int, notes_per_device: int, split: str) -> None:
         """Write one split as JSON Lines with the fields text, device_id and site."""

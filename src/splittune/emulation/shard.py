@@ -1,0 +1,224 @@
+"""The parent process of one shard. It imports no PyTorch, loads the bundle once and forks the workers.
+
+`fleet.run_fleet` starts this module, writes `FleetSettings` to its stdin and reads `ShardMessage` lines.
+"""
+
+import functools
+import gc
+import math
+import multiprocessing
+import resource
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from splittune.device import FrontRuntime
+from splittune.emulation.assignment import assign_devices
+from splittune.emulation.device_worker import run_device_worker
+from splittune.emulation.fleet import ShardMessage
+from splittune.emulation.fleet_report import FleetIdentity, ShardReport, StageCounters
+from splittune.emulation.fleet_settings import FleetSettings
+from splittune.emulation.pick_notes import DEFAULT_NOTE_COUNT, PickNoteGenerator, format_device_id
+from splittune.emulation.worker_table import POLL_SECONDS, EmulatedDevice, WorkerTable
+from splittune.emulation.workload import DueStep, Schedule
+from splittune.notes.reader import read_notes
+from splittune.protocol.device_settings import DeviceSettings
+from splittune.protocol.errors import InvalidInputError, SplittuneError
+from splittune.protocol.events import AckEvent, read_events
+from splittune.protocol.job import JobDirectory
+from splittune.protocol.machine import count_usable_cores
+from splittune.security.secrets import SecretsDirectory
+
+_MIN_DEVICES_PER_LOAD_WORKER = 500
+_MIN_MEAN_NOTE_TOKENS = 8  # A lower bound for every generated picker.
+_START_DELAY_SECONDS = 0.3  # Lets every worker see the start time before its first step is due.
+
+_Worker = Callable[[WorkerTable, int], None]
+
+
+def plan_devices(settings: FleetSettings, device_settings: DeviceSettings) -> list[EmulatedDevice]:
+    """Return the devices of this shard, as every shard derives them from the settings of the whole fleet."""
+    generator = PickNoteGenerator(seed=settings.seed, site_count=settings.site_count)
+    assigned = []
+    if settings.notes_path is None:
+        indexes = range(settings.first_device_index, settings.first_device_index + settings.device_count)
+        identities = [(format_device_id(index), generator.get_site(index)) for index in indexes]
+    else:
+        assigned = assign_devices(read_notes(Path(settings.notes_path)), settings.device_count, settings.seed)
+        identities = [(entry.device_id, entry.site) for entry in assigned]
+    if len(identities) < settings.shard_count:
+        raise InvalidInputError(
+            f"{len(identities)} devices have notes, fewer than shard_count={settings.shard_count}"
+        )
+    sites = [site for _, site in identities]
+    schedule = settings.workload and Schedule(settings.workload, sites, settings.seed)
+
+    def list_steps(index: int, start_time: float) -> list[DueStep]:
+        return schedule.list_steps(index, start_time) if schedule else []
+
+    def load_notes(index: int) -> list[str]:
+        if assigned:
+            return assigned[index].texts
+        # The device gets enough notes to stay below the pass limit until the end of the run.
+        step_count = len(list_steps(index, 0)) + 2 * (settings.step_count or 0) / len(identities)
+        token_count = step_count * device_settings.mean_step_tokens / device_settings.max_passes_per_note
+        note_count = max(DEFAULT_NOTE_COUNT, math.ceil(token_count / _MIN_MEAN_NOTE_TOKENS))
+        return generator.generate_notes(settings.first_device_index + index, note_count)
+
+    secrets = SecretsDirectory(JobDirectory(Path(settings.job_directory)).secrets_directory)
+    urls = settings.urls
+    return [
+        EmulatedDevice(
+            credential=secrets.issue_credential(*identities[index]),
+            urls=urls[index % len(urls) :] + urls[: index % len(urls)],
+            load_notes=functools.partial(load_notes, index),
+            list_steps=functools.partial(list_steps, index),
+        )
+        for index in range(settings.shard_index, len(identities), settings.shard_count)
+    ]
+
+
+def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -> ShardReport:
+    """Run the shard to its end. Call it only in a process without other threads, because it forks."""
+    runtime = FrontRuntime(JobDirectory(Path(settings.job_directory)).bundle_directory)
+    if settings.max_passes_per_note is not None:
+        replace = msgspec.structs.replace
+        device_settings = replace(runtime.manifest.device, max_passes_per_note=settings.max_passes_per_note)
+        runtime.manifest = replace(runtime.manifest, device=device_settings)
+    devices = plan_devices(settings, runtime.manifest.device)
+    workers: dict[str, _Worker] = {}
+    if settings.load_source == "device_processes":
+        for device in devices:
+            workers[device.credential.id] = functools.partial(run_device_worker, settings, runtime, device)
+    else:
+        from splittune.emulation.load_generator import run_load_worker  # Device processes need no aiohttp.
+
+        worker_count = min(count_usable_cores(), math.ceil(len(devices) / _MIN_DEVICES_PER_LOAD_WORKER))
+        for index in range(worker_count):
+            workers[f"load worker {index}"] = functools.partial(
+                run_load_worker, settings, runtime, devices[index::worker_count]
+            )
+    table = WorkerTable(len(workers))
+    errors = _supervise_workers(settings, workers, table, report_progress)
+    stages = count_stages(settings, devices, float(table.rows["start_time"][0]))
+    return ShardReport(
+        fleet=FleetIdentity(
+            job_id=runtime.manifest.job_id,
+            load_source=settings.load_source,
+            device_count=settings.device_count,
+            first_device_index=settings.first_device_index,
+            shard_count=settings.shard_count,
+            workload=settings.workload,
+        ),
+        shard_index=settings.shard_index,
+        device_count=len(devices),
+        stages=stages,
+        cpu_seconds=float(table.rows["cpu_seconds"].sum()),
+        private_bytes=int(table.rows["private_bytes"].sum()),
+        errors=errors,
+    )
+
+
+def _supervise_workers(
+    settings: FleetSettings,
+    workers: dict[str, _Worker],
+    table: WorkerTable,
+    report_progress: Callable[[int], None],
+) -> list[str]:
+    """Fork the workers, start the run once all are ready, and return the failures that did not end it."""
+    gc.freeze()  # A child's garbage collector would otherwise copy the pages of inherited objects.
+    running = {
+        index: multiprocessing.get_context("fork").Process(
+            target=_run_worker, args=(worker, table, index), name=name, daemon=True
+        )
+        for index, (name, worker) in enumerate(workers.items())
+    }
+    for process in running.values():
+        process.start()
+    rows = table.rows
+    errors = []
+    while running:
+        time.sleep(POLL_SECONDS)
+        is_started = bool(rows["start_time"][0])
+        for index in [index for index, process in running.items() if process.exitcode is not None]:
+            process = running.pop(index)
+            rows["is_done"][index] = True
+            if process.exitcode:
+                cause = rows["error"][index].decode(errors="replace") or f"exit code {process.exitcode}"
+                errors.append(f"{process.name}: {cause}")
+                # A scheduled run continues, and counts the worker's remaining steps as misses.
+                if not is_started or settings.workload is None:
+                    raise SplittuneError(errors[-1])
+        if is_started:
+            report_progress(int(rows["step_count"].sum()))
+        elif rows["is_ready"].all():
+            rows["start_time"] = settings.start_time or time.time() + _START_DELAY_SECONDS
+            if (late_seconds := time.time() - (settings.start_time or math.inf)) > 0:
+                errors.append(f"shard {settings.shard_index} was ready {late_seconds:.1f} s after start_time")
+    return errors
+
+
+def _run_worker(worker: _Worker, table: WorkerTable, worker_index: int) -> None:
+    try:
+        worker(table, worker_index)
+    except (SplittuneError, OSError) as error:
+        table.rows["error"][worker_index] = str(error).encode()
+        sys.exit(1)
+
+
+def count_stages(
+    settings: FleetSettings, devices: Sequence[EmulatedDevice], start_time: float
+) -> list[StageCounters]:
+    """Return the counters of the run that started at start_time, from the schedule and the event logs."""
+    workload = settings.workload
+    stage_seconds = workload.stage_seconds if workload else math.inf
+    if workload:
+        stages = [
+            StageCounters(
+                start_time=(stage_start := start_time + index * stage_seconds),
+                window_start_time=stage_start + workload.warmup_seconds,
+                window_end_time=stage_start + workload.warmup_seconds + workload.duration_seconds,
+            )
+            for index in range(len(workload.stage_rates))
+        ]
+    else:
+        stages = [
+            StageCounters(start_time=start_time, window_start_time=start_time, window_end_time=math.inf)
+        ]
+
+    def find_stage(unix_seconds: float) -> StageCounters:
+        return stages[min(int((unix_seconds - start_time) / stage_seconds), len(stages) - 1)]
+
+    last_ack_time = start_time
+    for device in devices:
+        site = device.credential.site
+        for step in device.list_steps(start_time):
+            find_stage(step.due_time).add_due_step(site, step.due_time)
+        for event in read_events(settings.get_event_path(device.credential.id)):
+            due_time = event.due_time if isinstance(event, AckEvent) else event.time
+            if due_time < start_time:
+                continue
+            find_stage(due_time).add_event(site, event)
+            if workload is None and isinstance(event, AckEvent):
+                stages[0].add_due_step(site, due_time)
+                last_ack_time = max(last_ack_time, event.time)
+    if workload is None:
+        stages[0].window_end_time = last_ack_time
+    return stages
+
+
+def _send_message(message: ShardMessage) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(message) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    _, _file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (_file_limit, _file_limit))
+    try:
+        _send_message(run_shard(msgspec.json.decode(sys.stdin.read(), type=FleetSettings), _send_message))
+    except (SplittuneError, OSError) as error:
+        _send_message(str(error))
