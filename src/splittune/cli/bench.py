@@ -17,7 +17,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--servers", type=parse_count, default=1, help="number of server processes")
     add("--server-cores", type=parse_count, metavar="COUNT", help="pinned to each server (default: up to 8)")
-    add("--rate", type=parse_positive_number, action="append", default=[], help="offered steps a second; repeatable (default: search for the highest with 99%% within 2 s)")
+    add(
+        "--rate",
+        type=parse_positive_number,
+        action="append",
+        default=[],
+        help="offered steps a second; repeatable (default: the highest with 99%% within 2 s)",
+    )
     add("--duration-seconds", type=parse_positive_number, default=20.0, help="measured time at each rate")
     add("--device-processes", action="store_true", help="run real devices instead of precomputed activations")
     add("--compare-stock", action="store_true", help="also measure stock Transformers on the same cores")
@@ -51,7 +57,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         check_directory_is_empty("output_directory", directory)
         figures, verification = run_bench(options, directory)
     if arguments.json:
-        print(msgspec.json.encode(figures | {"promises": verification.verdicts, "verification": verification}).decode())
+        print(
+            msgspec.json.encode(
+                figures | {"promises": verification.verdicts, "verification": verification}
+            ).decode()
+        )
     else:
         print(f"{_format_figures(figures)}\n\n{verification.format_text()}")
     return 1 if verification.has_violation else 0
@@ -67,9 +77,14 @@ def _format_figures(figures: Mapping[str, Any]) -> str:
         "Result": format_stage(figures),
         "Latency target": "met" if figures["meets_latency_target"] else "missed at every rate",
         "Staleness": ", ".join(f"{name} {value}" for name, value in figures["staleness_versions"].items()),
-        "Bytes per step": ", ".join(f"{name} {figures[f'{name}_bytes_per_step']:,.0f}" for name in ("upload", "peer", "disk")),
-        "Round phases": ", ".join(f"{name} {value * 1e3:.0f} ms" for name, value in figures["phase_seconds"].items()),
-        "GEMM limit": f"{figures['roofline_fraction']:.1%} of {figures['gemm_flops_per_second'] / 1e9:,.0f} GFLOP/s",
+        "Bytes per step": ", ".join(
+            f"{name} {figures[f'{name}_bytes_per_step']:,.0f}" for name in ("upload", "peer", "disk")
+        ),
+        "Round phases": ", ".join(
+            f"{name} {value * 1e3:.0f} ms" for name, value in figures["phase_seconds"].items()
+        ),
+        "GEMM limit": f"{figures['roofline_fraction']:.1%} of "
+        f"{figures['gemm_flops_per_second'] / 1e9:,.0f} GFLOP/s",
     }
     if "speedup_over_stock" in figures:
         stock_rate, speedup = figures["stock_steps_per_second"], figures["speedup_over_stock"]

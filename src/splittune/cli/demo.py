@@ -99,7 +99,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(f"Ack latency          p50 {figures['ack_p50_seconds']} s, p99 {figures['ack_p99_seconds']} s")
         print(
             f"Staleness            p50 {staleness['p50']}, p99 {staleness['p99']}, "
- f"max {staleness['max']} versions"
+            f"max {staleness['max']} versions"
         )
         print(f"Exported model       {model_path}\n")
         print(result.verification.format_text())

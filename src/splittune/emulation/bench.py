@@ -54,7 +54,9 @@ def assign_cores(server_count: int, cores_per_server: int | None) -> tuple[list[
         raise InvalidInputError(
             f"{server_count} servers with {size} cores each need more than the {len(cores)} usable cores"
         )
-    return [cores[index * size : (index + 1) * size] for index in range(server_count)], cores[server_count * size :]
+    return [cores[index * size : (index + 1) * size] for index in range(server_count)], cores[
+        server_count * size :
+    ]
 
 
 def run_bench(options: BenchOptions, directory: Path) -> tuple[dict[str, Any], Report]:
@@ -73,7 +75,9 @@ def run_bench(options: BenchOptions, directory: Path) -> tuple[dict[str, Any], R
     stages: list[dict[str, Any]] = []
     with (
         pin_to_cores(other_cores),
-        LocalPool(job, directory / "servers", server_count=len(server_cores), thread_count=len(server_cores[0])) as pool,
+        LocalPool(
+            job, directory / "servers", server_count=len(server_cores), thread_count=len(server_cores[0])
+        ) as pool,
         pool.create_client() as client,
         pool.create_client() as read_client,
     ):
@@ -91,10 +95,18 @@ def run_bench(options: BenchOptions, directory: Path) -> tuple[dict[str, Any], R
                 try_rate(rate)
             if not options.rates:
                 max_rate = references.roofline_tokens_per_second / job.load_settings().device.mean_step_tokens
-                search_capacity(try_rate, min(_INITIAL_ROOFLINE_FRACTION * max_rate, 1000.0 * len(server_cores)))
+                search_capacity(
+                    try_rate, min(_INITIAL_ROOFLINE_FRACTION * max_rate, 1000.0 * len(server_cores))
+                )
         save_pool_evidence(client, directory)
 
-    best = max(stages, key=lambda stage: (min(stage["on_time_fraction"], ON_TIME_TARGET_FRACTION), stage["steps_per_second"]))
+    best = max(
+        stages,
+        key=lambda stage: (
+            min(stage["on_time_fraction"], ON_TIME_TARGET_FRACTION),
+            stage["steps_per_second"],
+        ),
+    )
     figures = {
         "server_count": options.server_count,
         "server_cores": len(server_cores[0]),
@@ -141,9 +153,14 @@ def _run_stage(
     step_count = max(1, after.step_count - before.step_count)
     return stage | {
         "meets_latency_target": stage["on_time_fraction"] >= ON_TIME_TARGET_FRACTION,
-        **{name: summary[name] for name in ("device_count", "device_cpu_seconds_per_step", "private_bytes_per_device")},
-        "peer_bytes_per_step": (after.counters.peer_sent_bytes - before.counters.peer_sent_bytes) / step_count,
-        "disk_bytes_per_step": (after.counters.disk_written_bytes - before.counters.disk_written_bytes) / step_count,
+        **{
+            name: summary[name]
+            for name in ("device_count", "device_cpu_seconds_per_step", "private_bytes_per_device")
+        },
+        "peer_bytes_per_step": (after.counters.peer_sent_bytes - before.counters.peer_sent_bytes)
+        / step_count,
+        "disk_bytes_per_step": (after.counters.disk_written_bytes - before.counters.disk_written_bytes)
+        / step_count,
         "steps_per_round": step_count / max(1, after.version - before.version),
         "phase_seconds": after.phase_seconds,  # Means over the pool's last minute.
     }

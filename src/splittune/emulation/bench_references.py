@@ -23,7 +23,9 @@ class References(msgspec.Struct, frozen=True):
     stock_tokens_per_second: float = 0.0
 
 
-def measure_references(job: JobDirectory, core_sets: Sequence[Sequence[int]], *, has_stock: bool) -> References:
+def measure_references(
+    job: JobDirectory, core_sets: Sequence[Sequence[int]], *, has_stock: bool
+) -> References:
     """Return the sums over core_sets, which are measured concurrently, as their servers run."""
     with ProcessGroup() as group:
         processes = [
@@ -60,7 +62,9 @@ def _measure_own_cores(job: JobDirectory, has_stock: bool) -> References:
     payloads = precompute_payloads(FrontRuntime(job.bundle_directory), texts, _STOCK_PAYLOAD_COUNT, seed=0)
     rate = measure_stock_rate(job, payloads, thread_count, _STOCK_SECONDS)
     mean_token_count = sum(payload.token_count for payload in payloads) / len(payloads)
-    return References(roofline.gemm_flops_per_second, roofline.tokens_per_second, rate, rate * mean_token_count)
+    return References(
+        roofline.gemm_flops_per_second, roofline.tokens_per_second, rate, rate * mean_token_count
+    )
 
 
 if __name__ == "__main__":

@@ -73,7 +73,7 @@ def run_demo(options: DemoOptions) -> DemoResult:
             if (step_count := client.get_version().step_count) > options.step_count:
                 raise InvalidInputError(
                     f"{directory.path} already has {step_count} acked steps, "
- f"more than --steps {options.step_count}"
+                    f"more than --steps {options.step_count}"
                 )
             with pool.create_client() as read_client, ReadRecorder(read_client, directory.path):
                 _train_devices(options, directory, BudgetPlanner(directory.job, devices), pool, client)

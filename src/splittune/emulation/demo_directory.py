@@ -73,7 +73,7 @@ class DemoDirectory:
             if existing_names := [name for name in names if (self.path / name).exists()]:
                 raise InvalidInputError(
                     f"{self.path / existing_names[0]} was not created by the demo; "
- "choose another --output-directory"
+                    "choose another --output-directory"
                 )
         if not self.job.path.exists():
             write_private_file(path, msgspec.json.encode(_SavedOptions(1, values)), is_durable=True)

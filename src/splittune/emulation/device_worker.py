@@ -1,12 +1,10 @@
 """The body of one emulated handheld's process: a production `Device`, driven by a schedule or a count."""
 
 import time
-from pathlib import Path
 
 from splittune.device import Device, DeviceOptions, FrontRuntime, StepStatus
 from splittune.emulation.fleet_settings import FleetSettings
 from splittune.emulation.worker_table import EmulatedDevice, WorkerTable
-from splittune.protocol.events import SubmitEvent, read_events
 
 
 def run_device_worker(

@@ -211,7 +211,7 @@ def format_stage(stage: Mapping[str, Any]) -> str:
         f"({stage['tokens_per_second']:,.0f} tokens/s); {stage['on_time_fraction']:.2%} within "
         f"{LATENCY_TARGET_SECONDS:g} s; p50 {median}, p99 {tail}; {stage['late_step_count']:,} late, "
         f"{stage['unacked_step_count']:,} skipped or abandoned, "
- f"{sum(stage['refusal_counts'].values()):,} refusals"
+        f"{sum(stage['refusal_counts'].values()):,} refusals"
     )
 
 
@@ -220,7 +220,7 @@ def format_summary(summary: Mapping[str, Any]) -> str:
     header = (
         f"{summary['device_count']:,} devices ({summary['load_source'].replace('_', ' ')}): "
         f"{summary['acked_step_count']:,} acked steps, "
- f"{summary['device_cpu_seconds_per_step'] * 1e3:.1f} ms of "
+        f"{summary['device_cpu_seconds_per_step'] * 1e3:.1f} ms of "
         f"CPU per step, {summary['private_bytes_per_device'] / 1e6:.1f} MB of private memory per device"
     )
     errors = (f"error: {error}" for error in summary["errors"])

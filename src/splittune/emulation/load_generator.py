@@ -41,7 +41,6 @@ _MAX_RETRY_DELAY_SECONDS = 0.2
 _REPLY_DECODER = msgspec.msgpack.Decoder(Grant | Ack | HistoryPage | Refusal | Rejection)
 
 
-
 def precompute_payloads(
     runtime: FrontRuntime, texts: Sequence[str], count: int, seed: int
 ) -> list[StepPayload]:

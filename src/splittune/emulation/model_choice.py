@@ -1,9 +1,9 @@
 """The model that the demo and the benchmark prepare. The defaults are the reference model."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from splittune.protocol.job import JobDirectory
 
@@ -13,9 +13,13 @@ class ModelChoice:
     name: str = "EleutherAI/pythia-70m"
     vocabulary_size: int = 4096
 
-    def prepare_job(self, texts: Sequence[str], job_directory: Path, overrides: Mapping[str, Any] | None = None) -> JobDirectory:
+    def prepare_job(
+        self, texts: Sequence[str], job_directory: Path, overrides: Mapping[str, Any] | None = None
+    ) -> JobDirectory:
         """Create a job whose vocabulary is chosen from texts."""
         from splittune.preparation.prepare import PrepareOptions, prepare_job  # Imports Transformers.
 
-        options = PrepareOptions(model=self.name, vocabulary_size=self.vocabulary_size, texts=texts, overrides=overrides or {})
+        options = PrepareOptions(
+            model=self.name, vocabulary_size=self.vocabulary_size, texts=texts, overrides=overrides or {}
+        )
         return prepare_job(options, job_directory)

@@ -138,7 +138,9 @@ class PickNoteGenerator:
 
     def sample_notes(self, device_count: int = 500, notes_per_device: int = 20) -> list[str]:
         """Return the first training notes of many devices, which represent a whole fleet's."""
-        return [note for index in range(device_count) for note in self.generate_notes(index, notes_per_device)]
+        return [
+            note for index in range(device_count) for note in self.generate_notes(index, notes_per_device)
+        ]
 
     def write_corpus(self, path: Path, *, device_count: int, notes_per_device: int, split: str) -> None:
         """Write one split as JSON Lines with the fields text, device_id and site."""

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
-from splittune.emulation.machine import count_usable_cores
+from splittune.protocol.machine import count_usable_cores
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.events import (
     AckFields,

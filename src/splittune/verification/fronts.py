@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from splittune.emulation.machine import count_usable_cores
+from splittune.protocol.machine import count_usable_cores
 from splittune.protocol.bundle import WEIGHTS_FILE_NAME
 from splittune.protocol.events import DigestEvent
 from splittune.protocol.identifiers import derive_device_key, derive_seed

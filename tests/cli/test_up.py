@@ -1,0 +1,34 @@
+import contextlib
+import re
+import subprocess
+from pathlib import Path
+
+import psutil
+
+from splittune.administration.client import OperatorClient
+from splittune.emulation.processes import PortReservation, ProcessGroup
+from splittune.protocol.credentials import read_credential
+from tests.support.commands import build_command, run_failing_command, wait_until_exited
+from tests.support.jobs import copy_tiny_job
+
+
+def test_up_restarts_a_killed_server_and_stops_on_sigterm(tmp_path: Path) -> None:
+    job = copy_tiny_job(tmp_path / "job")
+    with contextlib.closing(PortReservation()) as reservation, ProcessGroup() as group:
+        arguments = ["up", "--job-directory", job.path, "--data-directory", tmp_path / "pool", "--servers", 1]
+        arguments += ["--port", reservation.address.split(":")[1]]
+        process = group.start_process(build_command(*arguments), stdout=subprocess.PIPE)
+        url, pid = re.search(r"(https://\S+) +pid (\d+)", process.stdout.readline().decode()).groups()
+        assert "Address already in use" in run_failing_command(*arguments)
+
+        server = psutil.Process(int(pid))
+        server.kill()
+        wait_until_exited([server])
+        with OperatorClient([url], read_credential(job.secrets_directory / "operator.json")) as client:
+            client.wait_until_serving(1, timeout_seconds=300)
+
+        descendants = psutil.Process(process.pid).children(recursive=True)
+        process.terminate()
+        process.communicate()
+        assert process.returncode == 0
+        wait_until_exited(descendants)
