@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import transformers
 from huggingface_hub.errors import StrictDataclassError
@@ -23,7 +24,9 @@ class SourceTokenizer:
     original_ids: list[int] | None  # The source model's id of each token; None if none was removed.
 
     def get_special_token_id(self, role: str) -> int:
-        return int(self.tokenizer.token_to_id(self.special_tokens[role]))
+        token_id = self.tokenizer.token_to_id(self.special_tokens[role])
+        assert token_id is not None  # Transformers adds special tokens, and trimming keeps them.
+        return token_id
 
     def save_pretrained(self, directory: Path) -> None:
         """Write files from which AutoTokenizer loads exactly this tokenizer."""
@@ -77,9 +80,10 @@ def load_weights(model: str, original_ids: list[int] | None) -> dict[str, Tensor
     """Return the canonical weights of model, restricted to original_ids, with a centered head."""
     transformers.logging.disable_progress_bar()
     with _translate_errors(model):
-        module, loading_info = transformers.AutoModelForCausalLM.from_pretrained(
+        loaded: Any = transformers.AutoModelForCausalLM.from_pretrained(
             model, dtype="float32", use_safetensors=True, trust_remote_code=False, output_loading_info=True
         )
+    module, loading_info = loaded
     if missing_names := sorted(loading_info["missing_keys"]):
         raise InvalidInputError(f"model={model!r} lacks {len(missing_names)} tensors: {missing_names[:3]}")
     weights = convert_to_canonical(module.config, module.state_dict())
