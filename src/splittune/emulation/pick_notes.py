@@ -22,12 +22,13 @@ _T = TypeVar("_T")
 _HABIT_PROBABILITY = 0.85  # Probability that a picker uses the habitual wording of a phrase.
 _MAX_INCIDENT_COUNT = 8
 _FIELD_ORDERS = (
-    ("location", "item", "problem", "quantity", "action"),
-    ("problem", "location", "item", "action"),
+    ("location", "item", "problem"),
     ("item", "problem", "action"),
-    ("location", "problem", "action"),
-    ("item", "quantity", "problem", "location"),
-    ("problem", "item", "quantity"),
+    ("problem", "location"),
+    ("location", "problem"),
+    ("problem", "action"),
+    ("quantity", "problem"),
+    ("item", "problem"),
 )
 _LETTER_CASES: tuple[Callable[[str], str], ...] = (str, str, str.lower, str.capitalize, str.upper)
 
@@ -80,7 +81,7 @@ class _Picker:
         self._mentions_level = rng.random() < 0.5
 
     def write_note(self, rng: random.Random) -> str:
-        incident_count = min(int(rng.paretovariate(2.5)), _MAX_INCIDENT_COUNT)
+        incident_count = min(int(rng.paretovariate(2.8)), _MAX_INCIDENT_COUNT)
         text = ". ".join(self._describe_incident(rng) for _ in range(incident_count))
         words = [self._abbreviations.get(word, word) for word in text.split(" ")]
         for index, word in enumerate(words):
@@ -108,7 +109,7 @@ class _Picker:
             ),
         }
         parts = [fields[name] for name in self._field_order if name == "problem" or rng.random() < 0.9]
-        if rng.random() < 0.15:
+        if rng.random() < 0.1:
             parts.append(self._choose_wording(self._language.remarks, rng))
         return self._separator.join(parts)
 

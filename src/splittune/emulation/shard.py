@@ -33,7 +33,7 @@ from splittune.protocol.machine import count_usable_cores
 from splittune.security.secrets import SecretsDirectory
 
 _MIN_DEVICES_PER_LOAD_WORKER = 500
-_MIN_MEAN_NOTE_TOKENS = 8  # A lower bound for every generated picker.
+_MIN_MEAN_NOTE_TOKENS = 6  # A lower bound for every generated picker.
 _START_DELAY_SECONDS = 0.3  # Lets every worker see the start time before its first step is due.
 
 _Worker = Callable[[WorkerTable, int], None]
