@@ -65,11 +65,13 @@ class _Reference:
 
     def score_batches(self, batches: list[list[StepPayload]]) -> _Scores:
         scores, gradients = [], []
-        for batch in filter(None, batches):
+        for batch in batches:
             gradient: dict[int, Buffer] = {}
             scores += self._engine.compute_steps(batch, gradient.__setitem__)
             gradients.append(gradient)
-        scalars, losses = np.array([(score.scalar, score.loss) for score in scores], np.float32).T
+        scalars, losses = (
+            np.array([(score.scalar, score.loss) for score in scores], np.float32).reshape(-1, 2).T
+        )
         return _Scores(scalars, losses, gradients)
 
     def apply_gradients(self, scores: _Scores, progress: RoundProgress) -> None:
@@ -126,20 +128,19 @@ class RoundChecker:
                 elif not is_same_loss.any():
                     self._report_divergence(previous)
                     return
-            for read in wrong_reads:
-                message = f"{read.describe()} does not hold the weights of steps 1 to {read.step_count}"
-                self.findings["P4"].add_violation(Violation(message, [read.step_count]))
+            self._report_wrong_reads(wrong_reads)
             self._compare_scalars(current, scores)
             reference.apply_gradients(scores, current.progress)
             previous, wrong_reads = current, self._find_wrong_reads(reference, current)
 
-        if wrong_reads:  # No later round tells whether the checkpoint or the weights are wrong.
+        step_count = len(self.pool.steps)
+        final_reads = self._list_checkpoint_reads(step_count)
+        if wrong_reads and wrong_reads == final_reads:  # Only checkpoints show the last round's result.
             self._report_divergence(previous)
         elif previous:
-            step_count = len(self.pool.steps)
-            if not self._list_checkpoint_reads(step_count):
-                step_count -= len(previous.steps)
-            self.findings["P1"].add_evidence("recomputed gradients", step_count)
+            self._report_wrong_reads(wrong_reads)
+            checked_count = step_count if final_reads else step_count - len(previous.steps)
+            self.findings["P1"].add_evidence("recomputed gradients", checked_count)
 
     def _iterate_rounds(self) -> Iterator[_Round]:
         all_steps = self.pool.steps
@@ -172,9 +173,9 @@ class RoundChecker:
         for index in np.flatnonzero((scores.scalars != steps["scalar"]) | (scores.losses != steps["loss"])):
             step = steps[index]
             message = (
-                f"{self.devices.describe_step(step)} has scalar={step['scalar']!s} and loss={step['loss']!s}, "
-                f"but both passes at version {current.scored_version} give {scores.scalars[index]!s} and "
-                f"{scores.losses[index]!s}"
+                f"{self.devices.describe_step(step)} has scalar={step['scalar']!s} and "
+                f"loss={step['loss']!s}, but both passes at version {current.scored_version} give "
+                f"{scores.scalars[index]!s} and {scores.losses[index]!s}"
             )
             self.findings["P2"].add_violation(Violation(message, [int(step["step_number"])]))
         self.findings["P2"].add_evidence("recomputed scalars", int(steps["step_number"][-1]))
@@ -192,7 +193,7 @@ class RoundChecker:
 
         If there is one, the reference keeps the same fault, and the following round's scores are returned.
         """
-        if not 1 < len(suspect.steps) <= _MAX_DIAGNOSED_STEP_COUNT:
+        if len(suspect.steps) > _MAX_DIAGNOSED_STEP_COUNT:
             return None
 
         def repeat_round(batches: list[list[StepPayload]]) -> None:
@@ -221,6 +222,11 @@ class RoundChecker:
                     return scores
         repeat_round(suspect.batches)
         return None
+
+    def _report_wrong_reads(self, reads: list[ReadRecord]) -> None:
+        for read in reads:
+            message = f"{read.describe()} does not hold the weights of steps 1 to {read.step_count}"
+            self.findings["P4"].add_violation(Violation(message, [read.step_count]))
 
     def _report_divergence(self, last_round: _Round | None) -> None:
         if last_round is None:

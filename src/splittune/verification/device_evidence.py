@@ -12,7 +12,6 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
-from splittune.protocol.machine import count_usable_cores
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.events import (
     AckFields,
@@ -23,6 +22,7 @@ from splittune.protocol.events import (
     read_events,
 )
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed
+from splittune.protocol.machine import count_usable_cores
 
 HISTORY_DIRECTORY_NAME = "history"
 ACK_DTYPE = np.dtype(

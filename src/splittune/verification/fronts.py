@@ -8,10 +8,10 @@ from pathlib import Path
 
 import numpy as np
 
-from splittune.protocol.machine import count_usable_cores
 from splittune.protocol.bundle import WEIGHTS_FILE_NAME
 from splittune.protocol.events import DigestEvent
 from splittune.protocol.identifiers import derive_device_key, derive_seed
+from splittune.protocol.machine import count_usable_cores
 from splittune.protocol.step_records import StepRecords
 from splittune.replay.front import replay_front
 from splittune.verification.device_evidence import DeviceEvidence

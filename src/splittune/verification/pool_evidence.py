@@ -53,7 +53,10 @@ def save_pool_evidence(client: OperatorClient, run_directory: Path) -> None:
     """Save a last checkpoint read and the step history. Call it after devices and recorders have stopped."""
     read = PoolReader(client, run_directory).read_pool(is_checkpoint=True)
     append_read(create_read_log(run_directory), read)
-    evidence = fetch_pool_evidence(client)
+    write_pool_evidence(fetch_pool_evidence(client), run_directory)
+
+
+def write_pool_evidence(evidence: PoolEvidence, run_directory: Path) -> None:
     path = get_pool_evidence_path(run_directory)
     temporary_path = path.with_suffix(".tmp")
     temporary_path.write_bytes(msgspec.msgpack.encode((evidence.summary, evidence.steps.tobytes())))

@@ -173,7 +173,7 @@ def read_last_acks(path: Path) -> list[AckFields]:
                 events = [_EVENT_DECODER.decode(row) for row in complete_rows]
             except msgspec.DecodeError as error:
                 raise InvalidInputError(f"{path}: {error}") from error
-            acks = [event for event in events if isinstance(event, AckFields)]
+            acks: list[AckFields] = [event for event in events if isinstance(event, AckFields)]
             if acks or not offset:
                 return acks
             tail_bytes *= 8
