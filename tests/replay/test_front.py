@@ -4,30 +4,14 @@ import sys
 
 import numpy as np
 import pytest
-from safetensors.numpy import save_file
 
-from splittune.protocol.bundle import BundleManifest, TensorSpecification, encode_manifest
 from splittune.protocol.device_settings import DeviceSettings
 from splittune.replay.directions import generate_signs
 from splittune.replay.front import replay_front
 from splittune.replay.step_rule import StepRule
+from tests.replay.bundles import write_bundle
 
 STEPS = [(seed, (seed * 37 % 101 - 50) / 16) for seed in range(700)]
-
-
-def write_bundle(directory, weights, settings):
-    manifest = BundleManifest(
-        job_id="job",
-        base_digest="",
-        hidden_size=1,
-        vocabulary_size=1,
-        max_position_count=1,
-        end_of_text_id=0,
-        device=settings,
-        tensors=tuple(TensorSpecification(name, weight.shape) for name, weight in weights.items()),
-    )
-    (directory / "bundle.json").write_bytes(encode_manifest(manifest))
-    save_file(weights, directory / "front.safetensors")
 
 
 def generate_weights(seed):

@@ -75,10 +75,10 @@ class DeviceClient:
         self, urls: Sequence[str], credential: Credential, recorder: EventRecorder, options: DeviceOptions
     ) -> None:
         self.connection = PoolConnection(urls, credential, tcp_segment_bytes=options.tcp_segment_bytes)
-        # The caller sets these: sequence and due_time label events; deadline (monotonic) caps timeouts.
+        # The caller sets these: sequence and due_time label events; max_timeout_seconds caps timeouts.
         self.sequence = 0
         self.due_time = 0.0
-        self.deadline = math.inf
+        self.max_timeout_seconds = math.inf
         # These describe the latest request.
         self.request_name = ""
         self.request_url = ""
@@ -136,7 +136,7 @@ class DeviceClient:
             max(
                 self._min_timeout_seconds, _TIMEOUT_RESPONSE_TIME_RATIO * self._response_seconds.get(name, 0)
             ),
-            max(self.deadline - start_time, _MIN_BACKOFF_SECONDS),
+            max(self.max_timeout_seconds, _MIN_BACKOFF_SECONDS),
             _MAX_REQUEST_TIMEOUT_SECONDS,
         )
         method = "GET" if body is None else "POST"

@@ -123,6 +123,7 @@ class Device:
         """
         due_time = time.time() if due_time is None else due_time
         deadline = _get_deadline(timeout_seconds)
+        previous_cause = None
         while True:
             self._wait_while(lambda: self._is_paused, deadline)
             if self._is_stopped:
@@ -136,6 +137,9 @@ class Device:
             except RetryableError as error:
                 if error.cause is RefusalCause.FINISHED:
                     return StepResult(StepStatus.FINISHED)
+                if error.cause is RefusalCause.PAUSED and previous_cause is not RefusalCause.PAUSED:
+                    logger.info("Waiting: the operator has paused the job or this site")
+                previous_cause = error.cause
                 self._sleep_until(min(time.monotonic() + error.delay_seconds, deadline))
 
     def train(self, step_count: int | None = None, interval_seconds: float = 0.0) -> int:
@@ -219,7 +223,8 @@ class Device:
             if self._is_closed:
                 raise SplittuneError("the device is closed")
             client = self._client
-            client.sequence, client.due_time, client.deadline = self.step_count + 1, due_time, deadline
+            client.sequence, client.due_time = self.step_count + 1, due_time
+            client.max_timeout_seconds = deadline - time.monotonic()
             session = None if self._has_job_changed else self._session
             if session is None:
                 session = self._follow_job()

@@ -318,6 +318,7 @@ class JobSession:
                     raise error
                 if error.cause is RejectionCause.INVALID_PAYLOAD:
                     logger.warning("Skipping %d notes: %s", len(upload.step.segment_keys), error)
+                    del self._pending.sent_steps[upload.payload_hash]
                     self.get_state().packer.exclude_segments(upload.step.segment_keys)
             case _:
                 raise error
