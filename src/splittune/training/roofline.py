@@ -1,0 +1,62 @@
+"""Measures the highest token rate that the CPU's matrix products allow."""
+
+import math
+import statistics
+import time
+from contextlib import closing
+from dataclasses import dataclass
+
+import torch
+
+from splittune.protocol.architecture import Architecture
+from splittune.protocol.job import JobDirectory
+from splittune.training.engine_settings import select_gemm_dtype
+from splittune.training.workers import Priority, WorkerPool
+
+_ROW_COUNT, _DEPTH, _COLUMN_COUNT = 2048, 512, 2048
+_TRIAL_COUNT = 5
+
+
+@dataclass(frozen=True)
+class Roofline:
+    gemm_flops_per_second: float
+    tokens_per_second: float
+
+
+def count_flops_per_token(architecture: Architecture, cut_layer: int) -> int:
+    """Return the operations of the back's matrix products in two forward passes and one backward pass."""
+    shapes = architecture.get_back_shapes(cut_layer).values()
+    return 8 * sum(math.prod(shape) for shape in shapes if len(shape) == 2)
+
+
+def measure_roofline(job: JobDirectory, thread_count: int, duration_seconds: float = 2.5) -> Roofline:
+    """Return the limit of thread_count cores, at the precision that a server selects on this CPU."""
+    settings = job.load_settings()
+    rate = measure_gemm_rate(select_gemm_dtype(settings.pool.precision), thread_count, duration_seconds)
+    return Roofline(rate, rate / count_flops_per_token(settings.architecture, settings.cut_layer))
+
+
+def measure_gemm_rate(dtype: torch.dtype, thread_count: int, duration_seconds: float) -> float:
+    """Return PyTorch's median FLOP/s on large products.
+
+    Each thread multiplies its own matrices. That is faster than one multithreaded product, and so gives
+    the stricter limit.
+    """
+
+    def measure_thread(_: int) -> float:
+        left, right = (
+            torch.rand(_ROW_COUNT, _DEPTH, dtype=dtype),
+            torch.rand(_COLUMN_COUNT, _DEPTH, dtype=dtype),
+        )
+        output = torch.mm(left, right.T)
+        start_time, product_count = time.perf_counter(), 0
+        while product_count == 0 or time.perf_counter() - start_time < duration_seconds / _TRIAL_COUNT:
+            torch.mm(left, right.T, out=output)
+            product_count += 1
+        return 2 * _ROW_COUNT * _DEPTH * _COLUMN_COUNT * product_count / (time.perf_counter() - start_time)
+
+    with closing(WorkerPool(thread_count)) as workers:
+        return statistics.median(
+            sum(workers.map_items(Priority.COMPUTE, measure_thread, range(thread_count)))
+            for _ in range(_TRIAL_COUNT)
+        )
