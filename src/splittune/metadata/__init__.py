@@ -1,0 +1,1 @@
+"""Implementations of `MetadataStore`: SQLite for one machine, etcd for several."""
