@@ -1,0 +1,1 @@
+"""The implementation of `Network`: authenticated, encrypted messages over direct TCP connections."""
