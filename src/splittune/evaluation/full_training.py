@@ -3,11 +3,11 @@
 import random
 from collections.abc import Iterator, Sequence
 
-import msgspec
 import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.evaluation.options import FullTrainingSettings
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import group_segments, load_tokenizer, predict_segments
 from splittune.notes.packer import TokenIds
@@ -21,13 +21,6 @@ _MOMENTUM = 0.9
 _WARMUP_FRACTION = 0.05
 _MUON_ITERATION_COUNT = 5
 _MUON_UPDATE_RMS = 0.2  # That of AdamW, so that both take similar learning rates.
-
-
-class FullTrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    optimizer: MatrixOptimizer  # For the blocks' matrices; all other weights use AdamW.
-    learning_rate: float
-    batch_tokens: int
-    head_learning_rate_ratio: float = 0.1
 
 
 class FullTraining:

@@ -53,7 +53,7 @@ def apply_update(weights: torch.Tensor, update: Buffer) -> None:
     Decoding is exact, so each weight gets one rounding with or without fused multiply-add: the result
     has the same bits on every CPU.
     """
-    matrix = torch.atleast_2d(weights)
+    matrix = weights if weights.ndim == 2 else weights[None]
     [(values, scales)] = _parse_matrices(update, [(matrix.shape[0], matrix.shape[1])])
     if scales is None:
         matrix.add_(values.float())

@@ -35,7 +35,7 @@ def compute_update(
     gradient is float32 with the tile's shape, summed over the round's tokens. An empty state is the
     initial one.
     """
-    gradient = torch.atleast_2d(gradient)
+    gradient = gradient.reshape(-1, gradient.shape[-1])
     shape = (gradient.shape[0], gradient.shape[1])
     factor = compute_learning_rate_factor(progress, settings)
     gradient = gradient * (math.sqrt(progress.round_token_count) / (float(gradient.norm()) + 1e-20))

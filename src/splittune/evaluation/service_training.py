@@ -1,0 +1,131 @@
+"""The production packer, front graph, engine and replay in one process, with no network or disk."""
+
+import random
+from collections.abc import Sequence
+
+import torch
+
+from splittune.device.runtime import FrontRuntime
+from splittune.model.job_weights import load_base_weights, load_front_weights
+from splittune.model.transformer import Weights
+from splittune.notes.packer import NotePacker, PackedStep
+from splittune.protocol.identifiers import derive_seed
+from splittune.protocol.job import JobDirectory, JobSettings
+from splittune.protocol.messages import StepPayload
+from splittune.protocol.ports import Buffer, RoundProgress
+from splittune.replay.front import Front
+from splittune.training.engine import Engine
+from splittune.training.engine_settings import EngineSettings
+from splittune.training.workers import Priority
+
+_FRONT_CACHE_BYTES = 2**30  # A front that does not fit is replayed for each of its steps.
+
+
+class ServiceTraining:
+    """Each round takes one step from each of round_step_count random devices. Call close() when done."""
+
+    def __init__(
+        self,
+        job: JobDirectory,
+        settings: JobSettings,
+        device_texts: Sequence[Sequence[str]],
+        *,
+        round_step_count: int,
+        seed: int,
+        has_random_signs: bool = False,
+        thread_count: int = 1,
+    ) -> None:
+        """settings replaces the job's own. With has_random_signs, devices get scalars of random sign."""
+        self._settings = settings
+        self._manifest = settings.build_manifest()
+        self._round_step_count = round_step_count
+        self._seed = seed
+        self._device_rng = random.Random(seed)
+        self._sign_rng = random.Random(f"signs/{seed}") if has_random_signs else None
+        self._runtime = FrontRuntime(job.bundle_directory)
+        self._runtime.manifest = self._manifest
+        self._packers = [
+            NotePacker(self._runtime.tokenizer, settings.device, texts) for texts in device_texts
+        ]
+        self._base_front = Front(self._manifest, self._runtime.base_weights_path)
+        self._base_front_weights = load_front_weights(job)
+        self._cached_fronts: dict[int, Front] = {}
+        self._engine = Engine(EngineSettings.from_job(settings, thread_count), load_base_weights(job))
+        self._optimizer_states: dict[int, Buffer] = {}
+        self.acked_steps: list[list[tuple[int, float]]] = [[] for _ in device_texts]  # (seed, scalar)
+        self.token_count = 0
+        self.round_count = 0
+        self.size_limited_round_count = 0
+
+    @property
+    def weights(self) -> Weights:
+        """The unsplit model with the base front."""
+        return {**self._base_front_weights, **self._engine.weights}
+
+    def get_device_weights(self, device_index: int) -> Weights:
+        """Return the unsplit model with one device's own front."""
+        arrays = self._get_front(device_index).weights
+        return {**self.weights, **{name: torch.from_numpy(array) for name, array in arrays.items()}}
+
+    def train_until(self, token_count: int) -> None:
+        """Run rounds until at least token_count tokens are trained on, or every device is idle."""
+        while self.token_count < token_count and (steps := self._propose_steps()):
+            self._train_round(steps)
+
+    def close(self) -> None:
+        self._engine.close()
+
+    def _derive_next_seed(self, device_index: int) -> int:
+        return derive_seed(f"comparison-{self._seed}", device_index, len(self.acked_steps[device_index]) + 1)
+
+    def _get_front(self, device_index: int) -> Front:
+        if self._settings.device.step_ratio == 0:
+            return self._base_front
+        front = self._cached_fronts.get(device_index) or Front(
+            self._manifest, self._runtime.base_weights_path
+        )
+        front.apply_steps(self.acked_steps[device_index][front.step_count :])
+        if device_index * front.flat_weights.nbytes < _FRONT_CACHE_BYTES:
+            self._cached_fronts[device_index] = front
+        return front
+
+    def _propose_steps(self) -> dict[int, PackedStep]:
+        training = self._settings.training
+        remaining_token_count = min(
+            max(1, training.token_budget // training.min_round_count),
+            training.token_budget - self.token_count,
+        )
+        active_indexes = [index for index, packer in enumerate(self._packers) if packer.has_notes]
+        steps: dict[int, PackedStep] = {}
+        for index in self._device_rng.sample(
+            active_indexes, min(self._round_step_count, len(active_indexes))
+        ):
+            if remaining_token_count <= 0:
+                self.size_limited_round_count += 1
+                break
+            step = self._packers[index].pack_step(self._derive_next_seed(index))
+            assert step is not None
+            steps[index] = step
+            remaining_token_count -= step.token_count
+        return steps
+
+    def _train_round(self, steps: dict[int, PackedStep]) -> None:
+        def compute_payload(index: int) -> StepPayload:
+            return self._runtime.compute_payload(
+                self._get_front(index), steps[index], self._derive_next_seed(index)
+            )
+
+        progress = RoundProgress(
+            round_token_count=sum(step.token_count for step in steps.values()),
+            trained_token_count=self.token_count,
+            token_budget=self._settings.training.token_budget,
+            update_count=self.round_count,
+        )
+        payloads = self._engine.workers.map_items(Priority.COMPUTE, compute_payload, steps)
+        scores = self._engine.train_round(payloads, self._optimizer_states, progress)
+        for (index, step), score in zip(steps.items(), scores, strict=True):
+            sign = self._sign_rng.choice((-1, 1)) if self._sign_rng else 1
+            self.acked_steps[index].append((self._derive_next_seed(index), sign * score.scalar))
+            self._packers[index].record_passes(step.segment_keys)
+        self.token_count += progress.round_token_count
+        self.round_count += 1
