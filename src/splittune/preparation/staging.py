@@ -1,12 +1,12 @@
 """Output directories that receive their files only once all of them are complete."""
 
-import os
 import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import InvalidInputError
 
 _STAGING_PREFIX = ".staging-"
@@ -32,18 +32,10 @@ def stage_directory(directory: Path, marker_name: str) -> Iterator[Path]:
         for path in staging_directory.rglob("*"):
             if path.suffix == ".safetensors":  # safetensors creates files with mode 0600, ignoring the umask.
                 shutil.copymode(staging_directory / marker_name, path)
-            _sync_path(path)
+            sync_path(path)
         entries = sorted(
             staging_directory.iterdir(), key=lambda path: (path.name == marker_name, path.is_file())
         )
         for path in entries:
             path.rename(directory / path.name)
-            _sync_path(directory)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+            sync_path(directory)
