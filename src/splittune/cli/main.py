@@ -46,6 +46,14 @@ def list_commands() -> dict[str, str]:
     }
 
 
+def _configure_logging() -> None:
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    logging.getLogger("splittune").setLevel(logging.INFO)
+    # The demo and the benchmark report progress to a person, so their messages have no prefix.
+    progress_logger = logging.getLogger("splittune.emulation")
+    progress_logger.handlers, progress_logger.propagate = [logging.StreamHandler()], False
+
+
 def _dispatch_command(argv: Sequence[str]) -> int:
     parser = _Parser(prog="splittune", description="Fine-tune a model split between devices and servers.")
     parser.add_argument("--version", action="store_true", dest="show_version", help="print the version")
@@ -65,8 +73,7 @@ def _dispatch_command(argv: Sequence[str]) -> int:
     if "run_command" not in arguments:
         parser.print_help(sys.stderr)
         return 2
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
-    logging.getLogger("splittune").setLevel(logging.INFO)
+    _configure_logging()
     return int(arguments.run_command(arguments))
 
 
