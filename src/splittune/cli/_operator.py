@@ -1,0 +1,34 @@
+"""Arguments that the commands which use the operator API share."""
+
+import argparse
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from splittune.cli._values import parse_positive_number
+
+if TYPE_CHECKING:
+    from splittune.administration.client import OperatorClient
+
+
+def add_operator_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--url", action="append", required=True, help="URL of a server; repeatable")
+    parser.add_argument(
+        "--credential", type=Path, required=True, metavar="FILE", help="the job's secrets/operator.json"
+    )
+    parser.add_argument(
+        "--timeout-seconds", type=parse_positive_number, default=15.0, help="limit on retrying a request"
+    )
+    parser.add_argument("--json", action="store_true", help="print the result as one JSON object")
+
+
+def open_client(arguments: argparse.Namespace) -> "OperatorClient":
+    from splittune.administration.client import OperatorClient
+    from splittune.protocol.credentials import read_credential
+
+    return OperatorClient(arguments.url, read_credential(arguments.credential), arguments.timeout_seconds)
+
+
+def print_result(arguments: argparse.Namespace, result: object, text: str) -> None:
+    import msgspec
+
+    print(msgspec.json.encode(result).decode() if arguments.json else text, flush=True)

@@ -1,0 +1,30 @@
+"""Raise the job's token budget, which also continues a finished job."""
+
+import argparse
+
+from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.cli._values import parse_count
+from splittune.protocol.control import SetTokenBudget
+from splittune.protocol.errors import InvalidInputError
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--token-budget", type=parse_count, required=True, help="new total, including tokens already trained"
+    )
+    add_operator_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    token_budget = arguments.token_budget
+    with open_client(arguments) as client:
+        _, current_budget = client.get_version().budget_changes[-1]
+        if token_budget < current_budget:
+            raise InvalidInputError(
+                f"token_budget={token_budget} is a total and must be at least the current {current_budget}"
+            )
+        result = client.execute_command(SetTokenBudget(token_budget))
+    print_result(
+        arguments, result, f"The budget is {token_budget:,} tokens; {result.token_count:,} are spent."
+    )
+    return 0

@@ -1,0 +1,19 @@
+"""Pause the job. Servers refuse steps until it is resumed."""
+
+import argparse
+
+from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.protocol.control import SetPaused
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_operator_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    with open_client(arguments) as client:
+        result = client.execute_command(SetPaused(True))
+    print_result(
+        arguments, result, f"Paused at version {result.version:,}, after {result.step_count:,} steps."
+    )
+    return 0

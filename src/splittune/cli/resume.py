@@ -1,0 +1,19 @@
+"""Resume a paused job."""
+
+import argparse
+
+from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.protocol.control import SetPaused
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_operator_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    with open_client(arguments) as client:
+        result = client.execute_command(SetPaused(False))
+    print_result(
+        arguments, result, f"Resumed at version {result.version:,}, after {result.step_count:,} steps."
+    )
+    return 0

@@ -1,0 +1,1 @@
+"""The server process: HTTPS APIs, admission and monitoring around one pool member."""

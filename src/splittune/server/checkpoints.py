@@ -1,0 +1,169 @@
+"""Checkpoint files, and the replication of the pinned one.
+
+A pinned checkpoint cannot be recomputed. It is durable on 3 members (or on all, if there are fewer)
+before the command that pins it commits, and every other member then copies it in the background.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import random
+import time
+import uuid
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+import safetensors.torch
+
+from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
+from splittune.protocol.durability import sync_path
+from splittune.protocol.operator import PoolVersion, encode_checkpoint_metadata
+from splittune.rounds.interface import MemberInfo, PoolUnavailableError
+from splittune.rounds.member import Member
+from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
+from splittune.server.reads import PoolReader
+
+_logger = logging.getLogger(__name__)
+_COPY_COUNT = 3
+_POLL_SECONDS = 1.0
+# In timeouts. A file that is not pinned may belong to a pin that has not committed yet.
+_UNPINNED_LIFETIME = 30
+
+
+def hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+class CheckpointStore:
+    def __init__(
+        self, directory: Path, member: Member, reader: PoolReader, peers: PeerClient, timeout_seconds: float
+    ) -> None:
+        self._directory = directory
+        self._member = member
+        self._reader = reader
+        self._peers = peers
+        self._timeout_seconds = timeout_seconds
+        self._export_lock = asyncio.Lock()
+        self._fetch_lock = asyncio.Lock()
+        directory.mkdir(exist_ok=True)
+        for path in directory.glob(".tmp*"):
+            path.unlink()
+
+    def get_path(self, sha256: str) -> Path:
+        return self._directory / f"{sha256}.safetensors"
+
+    @contextlib.asynccontextmanager
+    async def export_latest(self) -> AsyncIterator[tuple[Path, PoolVersion]]:
+        """Yield a temporary checkpoint file that contains every step acked before the call."""
+        async with self._create_temporary_path() as path:
+            yield path, await self._write_latest(path)
+
+    async def pin_latest(self) -> PinnedCheckpoint:
+        async with self.export_latest() as (path, pool_version):
+            sha256 = await asyncio.to_thread(hash_file, path)
+            await asyncio.to_thread(self._publish_file, path, sha256)
+        await self._replicate_file(sha256)
+        checkpoint = PinnedCheckpoint(pool_version.version, sha256)
+        await self._member.execute_command(SetPinnedCheckpoint(checkpoint))
+        return checkpoint
+
+    async def fetch_file(self, sha256: str) -> Path:
+        """Return the path of a durable local copy, downloading it from another server if necessary."""
+        path = self.get_path(sha256)
+        async with self._fetch_lock:
+            if path.exists():
+                return path
+            status = self._member.get_status()
+            others = [info for info in status.registered_members if info not in status.members]
+            for peer in [*self._shuffle_peers(status.members), *self._shuffle_peers(others)]:
+                with contextlib.suppress(*PEER_ERRORS):
+                    if await self._download_file(peer, sha256):
+                        return path
+        raise PoolUnavailableError(f"cannot copy the checkpoint with sha256={sha256} from any server")
+
+    async def fetch_verified_file(self, sha256: str) -> Path:
+        """Like fetch_file, but replace a local copy whose content does not match sha256."""
+        path = await self.fetch_file(sha256)
+        if await asyncio.to_thread(hash_file, path) != sha256:
+            _logger.warning("%s is corrupt; replacing it with another server's copy", path)
+            path.replace(path.with_suffix(".corrupt"))
+        return await self.fetch_file(sha256)
+
+    async def maintain_files(self) -> None:
+        """Forever: keep a copy of the pinned checkpoint and delete the others."""
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            if not self._member.is_serving:
+                continue
+            pinned = self._member.ledger.control.pinned_checkpoint
+            expiry_time = time.time() - _UNPINNED_LIFETIME * self._timeout_seconds
+            try:
+                if pinned:
+                    await self.fetch_file(pinned.sha256)
+                await asyncio.to_thread(self._delete_unpinned_files, pinned, expiry_time)
+            except (PoolUnavailableError, OSError) as error:
+                _logger.warning("%s", error)
+                await asyncio.sleep(self._timeout_seconds)
+
+    async def _write_latest(self, path: Path) -> PoolVersion:
+        async with self._export_lock:
+            back = await self._reader.read_weights()
+            metadata = encode_checkpoint_metadata(back.pool_version)
+            try:
+                await asyncio.to_thread(safetensors.torch.save_file, dict(back.weights), path, metadata)
+            except safetensors.SafetensorError as error:
+                raise OSError(f"cannot write {path}: {error}") from error
+            return back.pool_version
+
+    def _shuffle_peers(self, members: Sequence[MemberInfo]) -> list[MemberInfo]:
+        member_id = self._member.get_status().member_id
+        peers = [info for info in members if info.member_id != member_id]
+        return random.sample(peers, len(peers))
+
+    async def _replicate_file(self, sha256: str) -> None:
+        status = self._member.get_status()
+        candidates = self._shuffle_peers(status.members)
+        zones = [info.zone for info in status.members if info.member_id == status.member_id]
+        copy_count = min(_COPY_COUNT, len(status.members))
+        while len(zones) < copy_count:
+            if not candidates:
+                raise PoolUnavailableError(f"the checkpoint has {len(zones)} copies; expected {copy_count}")
+            peer = min(candidates, key=lambda info: zones.count(info.zone))
+            candidates.remove(peer)
+            with contextlib.suppress(*PEER_ERRORS):
+                path = f"{REPLICA_PATH}/{sha256}"
+                async with self._peers.send_request("PUT", peer, path, self._timeout_seconds):
+                    zones.append(peer.zone)
+
+    async def _download_file(self, peer: MemberInfo, sha256: str) -> bool:
+        request = self._peers.send_request("GET", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds)
+        async with request as response, self._create_temporary_path() as path:
+            with await asyncio.to_thread(lambda: path.open("wb")) as file:
+                async for chunk in response.content.iter_any():
+                    await asyncio.to_thread(file.write, chunk)
+            if await asyncio.to_thread(hash_file, path) != sha256:
+                _logger.warning("member_id=%s has a corrupt copy of sha256=%s", peer.member_id, sha256)
+                return False
+            await asyncio.to_thread(self._publish_file, path, sha256)
+            return True
+
+    @contextlib.asynccontextmanager
+    async def _create_temporary_path(self) -> AsyncIterator[Path]:
+        path = self._directory / f".tmp{uuid.uuid4().hex}"
+        try:
+            yield path
+        finally:
+            await asyncio.to_thread(path.unlink, missing_ok=True)
+
+    def _publish_file(self, path: Path, sha256: str) -> None:
+        sync_path(path)
+        path.replace(self.get_path(sha256))
+        sync_path(self._directory)
+        sync_path(self._directory.parent)
+
+    def _delete_unpinned_files(self, pinned: PinnedCheckpoint | None, expiry_time: float) -> None:
+        for path in self._directory.glob("[!.]*"):
+            if not (pinned and path.stem == pinned.sha256) and path.stat().st_mtime < expiry_time:
+                path.unlink()

@@ -1,0 +1,23 @@
+"""The configuration of one server process. Settings that all servers share are in job.toml."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from splittune.metadata.etcd import EtcdSettings
+from splittune.protocol.job import JobDirectory
+
+
+@dataclass(frozen=True, kw_only=True)
+class ServerConfig:
+    job: JobDirectory
+    data_directory: Path
+    metadata: EtcdSettings | Path  # A path selects the embedded SQLite store.
+    member_id: str
+    zone: str = ""
+    listen_address: str  # HOST:PORT of the HTTPS listener; port 0 selects a free port.
+    advertised_url: str | None = None  # None selects the bound address.
+    peer_listen_address: str
+    advertised_peer_address: str | None = None
+    thread_count: int = 1
+    is_single_server: bool = False
+    heldout_path: Path | None = None

@@ -1,0 +1,37 @@
+"""Requests to the operator API of other servers, for status reports and pinned checkpoints."""
+
+from contextlib import AbstractAsyncContextManager
+
+import aiohttp
+
+from splittune.protocol.credentials import Role, create_client_context
+from splittune.protocol.operator import OPERATOR_PREFIX
+from splittune.rounds.interface import MemberInfo
+from splittune.security.secrets import SecretsDirectory
+
+PEER_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
+REPORT_PATH = "/internal/report"
+REPLICA_PATH = "/internal/checkpoints"
+_CONNECT_TIMEOUT_SECONDS = 3.0
+
+
+class PeerClient:
+    def __init__(self, secrets: SecretsDirectory) -> None:
+        credential = secrets.issue_credential("server", role=Role.OPERATOR)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_client_context(secrets.ca_certificate)),
+            headers={"Authorization": credential.authorization},
+            raise_for_status=True,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def send_request(
+        self, method: str, peer: MemberInfo, path: str, timeout_seconds: float
+    ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+        """timeout_seconds limits each read. Entering the result raises one of PEER_ERRORS on failure."""
+        timeout = aiohttp.ClientTimeout(
+            connect=min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS), sock_read=timeout_seconds
+        )
+        return self._session.request(method, peer.url + OPERATOR_PREFIX + path, timeout=timeout)

@@ -1,0 +1,127 @@
+"""The life cycle of a server process: start-up, background tasks and draining."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import resource
+import signal
+import sys
+from collections.abc import Coroutine
+from typing import Any
+
+import uvloop
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from splittune.notes.reader import read_notes
+from splittune.protocol.errors import InvalidInputError
+from splittune.security.secrets import SecretsDirectory
+from splittune.server.config import ServerConfig
+from splittune.server.curves import HeldoutEvaluator
+from splittune.server.device_api import DeviceApi
+from splittune.server.listener import HttpsListener
+from splittune.server.operator_api import OperatorApi
+from splittune.server.services import Services, create_inference_executor, open_services
+
+_logger = logging.getLogger(__name__)
+# Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.
+_SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+def run_server_process(config: ServerConfig) -> None:
+    """Run a server until SIGTERM or SIGINT, then drain it. Changes process-wide settings."""
+
+    async def run_until_signal() -> None:
+        stop = asyncio.Event()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
+        await run_server(config, stop)
+
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    with contextlib.suppress(ValueError):  # macOS rejects an unlimited soft limit.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+    logging.getLogger("aiohttp.server").addFilter(_is_server_error)
+    uvloop.run(run_until_signal())
+
+
+async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
+    """Serve until stop is set, then finish the queued steps and leave the pool at a round boundary."""
+    settings = config.job.load_settings()
+    secrets = SecretsDirectory(config.job.secrets_directory)
+    async with contextlib.AsyncExitStack() as stack:
+        listener = HttpsListener(config.listen_address, secrets)
+        stack.push_async_callback(listener.close)
+        evaluator = _load_evaluator(config)
+        services = await stack.enter_async_context(open_services(config, settings, secrets, listener))
+        stack.push_async_callback(listener.close)  # Handlers must end before the services close.
+        coroutines: list[Coroutine[Any, Any, None]] = [
+            listener.serve_application(build_application(services)),
+            listener.watch_certificate(services.network.reload_certificate),
+            services.member.run(),
+            services.steps.poll_member(),
+            services.checkpoints.maintain_files(),
+            _drain_server(services, stop),
+        ]
+        if evaluator is not None:
+            executor = stack.enter_context(create_inference_executor("heldout"))
+            coroutines.append(
+                evaluator.extend_curve(services.heldout_curve, services.member, services.reader, executor)
+            )
+        # A full collection over PyTorch's and Numba's objects would pause heartbeats.
+        gc.freeze()
+        _logger.info("member_id=%s listens at %s", config.member_id, services.info.url)
+        try:
+            await _run_until_first_exit(coroutines)
+        finally:
+            services.scheduler.is_draining = True
+            services.steps.refuse_pending_steps()
+
+
+def build_application(services: Services) -> web.Application:
+    application = web.Application()
+    application.add_routes(DeviceApi(services).build_routes())
+    application.add_routes(OperatorApi(services).build_routes())
+    return application
+
+
+def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:
+    if config.heldout_path is None:
+        return None
+    if not (texts := [note.text for note in read_notes(config.heldout_path)]):
+        raise InvalidInputError(f"heldout_path={config.heldout_path} contains no notes")
+    return HeldoutEvaluator(config.job, texts)
+
+
+async def _drain_server(services: Services, stop: asyncio.Event) -> None:
+    """Make the member leave once stop is set. Returns only if it has not left within the timeout."""
+    await stop.wait()
+    _logger.info("draining %d steps", services.steps.pending_step_count)
+    services.scheduler.is_draining = True
+    timeout_seconds = services.settings.pool.get_request_timeout_seconds()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            while services.scheduler.queue and services.member.is_serving:
+                await asyncio.sleep(0.01)
+    services.member.leave()
+    await asyncio.sleep(timeout_seconds)
+    _logger.warning("the member did not leave within timeout_seconds=%g; exiting", timeout_seconds)
+
+
+async def _run_until_first_exit(coroutines: list[Coroutine[Any, Any, None]]) -> None:
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    for task in finished:
+        task.result()
+
+
+def _is_server_error(record: logging.LogRecord) -> bool:
+    # aiohttp's parser errors quote the offending bytes, which may be labels or activations.
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError | ConnectionError)

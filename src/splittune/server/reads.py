@@ -1,0 +1,68 @@
+"""Linearizable reads of the member's state. Each raises PoolUnavailableError instead of an old answer."""
+
+import asyncio
+from dataclasses import dataclass
+
+from splittune.model.transformer import Weights
+from splittune.protocol.messages import HistoryPage
+from splittune.protocol.operator import PoolVersion
+from splittune.protocol.step_records import StepRecords, build_ack
+from splittune.rounds.member import Member
+from splittune.training.trainer import EngineTrainer
+
+_HISTORY_PAGE_SIZE = 2_048  # Building this many acks holds the event loop for about 10 ms.
+
+
+@dataclass(frozen=True)
+class BackWeights:
+    """An immutable copy of the back."""
+
+    pool_version: PoolVersion
+    weights: Weights
+
+
+class PoolReader:
+    def __init__(self, job_id: str, member: Member, trainer: EngineTrainer) -> None:
+        self._job_id = job_id
+        self._member = member
+        self._trainer = trainer
+        self._copy: BackWeights | None = None
+        self._copy_lock = asyncio.Lock()
+
+    async def read_version(self) -> PoolVersion:
+        await self._member.wait_until_current()
+        return self._get_local_version()
+
+    async def read_weights(self) -> BackWeights:
+        """Concurrent and repeated reads of one version share a copy."""
+        min_version = await self._member.wait_until_current()
+        async with self._copy_lock:
+            if self._copy is None or self._copy.pool_version.version < min_version:
+                self._copy = None
+                async with self._member.hold_version():
+                    self._copy = BackWeights(self._get_local_version(), await self._trainer.export_weights())
+            return self._copy
+
+    async def read_steps(self, first_step_number: int, count: int) -> StepRecords:
+        await self._member.wait_until_current()
+        return await self._member.history.read_steps(first_step_number, count)
+
+    async def read_device_steps(
+        self, device_key: int, after_sequence: int, cursor: int | None, limit: int
+    ) -> tuple[StepRecords, int | None]:
+        await self._member.wait_until_current()
+        return await self._member.history.read_device_steps(device_key, after_sequence, cursor, limit)
+
+    async def read_history(self, device_key: int, after_sequence: int, cursor: int | None) -> HistoryPage:
+        records, cursor = await self.read_device_steps(device_key, after_sequence, cursor, _HISTORY_PAGE_SIZE)
+        return HistoryPage(acks=[build_ack(self._job_id, record) for record in records], next_cursor=cursor)
+
+    def _get_local_version(self) -> PoolVersion:
+        ledger = self._member.ledger
+        return PoolVersion(
+            job_id=self._job_id,
+            version=ledger.version,
+            step_count=ledger.step_count,
+            token_count=ledger.token_count,
+            budget_changes=list(ledger.budget_changes),
+        )

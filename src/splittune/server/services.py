@@ -1,0 +1,173 @@
+"""Constructs the components of a server and connects them."""
+
+import asyncio
+import contextlib
+import random
+import uuid
+from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import torch
+
+from splittune.metadata.etcd import EtcdMetadataStore
+from splittune.metadata.sqlite import SqliteMetadataStore
+from splittune.protocol.connection import normalize_url
+from splittune.protocol.job import JobDirectory, JobSettings
+from splittune.rounds.interface import MemberInfo, MemberSettings
+from splittune.rounds.member import Member
+from splittune.security.secrets import SecretsDirectory
+from splittune.server.checkpoints import CheckpointStore
+from splittune.server.config import ServerConfig
+from splittune.server.curves import HeldoutCurve
+from splittune.server.listener import HttpsListener, get_advertised_address
+from splittune.server.peers import PeerClient
+from splittune.server.prediction import Predictor
+from splittune.server.reads import PoolReader
+from splittune.server.reports import ServerReporter
+from splittune.server.scheduler import StepScheduler
+from splittune.server.statistics import ServerStatistics
+from splittune.server.status import StatusCollector
+from splittune.server.steps import StepService
+from splittune.storage.disk import DirectoryDisk
+from splittune.training.trainer import EngineTrainer, load_engine
+from splittune.transport.network import TcpNetwork
+
+CHECKPOINT_DIRECTORY_NAME = "checkpoints"
+
+
+@dataclass(frozen=True, kw_only=True)
+class Services:
+    """What the HTTP handlers use."""
+
+    job: JobDirectory
+    settings: JobSettings
+    secrets: SecretsDirectory
+    info: MemberInfo
+    member: Member
+    network: TcpNetwork
+    scheduler: StepScheduler
+    statistics: ServerStatistics
+    steps: StepService
+    reader: PoolReader
+    checkpoints: CheckpointStore
+    predictor: Predictor
+    heldout_curve: HeldoutCurve
+    status: StatusCollector
+
+
+def create_inference_executor(name: str) -> ThreadPoolExecutor:
+    """Return an executor whose PyTorch operations use one core in total."""
+
+    def limit_thread_count() -> None:
+        torch.get_num_threads()  # Runs the thread's lazy initialization, which would override the limit.
+        torch.set_num_threads(1)
+
+    return ThreadPoolExecutor(1, thread_name_prefix=name, initializer=limit_thread_count)
+
+
+@contextlib.asynccontextmanager
+async def open_services(
+    config: ServerConfig, settings: JobSettings, secrets: SecretsDirectory, listener: HttpsListener
+) -> AsyncIterator[Services]:
+    """Yield the components. The caller runs the member and the background tasks."""
+    async with contextlib.AsyncExitStack() as stack:
+        disk = DirectoryDisk(config.data_directory)
+        stack.callback(disk.close)
+        metadata = (
+            SqliteMetadataStore(config.metadata)
+            if isinstance(config.metadata, Path)
+            else EtcdMetadataStore(config.metadata)
+        )
+        stack.push_async_callback(metadata.close)
+        network = TcpNetwork(
+            listen_address=config.peer_listen_address,
+            secrets=secrets,
+            job_id=settings.job_id,
+            link_timeout_seconds=settings.pool.peer_timeout_seconds,
+            stall_timeout_seconds=max(5.0, settings.pool.get_lag_timeout_seconds()),
+        )
+        stack.push_async_callback(network.close)
+        await network.start()
+        trainer = EngineTrainer(await asyncio.to_thread(load_engine, config.job, config.thread_count))
+        stack.callback(trainer.close)
+        peers = PeerClient(secrets)
+        stack.push_async_callback(peers.close)
+        executor = stack.enter_context(create_inference_executor("predict"))
+
+        info = MemberInfo(
+            member_id=config.member_id,
+            incarnation=uuid.uuid4().hex,
+            peer_address=config.advertised_peer_address
+            or get_advertised_address(config.peer_listen_address, network.port),
+            url=normalize_url(
+                config.advertised_url or get_advertised_address(config.listen_address, listener.port)
+            ),
+            zone=config.zone,
+        )
+        pool = settings.pool
+        scheduler = StepScheduler(
+            pool.target_round_seconds,
+            settings.device.mean_step_tokens,
+            random.Random(),
+            asyncio.get_running_loop().time,
+        )
+        member = Member(
+            settings=_build_member_settings(config, settings),
+            info=info,
+            trainer=trainer,
+            disk=disk,
+            network=network,
+            metadata=metadata,
+            step_source=scheduler,
+            rng=random.Random(),
+        )
+        statistics = ServerStatistics(pool)
+        reader = PoolReader(settings.job_id, member, trainer)
+        checkpoints = CheckpointStore(
+            config.data_directory / CHECKPOINT_DIRECTORY_NAME,
+            member,
+            reader,
+            peers,
+            pool.get_request_timeout_seconds(),
+        )
+        reporter = ServerReporter(
+            member=member,
+            scheduler=scheduler,
+            statistics=statistics,
+            trainer=trainer,
+            network=network,
+            count_connections=listener.count_connections,
+        )
+        heldout_curve = HeldoutCurve(metadata)
+        yield Services(
+            job=config.job,
+            settings=settings,
+            secrets=secrets,
+            info=info,
+            member=member,
+            network=network,
+            scheduler=scheduler,
+            statistics=statistics,
+            steps=StepService(settings, member, scheduler, secrets.signer, statistics),
+            reader=reader,
+            checkpoints=checkpoints,
+            predictor=Predictor(settings, member, reader, checkpoints, executor),
+            heldout_curve=heldout_curve,
+            status=StatusCollector(settings, info, reporter, peers, heldout_curve),
+        )
+
+
+def _build_member_settings(config: ServerConfig, settings: JobSettings) -> MemberSettings:
+    return MemberSettings(
+        job_id=settings.job_id,
+        token_budget=settings.training.token_budget,
+        min_round_count=settings.training.min_round_count,
+        max_staleness_versions=settings.pool.get_max_staleness_versions(),
+        min_round_seconds=settings.pool.get_min_round_seconds(),
+        min_member_count=1 if config.is_single_server else 2,
+        snapshot_interval_versions=settings.pool.snapshot_interval_versions,
+        peer_timeout_seconds=settings.pool.peer_timeout_seconds,
+        lag_timeout_seconds=settings.pool.get_lag_timeout_seconds(),
+    )

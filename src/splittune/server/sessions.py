@@ -1,0 +1,71 @@
+"""Authentication, and the volatile state that this server keeps for each recently seen device."""
+
+from collections import OrderedDict
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from splittune.protocol.credentials import Role
+from splittune.protocol.identifiers import derive_device_key
+from splittune.protocol.messages import RejectionCause
+from splittune.security.signing import Identity, InvalidTokenError, Signer
+from splittune.server.rate_limits import TokenBucket
+from splittune.server.responses import build_rejection
+
+_MAX_SESSION_COUNT = 100_000
+_REQUEST_BURST = 100
+
+
+@dataclass(kw_only=True, slots=True)
+class DeviceSession:
+    """Losing a session affects only scheduling and rate limits, never a step's outcome."""
+
+    device_id: str
+    device_key: int
+    site: str
+    requests: TokenBucket
+    granted_sequence: int = 0  # The last sequence that passed admission on this server.
+    is_redirected: bool = False  # Whether that grant named another server.
+    next_begin_time: float = 0.0  # The end of the last retry-after.
+    next_submit_time: float = 0.0
+    last_ack_time: float = 0.0
+    is_closed_loop: bool = False  # Whether its last step began right after the preceding ack.
+
+
+def authenticate_request(request: web.Request, signer: Signer, role: Role) -> Identity:
+    """Return the identity in the request's bearer token. Raises RequestError unless it has role."""
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise build_rejection(RejectionCause.UNAUTHORIZED, "the Authorization header has no bearer token")
+    try:
+        identity = signer.verify_token(token)
+    except InvalidTokenError as error:
+        raise build_rejection(RejectionCause.UNAUTHORIZED, str(error)) from error
+    if identity.role is not role:
+        raise build_rejection(
+            RejectionCause.UNAUTHORIZED, f"the credential has role={identity.role}; expected {role}"
+        )
+    return identity
+
+
+class SessionTable:
+    def __init__(self, signer: Signer, requests_per_second: float) -> None:
+        self._signer = signer
+        self._requests_per_second = requests_per_second
+        # The key is the verified identity: many spellings of a header decode to the same token.
+        self._sessions: OrderedDict[Identity, DeviceSession] = OrderedDict()
+
+    def authenticate_device(self, request: web.Request) -> DeviceSession:
+        identity = authenticate_request(request, self._signer, Role.DEVICE)
+        if session := self._sessions.get(identity):
+            self._sessions.move_to_end(identity)
+            return session
+        if len(self._sessions) >= _MAX_SESSION_COUNT:
+            self._sessions.popitem(last=False)
+        session = self._sessions[identity] = DeviceSession(
+            device_id=identity.id,
+            device_key=derive_device_key(identity.id),
+            site=identity.site,
+            requests=TokenBucket(self._requests_per_second, _REQUEST_BURST),
+        )
+        return session
