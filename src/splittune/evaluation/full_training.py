@@ -35,6 +35,7 @@ class FullTraining:
         seed: int,
     ) -> None:
         self._job_settings = job.load_settings()
+        self._gemm_dtype = select_gemm_dtype(self._job_settings.pool.precision)
         self._settings = settings
         self._token_budget = token_budget
         self.token_count = 0
@@ -61,15 +62,16 @@ class FullTraining:
         while self.token_count < token_count:
             self._train_batch(next(self._batches))
 
-    def _train_batch(self, batch: Sequence[TokenIds]) -> None:
+    def compute_gradients(self, segments: Sequence[TokenIds], loss_scale: float) -> None:
+        """Set each weight's `grad` to the gradient of loss_scale times the summed token losses."""
         architecture = self._job_settings.architecture
-        gemm_dtype = select_gemm_dtype(self._job_settings.pool.precision)
+        for microbatch in group_segments(segments, _MICROBATCH_TOKEN_COUNT):
+            logits, labels = predict_segments(architecture, self.weights, microbatch, self._gemm_dtype)
+            torch.autograd.backward(loss_scale * functional.cross_entropy(logits, labels, reduction="sum"))
+
+    def _train_batch(self, batch: Sequence[TokenIds]) -> None:
         batch_token_count = sum(len(segment) - 1 for segment in batch)
-        for microbatch in group_segments(batch, _MICROBATCH_TOKEN_COUNT):
-            logits, labels = predict_segments(architecture, self.weights, microbatch, gemm_dtype)
-            torch.autograd.backward(
-                functional.cross_entropy(logits, labels, reduction="sum") / batch_token_count
-            )
+        self.compute_gradients(batch, 1 / batch_token_count)
         torch.nn.utils.clip_grad_norm_(self.weights.values(), 1.0)
 
         fraction = (self.token_count + batch_token_count / 2) / self._token_budget
@@ -79,7 +81,7 @@ class FullTraining:
             group["lr"] = learning_rate * group["ratio"]
         self._adamw.step()
         for name, momentum in self._momenta.items():
-            apply_muon_step(self.weights[name], momentum, learning_rate, gemm_dtype)
+            apply_muon_step(self.weights[name], momentum, learning_rate, self._gemm_dtype)
         for weight in self.weights.values():
             weight.grad = None
         self.token_count += batch_token_count
