@@ -7,6 +7,7 @@ from pathlib import Path
 
 from splittune.cli._device_arguments import add_device_arguments
 from splittune.cli._values import parse_index
+from splittune.protocol.errors import InvalidInputError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,7 +16,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--notes",
         type=Path,
-        required=True,
         metavar="FILE",
         help="text, CSV or JSON Lines; may be appended to",
     )
@@ -23,7 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--steps",
         type=parse_index,
-        help="exit after this many more steps, or earlier if idle (default: run until stopped)",
+        help="exit after this many more steps, or when idle; 0 only restores the front (default: no limit)",
     )
     parser.add_argument("--interval-seconds", type=float, default=0.0, help="minimum time between steps")
     parser.add_argument("--event-file", type=Path, metavar="FILE", help="event log for `splittune verify`")
@@ -42,6 +42,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.device import Device, DeviceOptions, FrontRuntime
 
+    if arguments.notes is None and arguments.steps != 0:
+        raise InvalidInputError("--notes is required unless --steps is 0")
     options = DeviceOptions(
         event_path=arguments.event_file,
         keep_payloads=arguments.keep_payloads,
@@ -53,7 +55,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         arguments.url,
         arguments.credential,
         arguments.data_directory,
-        arguments.notes,
+        arguments.notes or (),
         runtime=runtime,
         options=options,
     ) as device:

@@ -1,0 +1,111 @@
+"""`splittune device` and `splittune complete` as processes, against a real server."""
+
+import contextlib
+import json
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from splittune.device import Device
+from splittune.emulation.local_pool import LocalPool
+from splittune.protocol.credentials import write_credential
+from splittune.replay.front import replay_front
+from splittune.security.secrets import SecretsDirectory
+from tests.support.commands import build_command, read_ack_rows, run_failing_command, run_json_command
+from tests.support.jobs import copy_tiny_job
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("pool")
+    job = copy_tiny_job(directory / "job", training={"token_budget": 10**7})
+    with LocalPool(job, directory / "servers", server_count=1, thread_count=1) as pool:
+        pool.start_servers()
+        yield pool
+
+
+@pytest.fixture
+def arguments(pool, tmp_path):
+    credential = SecretsDirectory(pool.job.secrets_directory).issue_credential(tmp_path.name, "site")
+    write_credential(tmp_path / "credential.json", credential)
+    (tmp_path / "notes.txt").write_text("".join(f"pallet {index} damaged\n" for index in range(2000)))
+    return [
+        "--url",
+        pool.urls[0],
+        "--credential",
+        tmp_path / "credential.json",
+        "--data-directory",
+        tmp_path / "state",
+    ]
+
+
+@contextlib.contextmanager
+def start_device(arguments, directory):
+    files = ["--notes", directory / "notes.txt", "--event-file", directory / "history" / "device.jsonl"]
+    with subprocess.Popen(
+        build_command("device", *arguments, *files, "--json"), stdout=subprocess.PIPE
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_for_more_acks(directory, process, ack_count):
+    expected_count, deadline = len(read_ack_rows(directory)) + ack_count, time.monotonic() + 120
+    while len(read_ack_rows(directory)) < expected_count:
+        assert process.poll() is None and time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def test_killed_device_and_its_replacement_match_replay(pool, arguments, tmp_path):
+    for signal_number in (signal.SIGKILL, signal.SIGKILL, signal.SIGTERM):
+        with start_device(arguments, tmp_path) as process:
+            wait_for_more_acks(tmp_path, process, 3)
+            process.send_signal(signal_number)
+            output, _ = process.communicate()
+    result = json.loads(output)
+
+    steps = {row["sequence"]: (row["seed"], row["scalar"]) for row in read_ack_rows(tmp_path)}
+    assert list(steps) == list(range(1, result["total_step_count"] + 1))
+    assert result["front_digest"] == replay_front(pool.job.bundle_directory, steps.values()).compute_digest()
+    replacement = run_json_command("device", *arguments, "--data-directory", tmp_path / "new", "--steps", 0)
+    assert replacement == result | {"acked_step_count": 0}
+
+
+def test_complete_works_beside_a_paused_device_which_then_resumes(arguments, tmp_path):
+    with start_device(arguments, tmp_path) as process:
+        wait_for_more_acks(tmp_path, process, 1)
+        process.send_signal(signal.SIGUSR1)
+        ack_count = len(read_ack_rows(tmp_path))
+        result = run_json_command("complete", "pallet", *arguments, "--max-tokens", 4)
+        assert len(read_ack_rows(tmp_path)) <= ack_count + 1  # The step in progress completes.
+        process.send_signal(signal.SIGUSR2)
+        wait_for_more_acks(tmp_path, process, 2)
+    assert result.keys() == {"text", "completion"}
+
+
+def test_complete_works_while_another_thread_trains(pool, arguments, tmp_path):
+    paths = [tmp_path / name for name in ("credential.json", "state", "notes.txt")]
+    with ThreadPoolExecutor() as executor, Device(pool.urls, *paths) as device:
+        device.train(1)
+        training = executor.submit(device.train)
+        for _ in range(3):
+            device.complete("pallet", max_token_count=2)
+        assert not training.done()
+        device.stop()
+        assert training.result() + 1 == device.step_count
+
+
+def test_user_errors_are_one_line(pool, arguments, tmp_path):
+    notes = ["--notes", tmp_path / "notes.txt"]
+    assert "--notes" in run_failing_command("device", *arguments)
+    assert "missing.txt" in run_failing_command("device", *arguments, "--notes", tmp_path / "missing.txt")
+    assert "https://HOST:PORT" in run_failing_command(
+        "device", *arguments, *notes, "--url", "http://127.0.0.1"
+    )
+    operator_path = SecretsDirectory(pool.job.secrets_directory).operator_credential_path
+    assert "role=operator" in run_failing_command("complete", "x", *arguments, "--credential", operator_path)
