@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from splittune.device.files import sync_path
+from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import InvalidInputError
 
 ACK_LOG_FORMAT_VERSION = 1

@@ -24,6 +24,7 @@ from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import RefusalCause, RejectionCause
 
 _FLAG_POLL_SECONDS = 0.1
+_MIN_STEP_GAP_SECONDS = 0.001
 _JOB_POLL_SECONDS = 300.0
 _POLL_SECONDS = {StepStatus.IDLE: 1.0, StepStatus.FINISHED: 10.0}
 _STATUS_MESSAGES = {
@@ -156,7 +157,8 @@ class Device:
         previous_status = None
         next_step_time = 0.0
         while acked_count != step_count:
-            self._sleep_until(next_step_time)
+            # Locks are not fair: without a gap, a call from another thread could wait for many steps.
+            self._sleep_until(max(next_step_time, time.monotonic() + _MIN_STEP_GAP_SECONDS))
             start_time = time.monotonic()
             status = self.run_step().status
             if status is not previous_status:

@@ -1,24 +1,15 @@
 """File operations that survive a power loss, and the lock on a device's data directory."""
 
 import fcntl
-import os
 from pathlib import Path
 from typing import BinaryIO
 
+from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import SplittuneError
 
 
 class DirectoryLockedError(SplittuneError):
     """Another `Device` has the data directory open."""
-
-
-def sync_path(path: Path) -> None:
-    """Flush a file's content, or a directory's entries, to the disk."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def commit_file(temporary_path: Path, path: Path) -> None:
