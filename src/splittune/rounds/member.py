@@ -147,7 +147,7 @@ class Member:
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
         try:
             version = (await context.view.read_record()).version
-        except MetadataUnavailableError as error:
+        except (MetadataUnavailableError, PoolMismatchError) as error:
             raise PoolUnavailableError(str(error)) from error
         if not await context.signal.wait_until(
             lambda: (own_version := context.replica.version) is not None and own_version >= version,
@@ -241,9 +241,9 @@ class Member:
                 _logger.info("epoch %d does not include this member", context.view.record.epoch)
                 supervisor.record_eviction()
             async with context.replica.lock:  # Cancelling a write would leave the weights torn.
+                if task.done():
+                    task.result()
                 await cancel_tasks([task])
-            if not task.cancelled():
-                task.result()
         except (RoundAbortedError, MetadataUnavailableError, OSError) as error:
             _logger.warning("aborting the round in epoch %d: %s", record.epoch, error)
             supervisor.failed_epoch = record.epoch

@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.ports import Buffer
 
@@ -22,7 +23,8 @@ class DirectoryDisk:
 
     def __init__(self, path: Path) -> None:
         path.mkdir(parents=True, exist_ok=True, mode=0o700)
-        _sync_path(path.resolve().parent)
+        sync_path(path.resolve().parent)
+        self.written_bytes = 0
         self._path = path
         self._descriptor = os.open(path, os.O_RDONLY)
         try:
@@ -45,10 +47,11 @@ class DirectoryDisk:
                 file.writelines(buffers)
 
         await self._run_ordered(name, write_file)
+        self.written_bytes += sum(map(len, buffers))
 
     async def sync(self, name: str) -> None:
         def sync_file() -> None:
-            _sync_path(self._path / name)
+            sync_path(self._path / name)
             os.fsync(self._descriptor)
 
         await self._run_ordered(name, sync_file)
@@ -81,11 +84,3 @@ class DirectoryDisk:
         if key not in self._executors:
             self._executors[key] = ThreadPoolExecutor(1, thread_name_prefix="disk")
         return await asyncio.get_running_loop().run_in_executor(self._executors[key], call)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -1,0 +1,368 @@
+"""Runs production `Member`s and simulated devices in virtual time, and checks the promises."""
+
+import asyncio
+import contextvars
+import random
+from collections import Counter
+
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
+from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayload
+from splittune.protocol.step_records import build_ack
+from splittune.rounds.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
+from splittune.rounds.member import Member
+from splittune.rounds.records import POOL_KEY, decode_record
+from splittune.storage.round_log import EntryKind, LogEntry
+from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
+from tests.simulation.ports import (
+    NON_FINITE_ACTIVATIONS,
+    TILE_COUNT,
+    DiskImage,
+    SimulatedDisk,
+    SimulatedMetadata,
+    SimulatedNetwork,
+    SimulatedTrainer,
+    compute_gradient,
+    compute_scalar,
+)
+
+JOB_ID = "simulated"
+DEFAULT_SETTINGS = {
+    "job_id": JOB_ID,
+    "token_budget": 10**9,
+    "min_round_count": 1,
+    "max_staleness_versions": 3,
+    "min_round_seconds": 0.2,
+    "snapshot_interval_versions": 4,
+}
+
+
+class StepQueue:
+    def __init__(self):
+        self.steps = []
+        self.has_steps = asyncio.Event()
+
+    async def wait_for_steps(self):
+        await self.has_steps.wait()
+
+    def take_steps(self):
+        steps, self.steps = self.steps, []
+        self.has_steps.clear()
+        return steps
+
+    def return_steps(self, steps):
+        self.steps[:0] = steps
+        self.has_steps.set()
+
+    def record_round(self, report):
+        pass
+
+    def get_load_report(self):
+        return b""
+
+
+class Process:
+    """One incarnation of a server."""
+
+    def __init__(self, simulation, name):
+        self.simulation = simulation
+        self.name = name
+        self.rng = simulation.rng
+        self.is_alive = True
+        self.is_paused = False
+        self.deferred_callbacks = []
+        self.queue = StepQueue()
+        self.trainer = SimulatedTrainer(self)
+        self.network = SimulatedNetwork(self, simulation)
+        zone = simulation.zones.get(name, "")
+        self.info = MemberInfo(
+            member_id=name, incarnation=self.rng.randbytes(4).hex(), peer_address=name, url="", zone=zone
+        )
+        self.member = Member(
+            settings=simulation.settings,
+            info=self.info,
+            trainer=self.trainer,
+            disk=SimulatedDisk(self, simulation.disks[name]),
+            network=self.network,
+            metadata=SimulatedMetadata(self, simulation),
+            step_source=self.queue,
+            rng=self.rng,
+        )
+        self.context = contextvars.Context()
+        self.context.run(CURRENT_PROCESS.set, self)
+        self.task = self.create_task(self._run_member())
+
+    def create_task(self, coroutine):
+        return asyncio.create_task(coroutine, context=self.context.copy())
+
+    async def sleep(self, max_seconds):
+        await asyncio.sleep(self.rng.random() * max_seconds)
+        self.check_alive()
+
+    def check_alive(self):
+        if not self.is_alive:
+            raise asyncio.CancelledError
+
+    def reach_point(self, point):
+        if self.is_alive and point in self.simulation.crash_triggers and self.rng.random() < 0.5:
+            self.simulation.fault_counts[f"crash at {point}"] += 1
+            self.simulation.crash_triggers.pop(point)(self.name)
+
+    def kill(self):
+        self.is_alive = False
+        self.resume()
+        self.task.cancel()
+
+    def resume(self):
+        self.is_paused = False
+        callbacks, self.deferred_callbacks = self.deferred_callbacks, []
+        for callback, arguments in callbacks:
+            self.simulation.loop.call_soon(callback, *arguments, context=self.context)
+
+    async def _run_member(self):
+        try:
+            await self.member.run()
+        except Exception as error:
+            if self.is_alive:
+                self.simulation.errors.append(error)
+        except asyncio.CancelledError as error:
+            if self.is_alive:
+                self.simulation.errors.append(AssertionError(f"{self.name} cancelled itself: {error!r}"))
+        self.is_alive = False
+
+
+class Simulation:
+    def __init__(self, seed, *, server_count=3, device_count=4, zone_count=1, **settings):
+        self.rng = random.Random(seed)
+        self.loop = VirtualTimeLoop()
+        self.settings = MemberSettings(
+            **DEFAULT_SETTINGS | {"min_member_count": min(2, server_count)} | settings
+        )
+        self.names = [f"s{index}" for index in range(server_count)]
+        self.zones = {name: f"zone{index % zone_count}" for index, name in enumerate(self.names)}
+        self.disks = {name: DiskImage() for name in self.names}
+        self.processes = {}
+        self.metadata_values = {}
+        self.errors = []
+        # Faults in force.
+        self.cut_links = Counter()  # (sender, receiver or "metadata")
+        self.crash_triggers = {}  # Crash point -> function of the name of the server that reaches it.
+        self.damaged_names = set()
+        self.loss_rate = self.delay_rate = self.swap_delay_rate = self.non_finite_rate = 0.0
+        self.fault_counts = Counter()
+        # What clients observed.
+        self.acks = {device_key: [] for device_key in range(1, device_count + 1)}
+        self.uploads = {}  # Payload hash -> (activations, ticket version)
+        self.checkpoints = []  # (version, weights)
+        self.acked_version = 0
+        self._client_tasks = []
+
+    @property
+    def record(self):
+        return decode_record(self.metadata_values[POOL_KEY])
+
+    def run(self, scenario):
+        """Start the pool and its clients, await scenario(), and shut everything down."""
+
+        async def run_scenario():
+            for name in self.names:
+                self.start_server(name)
+            clients = [self._read_checkpoints(), *map(self._run_device, self.acks)]
+            self._client_tasks = [asyncio.create_task(client) for client in clients]
+            try:
+                await scenario()
+                self._raise_errors()
+            finally:
+                for process in self.processes.values():
+                    process.kill()
+
+        self.loop.set_exception_handler(lambda _, context: self.errors.append(AssertionError(context)))
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            runner.run(run_scenario())
+
+    def start_server(self, name):
+        if name not in self.processes or not self.processes[name].is_alive:
+            self.processes[name] = Process(self, name)
+
+    def cut_power(self, names):
+        for name in names:
+            self.processes[name].kill()
+            self.disks[name].lose_power(self.rng)
+
+    def replace_disk(self, name, files=()):
+        self.processes[name].kill()
+        self.damaged_names.add(name)
+        self.disks[name] = DiskImage(files)
+
+    def schedule_action(self, delay_seconds, action, *arguments):
+        """Run action later, outside any process."""
+        self.loop.call_later(delay_seconds, action, *arguments, context=contextvars.Context())
+
+    async def wait_until(self, condition, timeout_seconds=150):
+        deadline = self.loop.time() + timeout_seconds
+        while not condition():
+            self._raise_errors()
+            assert self.loop.time() < deadline, f"no progress: {self._describe_members()}"
+            await asyncio.sleep(0.05)
+
+    async def wait_for_acks(self, count=2):
+        """Wait until every device has received count more acks."""
+        targets = {key: len(acks) + count for key, acks in self.acks.items()}
+        await self.wait_until(lambda: all(len(self.acks[key]) >= target for key, target in targets.items()))
+
+    async def wait_for_full_pool(self):
+        """Wait until every live server is a member with the whole history."""
+
+        def is_pool_full():
+            statuses = [process.member.get_status() for process in self._get_live_processes()]
+            return all(
+                s.state == "serving" and s.has_full_history and len(s.members) == len(statuses)
+                for s in statuses
+            )
+
+        await self.wait_until(is_pool_full)
+
+    def check_record_change(self):
+        """Check, at the moment of each compare-and-swap, that every holder has synced the committed log."""
+        record = self.record
+        entries = [LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.snapshot_version)]
+        entries += [
+            LogEntry(EntryKind.ROUND, record.commit_epoch, v)
+            for v in range(record.snapshot_version, record.version + 1)
+        ]
+        for name in sorted({holder.member_id for holder in record.holders} - self.damaged_names):
+            disk = self.disks[name]
+            for entry in entries:
+                if entry.file_name not in disk.synced_files or entry.file_name not in disk.files:
+                    self.errors.append(
+                        AssertionError(f"committed {entry.file_name} is not durable on {name}")
+                    )
+
+    async def check_promises(self):
+        """Check progress, stop the clients, and compare every member with a reference."""
+        await self.wait_for_full_pool()
+        await self.wait_for_acks()
+        self._raise_errors()
+        for task in self._client_tasks:
+            task.cancel()
+        processes = self._get_live_processes()
+        version = None
+        while version != self.record.version or any(p.member.ledger.version != version for p in processes):
+            version = self.record.version
+            await asyncio.sleep(0.5)
+            await self.wait_until(
+                lambda: all(p.member.ledger.version == self.record.version for p in processes)
+            )
+        step_count = self.record.step_count
+        final_weights = [list(process.trainer.weights) for process in processes]
+        histories = [await process.member.history.read_steps(1, step_count) for process in processes]
+        assert len({history.tobytes() for history in histories}) == 1, "histories differ"
+        records = histories[0]
+        assert records["step_number"].tolist() == list(range(1, step_count + 1))
+        for key, acks in self.acks.items():
+            committed = [build_ack(JOB_ID, record) for record in records[records["device_key"] == key]]
+            assert [ack.sequence for ack in committed] == list(range(1, len(committed) + 1)), (
+                "P1: repeated step"
+            )
+            assert committed[: len(acks)] == acks, "P1: an acked step is lost or changed"
+        expected_weights = self._replay_records(records, version)
+        assert all(weights == expected_weights[version] for weights in final_weights), "P1: wrong weights"
+        assert all(weights == expected_weights[v] for v, weights in self.checkpoints), "P4: torn checkpoint"
+
+    def _replay_records(self, records, final_version):
+        """Return the expected weights of every version, checking each scalar on the way."""
+        weights_by_version = [[(0, 0)] * TILE_COUNT]
+        for version in range(final_version):
+            weights, gradients = weights_by_version[-1], [0] * TILE_COUNT
+            for record in records[records["scored_version"] == version]:
+                activations, ticket_version = self.uploads[record["payload_hash"].tobytes()]
+                assert record["scalar"] == compute_scalar(activations, weights), "P2: scalar of other weights"
+                assert (
+                    record["staleness"] == version - ticket_version <= self.settings.max_staleness_versions
+                ), "P5"
+                gradients = [total + compute_gradient(activations, i) for i, total in enumerate(gradients)]
+            if any(gradients):
+                weights = [(a + g, b + a + g) for (a, b), g in zip(weights, gradients, strict=True)]
+            weights_by_version.append(weights)
+        return weights_by_version
+
+    async def _run_device(self, device_key):
+        rng, acks, chain_hash = self.rng, self.acks[device_key], EMPTY_CHAIN_HASH
+        while True:
+            await asyncio.sleep(rng.random() * 0.2)
+            member, sequence = self.processes[rng.choice(self.names)].member, len(acks) + 1
+            if not member.is_serving:
+                continue
+            answer = member.ledger.check_sequence(device_key, sequence, chain_hash)
+            if answer is None:
+                answer = await self._submit_step(device_key, sequence, chain_hash, member.ledger.version)
+                assert not isinstance(answer, Rejection) or answer.cause == RejectionCause.INVALID_PAYLOAD, (
+                    answer
+                )
+            if isinstance(answer, Ack) and rng.random() > 0.1:  # Otherwise the ack is lost.
+                acks.append(answer)
+                chain_hash = extend_chain_hash(chain_hash, answer.seed, answer.scalar)
+                self.acked_version = max(self.acked_version, answer.scored_version + 1)
+
+    async def _submit_step(self, device_key, sequence, chain_hash, ticket_version):
+        rng = self.rng
+        activations = NON_FINITE_ACTIVATIONS if rng.random() < self.non_finite_rate else rng.randbytes(8)
+        payload = StepPayload(
+            note_lengths=b"", labels=bytes(4 * rng.randint(1, 4)), plus=activations, minus=b""
+        )
+        self.uploads[hash_payload(payload)] = (activations, ticket_version)
+
+        def send_upload(delay_seconds):
+            step = PendingStep(
+                device_key=device_key,
+                sequence=sequence,
+                chain_hash=chain_hash,
+                ticket_version=ticket_version,
+                payload=payload,
+                payload_hash=hash_payload(payload),
+                outcome=self.loop.create_future(),
+            )
+            self.schedule_action(
+                delay_seconds, self.processes[rng.choice(self.names)].queue.return_steps, [step]
+            )
+            return step.outcome
+
+        if rng.random() < 0.2:  # A duplicate, simultaneous or delayed.
+            send_upload(rng.choice([0, rng.random() * 2]))
+        outcome = send_upload(rng.random() * 1.5 if rng.random() < 0.05 else 0)
+        await asyncio.wait([outcome], timeout=2)
+        return outcome.result() if outcome.done() else None
+
+    async def _read_checkpoints(self):
+        async def read_checkpoint(process, min_version):
+            try:
+                await process.member.wait_until_current()
+                async with process.member.hold_version() as version:
+                    await process.sleep(0.02)
+                    self.checkpoints.append((version, list(process.trainer.weights)))
+            except PoolUnavailableError:
+                return
+            if version < min_version:
+                self.errors.append(
+                    AssertionError(f"P4: read version {version} after an ack of {min_version}")
+                )
+
+        while True:
+            await asyncio.sleep(self.rng.random() * 0.6)
+            process = self.processes[self.rng.choice(self.names)]
+            process.create_task(read_checkpoint(process, self.acked_version))
+
+    def _get_live_processes(self):
+        return [process for process in self.processes.values() if process.is_alive]
+
+    def _describe_members(self):
+        statuses = [process.member.get_status() for process in self._get_live_processes()]
+        return [
+            (s.member_id, s.state.value, s.epoch, s.version, s.has_full_history, s.detail) for s in statuses
+        ]
+
+    def _raise_errors(self):
+        if self.errors:
+            raise self.errors[0]
+        for task in self._client_tasks:
+            if task.done() and not task.cancelled():
+                task.result()

@@ -1,0 +1,217 @@
+"""Simulated implementations of `splittune.protocol.ports`. Each call is a point where a crash can occur."""
+
+import asyncio
+import errno
+import struct
+import zlib
+
+import msgspec
+
+from splittune.protocol.ports import MetadataUnavailableError, NonFiniteStepsError, StepScore
+from splittune.rounds.peer_messages import Envelope, RoundMessage, Topic
+
+TILE_COUNT = 4
+NON_FINITE_ACTIVATIONS = b"nan"
+CRASH_POINTS = [
+    *(f"send {topic.name}" for topic in Topic),
+    *(f"{operation} {kind}" for operation in ("write", "sync") for kind in ("round", "snapshot", "history")),
+    *("delete round", "delete snapshot", "read round", "before swap", "after swap", "apply", "import"),
+]
+_PAIR = struct.Struct("<qq")
+_decoder = msgspec.msgpack.Decoder(Envelope)
+
+
+def compute_gradient(activations, tile_index):
+    return zlib.crc32(activations, tile_index)
+
+
+def compute_scalar(activations, weights):
+    return float(zlib.crc32(activations + repr(weights).encode()) % (1 << 20))
+
+
+class SimulatedTrainer:
+    """Integer weights that expose any lost, repeated or reordered update.
+
+    A tile's optimizer state is the sum of its gradients. Its weights are that sum, and the sum of its
+    optimizer states over all rounds.
+    """
+
+    tile_sizes = (1,) * TILE_COUNT
+
+    def __init__(self, process):
+        self.process = process
+        self.weights = [(0, 0)] * TILE_COUNT
+
+    async def compute_steps(self, payloads, emit_gradient):
+        for tile_index in range(TILE_COUNT):
+            if tile_index % 2 == 0:
+                await self.process.sleep(0.03)
+            gradient = sum(compute_gradient(payload.plus, tile_index) for payload in payloads)
+            emit_gradient(tile_index, gradient.to_bytes(8, "little"))
+            if indexes := [i for i, payload in enumerate(payloads) if payload.plus == NON_FINITE_ACTIVATIONS]:
+                raise NonFiniteStepsError(indexes)
+        return [StepScore(compute_scalar(payload.plus, self.weights), 1.0) for payload in payloads]
+
+    async def reduce_tile(self, tile_index, gradients, optimizer_state, progress):
+        await self.process.sleep(0.01)
+        gradient = sum(int.from_bytes(value, "little") for value in gradients)
+        state = int.from_bytes(optimizer_state, "little") + gradient
+        return _PAIR.pack(gradient, state), state.to_bytes(8, "little")
+
+    async def apply_updates(self, updates):
+        for count, (tile_index, update) in enumerate(updates.items()):
+            self.weights[tile_index] = tuple(
+                map(sum, zip(self.weights[tile_index], _PAIR.unpack(update), strict=True))
+            )
+            if count == 0:  # A cancellation or a read during this sleep sees torn weights.
+                self.process.reach_point("apply")
+                await self.process.sleep(0.01)
+
+    async def export_tile(self, tile_index):
+        return _PAIR.pack(*self.weights[tile_index])
+
+    async def import_tile(self, tile_index, weights):
+        self.process.reach_point("import")
+        self.weights[tile_index] = _PAIR.unpack(weights)
+
+    async def compute_digest(self):
+        return repr(self.weights).encode()
+
+
+class DiskImage:
+    """The contents of one machine's disk, which outlive its processes."""
+
+    def __init__(self, files=()):
+        self.files = dict(files)
+        self.synced_files = dict(files)
+        self.is_full = False
+        self.latency_seconds = 0.01
+
+    def lose_power(self, rng):
+        """Keep, lose or tear each file's unsynced changes."""
+        for name in sorted(self.files.keys() | self.synced_files.keys()):
+            new, old = self.files.get(name), self.synced_files.get(name)
+            if new != old:
+                cut = rng.randrange(len(new or b"") + 1)
+                self.files[name] = rng.choice([new, old, old, (new or b"")[:cut] + (old or b"")[cut:]])
+        self.files = {name: contents for name, contents in self.files.items() if contents is not None}
+        self.synced_files = dict(self.files)
+
+    def flip_bit(self, name, rng):
+        contents = bytearray(self.files[name])
+        contents[rng.randrange(len(contents))] ^= 1 << rng.randrange(8)
+        self.files[name] = self.synced_files[name] = bytes(contents)
+
+
+class SimulatedDisk:
+    def __init__(self, process, image):
+        self.process = process
+        self.image = image
+
+    async def write(self, name, offset, buffers):
+        self.process.check_alive()
+        if self.image.is_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        old, data = self.image.files.get(name, b""), b"".join(buffers)
+        self.image.files[name] = old[:offset].ljust(offset, b"\0") + data + old[offset + len(data) :]
+        self._reach_point("write", name)
+
+    async def sync(self, name):
+        await self.process.sleep(self.image.latency_seconds)
+        if name not in self.image.files:
+            raise FileNotFoundError(name)
+        self.image.synced_files[name] = self.image.files[name]
+        self._reach_point("sync", name)
+
+    async def read(self, name, offset, size_bytes):
+        self._reach_point("read", name)
+        if self.process.rng.random() < 0.1:
+            await self.process.sleep(0.01)
+        return self.image.files.get(name, b"")[offset : offset + size_bytes]
+
+    async def list_sizes(self):
+        return {name: len(contents) for name, contents in self.image.files.items()}
+
+    async def delete(self, name):
+        await self.process.sleep(0.005)
+        self.image.files.pop(name, None)
+        if self.process.rng.random() < 0.8:
+            self.image.synced_files.pop(name, None)
+        self._reach_point("delete", name)
+
+    def _reach_point(self, operation, name):
+        self.process.reach_point(f"{operation} {name.partition('-')[0]}")
+
+
+class SimulatedNetwork:
+    def __init__(self, process, simulation):
+        self.process = process
+        self.simulation = simulation
+        self.receive = None
+
+    def set_receiver(self, receive):
+        self.receive = receive
+
+    def send(self, address, header, body=b""):
+        simulation, rng = self.simulation, self.process.rng
+        if simulation.crash_triggers and isinstance(message := _decoder.decode(header).message, RoundMessage):
+            self.process.reach_point(f"send {message.topic.name}")
+        is_lost = (self.process.name, address) in simulation.cut_links or rng.random() < simulation.loss_rate
+        if self.process.is_alive and not is_lost:
+            receiver = simulation.processes[address]
+            is_delayed = rng.random() < simulation.delay_rate
+            delay_seconds = rng.random() * (3.0 if is_delayed else 0.01)
+            simulation.loop.call_later(
+                delay_seconds, receiver.network.receive, header, body, context=receiver.context
+            )
+
+
+class SimulatedMetadata:
+    """One process's client. A call that times out may still take effect later."""
+
+    TIMEOUT_SECONDS = 1.0
+
+    def __init__(self, process, simulation):
+        self.process = process
+        self.simulation = simulation
+        self.values = simulation.metadata_values
+
+    async def get(self, key):
+        return await self._call(lambda: self.values.get(key))
+
+    async def get_prefix(self, prefix):
+        return await self._call(lambda: {k: v for k, v in self.values.items() if k.startswith(prefix)})
+
+    async def put(self, key, value):
+        await self._call(lambda: self.values.update({key: value}))
+
+    async def delete(self, key):
+        await self._call(lambda: self.values.pop(key, None))
+
+    async def compare_and_swap(self, key, expected, value):
+        def swap_value():
+            if self.values.get(key) != expected:
+                return False
+            self.values[key] = value
+            self.simulation.check_record_change()
+            self.process.reach_point("after swap")
+            return True
+
+        self.process.reach_point("before swap")
+        return await self._call(
+            swap_value, is_delayed=self.process.rng.random() < self.simulation.swap_delay_rate
+        )
+
+    async def _call(self, operation, is_delayed=False):
+        await self.process.sleep(0.01)
+        is_cut_off = (self.process.name, "metadata") in self.simulation.cut_links
+        if is_cut_off or is_delayed:
+            if not is_cut_off:
+                self.simulation.schedule_action(
+                    self.process.rng.random() * 2 * self.TIMEOUT_SECONDS, operation
+                )
+            await asyncio.sleep(self.TIMEOUT_SECONDS)
+            raise MetadataUnavailableError("simulated timeout")
+        result = operation()
+        await self.process.sleep(0.01)
+        return result

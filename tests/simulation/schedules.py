@@ -1,0 +1,207 @@
+"""Random fault schedules. Usage: python -m tests.simulation.schedules FIRST_SEED COUNT [--workers N]."""
+
+import argparse
+import asyncio
+import logging
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from itertools import permutations, product
+
+from tests.simulation.harness import Simulation
+from tests.simulation.ports import CRASH_POINTS
+
+
+def draw_duration(simulation):
+    return simulation.rng.choice([0.3, 1.5, 7.0]) * simulation.rng.random()
+
+
+def draw_servers(simulation):
+    names = simulation.names
+    return simulation.rng.sample(names, min(len(names), simulation.rng.choice([1, 1, 1, 2, 3, len(names)])))
+
+
+def set_temporarily(simulation, target, attribute, value, normal_value):
+    setattr(target, attribute, value)
+    simulation.schedule_action(draw_duration(simulation), setattr, target, attribute, normal_value)
+
+
+def cut_temporarily(simulation, links):
+    links = Counter(links)
+    simulation.cut_links += links
+    simulation.schedule_action(draw_duration(simulation), simulation.cut_links.__isub__, links)
+
+
+def restart_later(simulation, names):
+    for name in names:
+        simulation.schedule_action(draw_duration(simulation), simulation.start_server, name)
+
+
+def kill_processes(simulation):
+    names = draw_servers(simulation)
+    for name in names:
+        simulation.processes[name].kill()
+    restart_later(simulation, names)
+
+
+def cut_power_at_crash_point(simulation):
+    def cut_power(name):
+        names = simulation.rng.choice([[name], [name], simulation.names])
+        simulation.cut_power(names)
+        restart_later(simulation, names)
+
+    simulation.crash_triggers[simulation.rng.choice(CRASH_POINTS)] = cut_power
+
+
+def pause_processes(simulation):
+    for name in draw_servers(simulation):
+        process = simulation.processes[name]
+        process.is_paused = process.is_alive
+        simulation.schedule_action(draw_duration(simulation), process.resume)
+
+
+def partition_servers(simulation):
+    side = draw_servers(simulation)
+    others = [name for name in simulation.names if name not in side]
+    outbound, inbound = list(product(side, others)), list(product(others, side))
+    isolated = outbound + inbound + list(product(side, ["metadata"]))
+    cut_temporarily(simulation, simulation.rng.choice([outbound, inbound, outbound + inbound, isolated]))
+
+
+def cut_random_links(simulation):
+    cut_temporarily(
+        simulation, [link for link in permutations(simulation.names, 2) if simulation.rng.random() < 0.2]
+    )
+
+
+def cut_metadata_links(simulation):
+    cut_temporarily(simulation, product(draw_servers(simulation), ["metadata"]))
+
+
+def delay_commits(simulation):
+    set_temporarily(simulation, simulation, "swap_delay_rate", 0.5, 0.0)
+
+
+def lose_messages(simulation):
+    set_temporarily(simulation, simulation, "loss_rate", 0.05, 0.0)
+
+
+def delay_messages(simulation):
+    set_temporarily(simulation, simulation, "delay_rate", 0.05, 0.0)
+
+
+def send_non_finite_steps(simulation):
+    set_temporarily(simulation, simulation, "non_finite_rate", 0.2, 0.0)
+
+
+def fill_disk(simulation):
+    set_temporarily(
+        simulation, simulation.disks[simulation.rng.choice(simulation.names)], "is_full", True, False
+    )
+
+
+def slow_down_disk(simulation):
+    disk = simulation.disks[simulation.rng.choice(simulation.names)]
+    set_temporarily(simulation, disk, "latency_seconds", 8.0, 0.01)
+
+
+def stop_servers(simulation):
+    names = draw_servers(simulation)
+    for name in names:
+        process = simulation.processes[name]
+        process.member.leave()
+        process.task.add_done_callback(lambda _, name=name: restart_later(simulation, [name]))
+
+
+def damage_disk(simulation):
+    """Empty, roll back or corrupt one disk. A pool that has shrunk to two members tolerates only one."""
+    if len(simulation.names) < 2:
+        return
+    name = min(simulation.damaged_names, default=simulation.rng.choice(simulation.names))
+    simulation.damaged_names.add(name)
+    old_files = dict(simulation.disks[name].synced_files)
+
+    def apply_damage():
+        disk = simulation.disks[name]
+        for file_name in disk.files:
+            if disk.files[file_name] and simulation.rng.random() < 0.5:
+                disk.flip_bit(file_name, simulation.rng)
+        simulation.replace_disk(name, simulation.rng.choice([{}, old_files, disk.files]))
+        names = simulation.rng.choice([[name], simulation.names])
+        simulation.cut_power(names)
+        restart_later(simulation, names)
+
+    simulation.schedule_action(simulation.rng.random() * 2, apply_damage)
+
+
+FAULTS = [
+    *[cut_power_at_crash_point] * 4,
+    *[partition_servers] * 2,
+    *(kill_processes, pause_processes, stop_servers, cut_random_links, cut_metadata_links, delay_commits),
+    *(lose_messages, delay_messages, send_non_finite_steps, fill_disk, slow_down_disk, damage_disk),
+]
+
+
+def run_schedule(seed):
+    """Inject overlapping faults, let them end, and check every promise and that training continues."""
+    simulation = Simulation(
+        seed,
+        server_count=(3, 4, 3, 5, 2, 3, 6, 4, 1, 7)[seed % 10],
+        zone_count=1 + seed % 3,
+        min_round_count=1 if seed % 7 else 2 * 10**8,  # Some schedules limit a round to five tokens.
+    )
+
+    async def inject_faults():
+        rng = simulation.rng
+        await asyncio.sleep(rng.random() * 4)
+        for fault in rng.choices(FAULTS, k=rng.randint(2, 7)):
+            simulation.fault_counts[fault.__name__] += 1
+            fault(simulation)
+            await asyncio.sleep(rng.expovariate(1 / 1.2))
+        await asyncio.sleep(2)
+        simulation.crash_triggers.clear()
+        for process in list(simulation.processes.values()):
+            process.resume()
+            simulation.start_server(process.name)
+        simulation.cut_links.clear()
+        simulation.loss_rate = simulation.delay_rate = 0.0
+        for disk in simulation.disks.values():
+            disk.is_full = False
+        await simulation.wait_until(
+            lambda: all(
+                p.is_alive and not p.member._supervisor.is_leaving for p in simulation.processes.values()
+            )
+        )
+        await simulation.check_promises()
+
+    simulation.run(inject_faults)
+    return simulation
+
+
+def count_outcomes(seed):
+    try:
+        simulation = run_schedule(seed)
+    except Exception as error:
+        print(f"seed {seed}: {error!r}", flush=True)
+        return Counter(failed_schedules=1)
+    record = simulation.record
+    return simulation.fault_counts + Counter(
+        passed_schedules=1, epochs=record.epoch, versions=record.version, steps=record.step_count
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("count", type=int)
+    parser.add_argument("--workers", type=int)
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    with ProcessPoolExecutor(arguments.workers, initializer=logging.disable) as executor:
+        totals = sum(executor.map(count_outcomes, seeds, chunksize=10), Counter())
+    print(dict(sorted(totals.items())))
+    return 1 if totals["failed_schedules"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

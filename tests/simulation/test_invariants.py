@@ -1,0 +1,162 @@
+"""Removes each safety mechanism in turn, and checks that the schedules of the test suite detect it."""
+
+import asyncio
+from itertools import product
+
+import pytest
+from msgspec.structs import replace
+
+from splittune.rounds import membership, transaction
+from splittune.rounds.epoch import EpochRunner
+from splittune.rounds.interface import PoolMismatchError
+from splittune.rounds.ledger import Ledger
+from splittune.rounds.member import Member
+from splittune.rounds.peer_messages import RoundMessage
+from splittune.rounds.peers import Peers
+from splittune.rounds.records import POOL_KEY, PoolRecord, encode_record
+from splittune.storage.round_log import EntryKind
+from tests.simulation.harness import Simulation
+from tests.simulation.ports import SimulatedDisk
+from tests.simulation.schedules import run_schedule
+
+
+def wrap_method(monkeypatch, owner, name, wrapper):
+    original = getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
+
+
+def change_optimizer_state_before_commit(monkeypatch):
+    async def run_attempt(original, attempt, optimizer_states):
+        try:
+            await original(attempt, optimizer_states)
+        finally:
+            optimizer_states.update(attempt.optimizer_states)
+
+    wrap_method(monkeypatch, transaction.RoundAttempt, "run", run_attempt)
+
+
+def identify_round_by_version(monkeypatch):
+    def resolve_attempt(original, runner, record):
+        attempt = runner._attempt
+        if attempt and attempt.manifest_hash and record.version >= attempt.version:
+            record = replace(record, manifest_hash=attempt.manifest_hash)
+        return original(runner, record)
+
+    wrap_method(monkeypatch, EpochRunner, "resolve_attempt", resolve_attempt)
+
+
+def share_mailboxes_between_epochs(monkeypatch):
+    def dispatch_message(original, peers, message, body):
+        if isinstance(message, RoundMessage):
+            message = replace(message, epoch=max(message.epoch, peers._view.record.epoch))
+        original(peers, message, body)
+
+    wrap_method(monkeypatch, Peers, "_dispatch_message", dispatch_message)
+
+
+def omit_sessions_from_snapshot(monkeypatch):
+    monkeypatch.setattr(Ledger, "_get_session_bytes", lambda _: b"")
+
+
+def truncate_above_watermark(monkeypatch):
+    def is_entry_obsolete(record, entry):
+        return entry.kind == EntryKind.ROUND and entry.version < record.version
+
+    monkeypatch.setattr(PoolRecord, "is_entry_obsolete", is_entry_obsolete)
+
+
+def skip_sync(monkeypatch, prefix):
+    async def sync_file(original, disk, name):
+        if not name.startswith(prefix):
+            await original(disk, name)
+
+    wrap_method(monkeypatch, SimulatedDisk, "sync", sync_file)
+
+
+def truncate_before_history_is_durable(monkeypatch):
+    skip_sync(monkeypatch, "history")
+
+
+def vote_before_round_is_durable(monkeypatch):
+    skip_sync(monkeypatch, "round")
+
+
+def skip_snapshot_after_regrouping(monkeypatch):
+    def run_attempt(original, attempt, optimizer_states):
+        attempt._has_snapshot = attempt.version % 4 == 1
+        return original(attempt, optimizer_states)
+
+    wrap_method(monkeypatch, transaction.RoundAttempt, "run", run_attempt)
+
+
+def read_without_the_metadata_store(monkeypatch):
+    monkeypatch.setattr(Member, "wait_until_current", lambda _: asyncio.sleep(0))
+
+
+@pytest.mark.parametrize(
+    "remove_mechanism",
+    [
+        change_optimizer_state_before_commit,
+        identify_round_by_version,
+        share_mailboxes_between_epochs,
+        omit_sessions_from_snapshot,
+        truncate_above_watermark,
+        truncate_before_history_is_durable,
+        vote_before_round_is_durable,
+        skip_snapshot_after_regrouping,
+        read_without_the_metadata_store,
+    ],
+)
+def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
+    remove_mechanism(monkeypatch)
+
+    with pytest.raises((AssertionError, ValueError)):
+        for seed in range(400):
+            run_schedule(seed)
+
+
+def count_minority_takeovers():
+    takeover_count = 0
+    for seed in range(5):
+        simulation = Simulation(seed, server_count=5)
+
+        async def partition_pool(simulation=simulation):
+            await simulation.wait_for_full_pool()
+            for link in product(["s0", "s1"], ["s2", "s3", "s4"]):
+                simulation.cut_links.update([link, link[::-1]])
+            await asyncio.sleep(10)
+
+        simulation.run(partition_pool)
+        takeover_count += [member.member_id for member in simulation.record.members] != ["s2", "s3", "s4"]
+    return takeover_count
+
+
+def test_only_a_majority_evicts_live_members(monkeypatch):
+    assert count_minority_takeovers() == 0
+
+    monkeypatch.setattr(membership, "_has_quorum", lambda _: True)
+    assert count_minority_takeovers() > 0
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("change", ["old backup", "empty", "another pool"])
+def test_pool_refuses_a_metadata_store_that_is_behind_or_foreign(change, is_restarted):
+    simulation = Simulation(1)
+
+    async def replace_metadata():
+        await simulation.wait_for_acks()
+        backup = simulation.record
+        await simulation.wait_for_acks(3)
+        if is_restarted:
+            simulation.cut_power(simulation.names)
+        record = backup if change == "old backup" else replace(simulation.record, pool_id="other")
+        simulation.metadata_values.clear()
+        if change != "empty":
+            simulation.metadata_values[POOL_KEY] = encode_record(record)
+        for name in simulation.names:
+            simulation.start_server(name)
+        await asyncio.sleep(5)
+
+    with pytest.raises(PoolMismatchError):
+        simulation.run(replace_metadata)
+    assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 3
