@@ -1,9 +1,9 @@
 """Save a running pool's model as a directory that Transformers loads."""
 
 import argparse
-import json
 from pathlib import Path
 
+from splittune.cli._operator import print_result
 from splittune.protocol.errors import InvalidInputError
 
 
@@ -29,10 +29,12 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.security.secrets import SecretsDirectory
 
     job = JobDirectory(arguments.job_directory)
-    job_id = job.load_settings().job_id
+    settings = job.load_settings()
+    # Writing a checkpoint takes longer on a larger model, as does a round.
+    job_id, timeout_seconds = settings.job_id, 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", arguments.output_directory)
     credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
-    with OperatorClient(arguments.url, read_credential(credential_path)) as client:
+    with OperatorClient(arguments.url, read_credential(credential_path), timeout_seconds) as client:
         checkpoint = client.download_checkpoint(is_pinned=arguments.pinned)
         acks = [] if arguments.device_id is None else client.read_device_acks(arguments.device_id)
     # A successor job accepts the same credential and has tensors of the same shapes.
@@ -48,21 +50,16 @@ def run_command(arguments: argparse.Namespace) -> int:
     front = replay_front(job.bundle_directory, steps)
     write_model(job, load(checkpoint.safetensors), arguments.output_directory, front.weights)
 
-    if arguments.json:
-        summary = {
-            "version": checkpoint.version,
-            "step_count": checkpoint.step_count,
-            "device_id": arguments.device_id,
-            "device_step_count": len(steps),
-            "front_digest": front.compute_digest(),
-        }
-        print(json.dumps(summary))
-    else:
-        front_name = (
-            f"the front of {arguments.device_id} ({len(steps):,} steps)" if acks else "the base front"
-        )
-        print(
-            f"Exported version {checkpoint.version} ({checkpoint.step_count:,} steps) with {front_name} "
-            f"to {arguments.output_directory}"
-        )
+    summary = {
+        "version": checkpoint.version,
+        "step_count": checkpoint.step_count,
+        "device_id": arguments.device_id,
+        "device_step_count": len(steps),
+        "front_digest": front.compute_digest(),
+    }
+    front_name = f"the front of {arguments.device_id} ({len(steps):,} steps)" if acks else "the base front"
+    version_name = f"version {checkpoint.version} ({checkpoint.step_count:,} steps)"
+    print_result(
+        arguments, summary, f"Exported {version_name} with {front_name} to {arguments.output_directory}"
+    )
     return 0

@@ -1,0 +1,121 @@
+"""`splittune export` and a successor job, with real server processes and a real device."""
+
+import json
+
+import pytest
+import safetensors.torch
+import torch
+import transformers
+
+from splittune.administration.client import OperatorClient
+from splittune.cli.main import main
+from splittune.device import Device
+from splittune.emulation.local_pool import LocalPool
+from splittune.model.families import convert_to_canonical
+from splittune.model.job_weights import load_base_weights
+from splittune.protocol.job import JobDirectory
+from splittune.replay.front import replay_front
+from tests.support.jobs import copy_tiny_job
+from tests.support.models import SAMPLE_NOTES
+
+DEVICE_ID = "handheld-1"
+
+
+@pytest.fixture
+def pool(tmp_path):
+    job = copy_tiny_job(
+        tmp_path / "job", training={"token_budget": 10_000}, device={"max_passes_per_note": 100}
+    )
+    with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
+        pool.start_servers()
+        yield pool
+
+
+@pytest.fixture
+def client(pool):
+    with OperatorClient(pool.urls, pool.operator_credential) as client:
+        yield client
+
+
+@pytest.fixture
+def device(pool, tmp_path):
+    with Device(
+        pool.urls, pool.secrets.issue_credential(DEVICE_ID), tmp_path / "device", SAMPLE_NOTES
+    ) as device:
+        yield device
+
+
+def run_export(job, pool, output_directory, *arguments):
+    command = ["export", f"--job-directory={job.path}", f"--url={pool.urls[0]}", "--json"]
+    return main([*command, f"--output-directory={output_directory}", *arguments])
+
+
+def load_exported_weights(directory):
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory)
+    return convert_to_canonical(model.config, model.state_dict())
+
+
+def replay_acks(job, acks):
+    return replay_front(job.bundle_directory, [(ack.seed, ack.scalar) for ack in acks])
+
+
+def test_export_combines_the_selected_checkpoint_and_front(tmp_path, pool, client, device, capsys):
+    job = pool.job
+    assert device.train(3) == 3
+    client.pin_checkpoint()
+    pinned_back, pinned_digest = (
+        safetensors.torch.load(client.download_checkpoint().safetensors),
+        device.compute_digest(),
+    )
+    assert device.train(2) == 2
+    latest_back = safetensors.torch.load(client.download_checkpoint().safetensors)
+    assert not torch.equal(latest_back["head.weight"], pinned_back["head.weight"])
+
+    assert run_export(job, pool, tmp_path / "latest") == 0
+    assert json.loads(capsys.readouterr().out)["step_count"] == 5
+    expected = load_base_weights(job) | latest_back
+    torch.testing.assert_close(load_exported_weights(tmp_path / "latest"), expected, atol=0, rtol=0)
+
+    assert run_export(job, pool, tmp_path / "pinned", "--pinned", f"--device-id={DEVICE_ID}") == 0
+    assert json.loads(capsys.readouterr().out)["front_digest"] == pinned_digest
+    front = replay_acks(job, client.read_device_acks(DEVICE_ID)[:3])
+    expected |= pinned_back | {name: torch.from_numpy(weight) for name, weight in front.weights.items()}
+    torch.testing.assert_close(load_exported_weights(tmp_path / "pinned"), expected, atol=0, rtol=0)
+
+
+def test_invalid_export_names_the_cause_and_writes_nothing(tmp_path, pool, capsys):
+    for argument, message in (
+        ("--device-id=unknown", "device_id='unknown' has no acked step"),
+        ("--pinned", "pinned"),
+        (f"--output-directory={pool.job.path}", "is not empty"),
+    ):
+        assert run_export(pool.job, pool, tmp_path / "model", argument) != 0
+        assert message in capsys.readouterr().err
+        assert not (tmp_path / "model").exists()
+
+
+def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
+    tmp_path, pool, client, device, capsys
+):
+    previous_job, job = pool.job, JobDirectory(tmp_path / "successor")
+    assert device.train(3) == 3
+    client.pin_checkpoint()
+    pinned_back = safetensors.torch.load(client.download_checkpoint().safetensors)
+    assert device.train(4) == 4  # The training to undo.
+
+    assert run_export(previous_job, pool, tmp_path / "model", "--pinned") == 0
+    command = ["prepare", f"--model={tmp_path / 'model'}", f"--job-directory={job.path}"]
+    assert main([*command, f"--previous-job-directory={previous_job.path}"]) == 0
+    pool.stop_server(0)
+    pool.job, pool.directory, pool.servers[0].data_directory = job, tmp_path, tmp_path / "successor-data"
+    pool.start_servers()
+
+    checkpoint = client.download_checkpoint()
+    assert checkpoint.step_count == 0
+    pinned_back["head.weight"] -= pinned_back["head.weight"].mean(0)
+    torch.testing.assert_close(safetensors.torch.load(checkpoint.safetensors), pinned_back, atol=0, rtol=0)
+    assert device.train(2) == 2
+    assert (device.job_id, device.step_count) == (job.load_settings().job_id, 2)
+    assert device.compute_digest() == replay_acks(job, client.read_device_acks(DEVICE_ID)).compute_digest()
+    assert run_export(previous_job, pool, tmp_path / "mismatch") != 0
+    assert f"the pool runs job_id={device.job_id}" in capsys.readouterr().err
