@@ -19,6 +19,7 @@ from splittune.rounds.interface import (
     MemberSettings,
     MemberState,
     MemberStatus,
+    PoolMismatchError,
     PoolUnavailableError,
     StepSource,
 )
