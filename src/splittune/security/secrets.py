@@ -14,6 +14,7 @@ import os
 import shutil
 import ssl
 import tempfile
+import unicodedata
 from collections.abc import Sequence
 from datetime import datetime
 from functools import cached_property
@@ -30,6 +31,7 @@ from splittune.protocol.credentials import (
     write_credential,
     write_private_file,
 )
+from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import InvalidInputError
 from splittune.security.certificates import (
     SERVER_VALIDITY_DAYS,
@@ -85,6 +87,9 @@ class SecretsDirectory:
     def issue_credential(self, holder_id: str, site: str = "", role: Role = Role.DEVICE) -> Credential:
         """Return a credential without writing anything. Equal arguments give an equal credential."""
         validate_name(f"{role}_id", holder_id)
+        if not unicodedata.is_normalized("NFC", holder_id):
+            # Otherwise revoking the id, as an operator types it, would not match the credential.
+            raise InvalidInputError(f"{role}_id={holder_id!a} must use composed accents (Unicode NFC)")
         if site:
             validate_name("site", site)
         token = self.signer.sign_token(Identity(role=role, id=holder_id, site=site))
@@ -133,7 +138,7 @@ class SecretsDirectory:
         server = issue_server_certificate(authority, hosts=hosts, validity_days=validity_days)
         content = server.encode_certificate() + server.encode_private_key()
         write_private_file(self.server_certificate_path, content, is_durable=True)
-        _sync_path(self.path)
+        sync_path(self.path)
 
 
 def create_secrets(path: Path) -> SecretsDirectory:
@@ -152,17 +157,9 @@ def create_secrets(path: Path) -> SecretsDirectory:
         operator = staged.issue_credential("operator", role=Role.OPERATOR)
         write_credential(staged.operator_credential_path, operator)
         for staged_path in (*staged.path.iterdir(), staged.path):
-            _sync_path(staged_path)
+            sync_path(staged_path)
         staged.path.rename(path)
     finally:
         shutil.rmtree(staged.path, ignore_errors=True)
-    _sync_path(path.parent)
+    sync_path(path.parent)
     return SecretsDirectory(path)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -1,0 +1,44 @@
+"""Issue credential files for one device, or for all devices in a CSV file."""
+
+import argparse
+import json
+from collections import Counter
+from pathlib import Path
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--job-directory", type=Path, required=True, help="the output of `prepare`")
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("--device-id", action="append", help="a device to enroll; repeatable")
+    source.add_argument("--csv", type=Path, metavar="FILE", help="columns: device_id and optionally site")
+    parser.add_argument("--site", help="site of the devices for which no CSV row gives one")
+    parser.add_argument(
+        "--output-directory", type=Path, required=True, help="receives one DEVICE_ID.json per device"
+    )
+    parser.add_argument("--json", action="store_true", help="print the summary and all paths as JSON")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.cli._device_list import read_device_sites
+    from splittune.protocol.job import JobDirectory
+    from splittune.security.enrollment import enroll_devices
+    from splittune.security.secrets import SecretsDirectory
+
+    secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
+    if arguments.csv:
+        device_sites = read_device_sites(arguments.csv, arguments.site or "")
+    else:
+        device_sites = dict.fromkeys(arguments.device_id, arguments.site or "")
+    paths = enroll_devices(secrets, device_sites, arguments.output_directory)
+
+    site_counts = Counter(device_sites.values())
+    if arguments.json:
+        summary = {"device_count": len(paths), "site_device_counts": site_counts, "credential_paths": paths}
+        print(json.dumps(summary, default=str))
+    elif len(paths) == 1:
+        ((device_id, site),) = device_sites.items()
+        print(f"Enrolled {device_id} {f'at site {site}' if site else 'with no site'}: {paths[device_id]}")
+    else:
+        sites = "no site column" if "" in site_counts else f"sites: {len(site_counts):,}"
+        print(f"Enrolled {len(paths):,} devices ({sites}); credentials are in {arguments.output_directory}")
+    return 0

@@ -1,0 +1,58 @@
+import pytest
+
+from splittune.cli.main import main
+from splittune.protocol.credentials import read_credential
+from splittune.security.secrets import create_secrets
+
+
+@pytest.fixture
+def run_enroll(tmp_path):
+    """Return a function that runs the command and returns its exit code and the site of each credential."""
+    create_secrets(tmp_path / "secrets")
+
+    def run_command(*arguments):
+        code = main(
+            ["enroll", f"--job-directory={tmp_path}", f"--output-directory={tmp_path}/out", *arguments]
+        )
+        return code, {entry.id: entry.site for entry in map(read_credential, tmp_path.glob("out/*"))}
+
+    return run_command
+
+
+def test_one_device(run_enroll):
+    assert run_enroll("--device-id=hh-1", "--site=Leeds") == (0, {"hh-1": "Leeds"})
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "device_id,site\n007\xa0,Leeds\nhh-2,Ło\u0301dz\u0301\n",
+        "device_id,site\n007,Leeds\nhh-2,Łódź\n",
+        "\ufeffHandhelds;;\r\n\r\nSite;Model;Device ID\r\nLeeds;TC52; 007\r\n;;\r\nŁódź;TC52;hh-2",
+        '"device_id"\t"site"\n"007"\t"Leeds"\n007\tLeeds\nhh-2\tŁódź\n',
+    ],
+)
+def test_csv_variants_give_the_same_credentials(run_enroll, tmp_path, content):
+    (tmp_path / "devices.csv").write_bytes(content.encode())
+
+    assert run_enroll(f"--csv={tmp_path}/devices.csv") == (0, {"007": "Leeds", "hh-2": "Łódź"})
+
+
+@pytest.mark.parametrize(
+    ("rows", "cause"),
+    [
+        ("", "lists no device"),
+        ("a,Leeds\n,Leeds", "line 3: device_id=''"),
+        ("a,Leeds\nTotal: 1,", "line 3: device_id='Total: 1' has an empty site"),
+        ("a,Leeds\na,York", "line 3: device_id='a' has site='York'"),
+        ("a,Leeds\n3.56938E+14,York", "line 3: device_id='3.56938E+14' is a number"),
+    ],
+)
+def test_invalid_csv_enrolls_no_device(run_enroll, tmp_path, capsys, rows, cause):
+    (tmp_path / "devices.csv").write_text(f"device_id,site\n{rows}")
+
+    code, device_sites = run_enroll(f"--csv={tmp_path}/devices.csv")
+
+    assert code != 0
+    assert device_sites == {}
+    assert cause in capsys.readouterr().err
