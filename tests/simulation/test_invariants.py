@@ -114,28 +114,33 @@ def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
         for seed in range(400):
             run_schedule(seed)
 
+    monkeypatch.undo()
+    run_schedule(seed)  # The removal caused the failure.
 
-def count_minority_takeovers():
-    takeover_count = 0
-    for seed in range(5):
-        simulation = Simulation(seed, server_count=5)
 
-        async def partition_pool(simulation=simulation):
-            await simulation.wait_for_full_pool()
-            for link in product(["s0", "s1"], ["s2", "s3", "s4"]):
-                simulation.cut_links.update([link, link[::-1]])
-            await asyncio.sleep(10)
+def collect_memberships_during_partition():
+    simulation = Simulation(0, server_count=5)
+    memberships = set()
 
-        simulation.run(partition_pool)
-        takeover_count += [member.member_id for member in simulation.record.members] != ["s2", "s3", "s4"]
-    return takeover_count
+    async def partition_pool():
+        await simulation.wait_for_full_pool()
+        epoch = simulation.record.epoch
+        for link in product(["s0", "s1"], ["s2", "s3", "s4"]):
+            simulation.cut_links.update([link, link[::-1]])
+        for _ in range(500):
+            await asyncio.sleep(0.02)
+            if simulation.record.epoch > epoch:
+                memberships.add(tuple(member.member_id for member in simulation.record.members))
+
+    simulation.run(partition_pool)
+    return memberships
 
 
 def test_only_a_majority_evicts_live_members(monkeypatch):
-    assert count_minority_takeovers() == 0
+    assert collect_memberships_during_partition() == {("s2", "s3", "s4")}
 
     monkeypatch.setattr(membership, "_has_quorum", lambda _: True)
-    assert count_minority_takeovers() > 0
+    assert ("s0", "s1") in collect_memberships_during_partition()
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
