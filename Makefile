@@ -24,4 +24,4 @@ $(INSTALLED): pyproject.toml
 	touch $@
 
 etcd: $(INSTALLED)
-	@command -v etcd >/dev/null || scripts/install-etcd.sh
+	@command -v etcd >/dev/null && command -v etcdctl >/dev/null || scripts/install-etcd.sh
