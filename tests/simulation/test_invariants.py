@@ -118,8 +118,8 @@ def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
     run_schedule(seed)  # The removal caused the failure.
 
 
-def collect_memberships_during_partition():
-    simulation = Simulation(0, server_count=5)
+def collect_memberships_during_partition(seed):
+    simulation = Simulation(seed, server_count=5)
     memberships = set()
 
     async def partition_pool():
@@ -137,10 +137,11 @@ def collect_memberships_during_partition():
 
 
 def test_only_a_majority_evicts_live_members(monkeypatch):
-    assert collect_memberships_during_partition() == {("s2", "s3", "s4")}
+    # Without the rule the two sides race, so one seed may not show it.
+    assert all(collect_memberships_during_partition(seed) == {("s2", "s3", "s4")} for seed in range(10))
 
     monkeypatch.setattr(membership, "_has_quorum", lambda _: True)
-    assert ("s0", "s1") in collect_memberships_during_partition()
+    assert any(("s0", "s1") in collect_memberships_during_partition(seed) for seed in range(10))
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
