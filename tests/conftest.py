@@ -11,6 +11,7 @@ _MAX_WORKER_COUNT = 12
 
 # Workers run in parallel, so a thread pool of the machine's size in each would oversubscribe the cores.
 os.environ.setdefault("OMP_NUM_THREADS", "2")
+os.environ.setdefault("OMP_WAIT_POLICY", "passive")
 os.environ.setdefault("TOKENIZERS_PARALLELISM", "false")
 
 

@@ -80,6 +80,8 @@ def _dispatch_command(argv: Sequence[str]) -> int:
 def main(argv: Sequence[str] | None = None) -> int:
     """Run the subcommand in argv and return its exit code."""
     argv = sys.argv[1:] if argv is None else argv
+    # Spinning OpenMP threads make PyTorch several times slower whenever another process uses their cores.
+    os.environ.setdefault("OMP_WAIT_POLICY", "passive")
     try:
         return _dispatch_command(argv)
     except KeyboardInterrupt:

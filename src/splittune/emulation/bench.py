@@ -48,7 +48,7 @@ class BenchOptions:
 
 def assign_cores(server_count: int, cores_per_server: int | None) -> tuple[list[list[int]], list[int]]:
     """Return the cores of each server, and the remaining ones."""
-    cores = list_usable_cores()[: count_usable_cores()]
+    cores = list_usable_cores()[::-1][: count_usable_cores()]  # Core 0 serves most interrupts.
     size = cores_per_server or max(1, min(8, len(cores) * 3 // 4 // server_count))
     if server_count * size > len(cores):
         raise InvalidInputError(

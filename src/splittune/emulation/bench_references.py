@@ -27,13 +27,15 @@ def measure_references(
     job: JobDirectory, core_sets: Sequence[Sequence[int]], *, has_stock: bool
 ) -> References:
     """Return the sums over core_sets, which are measured concurrently, as their servers run."""
+    # The cores are otherwise idle, so stock PyTorch is fastest with its default wait policy.
+    environment = {name: value for name, value in os.environ.items() if name != "OMP_WAIT_POLICY"}
     with ProcessGroup() as group:
         processes = [
             group.start_process(
                 [sys.executable, "-m", __name__, str(job.path), *(["stock"] if has_stock else [])],
                 cores=cores,
                 stdout=subprocess.PIPE,
-                env=os.environ | {"OMP_NUM_THREADS": str(len(cores))},
+                env=environment | {"OMP_NUM_THREADS": str(len(cores))},
             )
             for cores in core_sets
         ]
