@@ -21,11 +21,11 @@ from splittune.protocol.durability import sync_path
 from splittune.protocol.operator import PoolVersion, encode_checkpoint_metadata
 from splittune.rounds.interface import MemberInfo, PoolUnavailableError
 from splittune.rounds.member import Member
+from splittune.rounds.placement import COPY_COUNT
 from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
 from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
-_COPY_COUNT = 3
 _POLL_SECONDS = 1.0
 # In timeouts. A file that is not pinned may belong to a pin that has not committed yet.
 _UNPINNED_LIFETIME = 30
@@ -126,7 +126,7 @@ class CheckpointStore:
         status = self._member.get_status()
         candidates = self._shuffle_peers(status.members)
         zones = [info.zone for info in status.members if info.member_id == status.member_id]
-        copy_count = min(_COPY_COUNT, len(status.members))
+        copy_count = min(COPY_COUNT, len(status.members))
         while len(zones) < copy_count:
             if not candidates:
                 raise PoolUnavailableError(f"the checkpoint has {len(zones)} copies; expected {copy_count}")

@@ -6,13 +6,13 @@ import numpy as np
 
 from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind
 from splittune.rounds.interface import MemberState
+from splittune.rounds.placement import COPY_COUNT
 
 _MIN_AGREEMENT_SAMPLE_COUNT = 32
 _MIN_SCALAR_AGREEMENT = 0.7
 _DIVERGENCE_RATIO = 1.2
 _DIVERGENCE_MARGIN_NATS = 0.1
 _SMOOTHING_POINT_COUNT = 4
-_COPY_COUNT = 3
 
 
 def compute_agreement(samples: Sequence[tuple[float, float]]) -> float | None:
@@ -58,7 +58,7 @@ def find_warnings(
         if server.state not in (MemberState.SERVING, "draining"):
             detail = f": {server.detail}" if server.detail else ""
             yield PoolWarning(WarningKind.SERVER_DOWN, f"{server.member_id} is {server.state}{detail}")
-    expected_copy_count = min(_COPY_COUNT, len(status.servers))
+    expected_copy_count = min(COPY_COUNT, len(status.servers))
     if status.step_count and status.copy_count < expected_copy_count:
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, message)

@@ -83,7 +83,11 @@ class HttpsListener:
         handshakes = TokenBucket(_HANDSHAKES_PER_SECOND, _HANDSHAKE_BURST)
         while True:
             while self.count_connections() >= self._max_connection_count:
-                await asyncio.sleep(0.1)
+                # Idle connections must not lock new devices out. Every request is safe to retry.
+                for handler in self._runner.server.connections[:_HANDSHAKE_BURST]:
+                    if handler.transport is not None:
+                        handler.transport.abort()
+                await asyncio.sleep(_HANDSHAKE_BURST / _HANDSHAKES_PER_SECOND)
             await asyncio.sleep(handshakes.get_delay_seconds(loop.time()))
             try:
                 connection, _ = await loop.sock_accept(self._socket)

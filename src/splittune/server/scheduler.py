@@ -111,7 +111,8 @@ class StepScheduler:
     def record_round(self, report: RoundReport) -> None:
         now = self._get_time()
         self.capacity.record_round(report, self._peer_loads, now)
-        max_linger_seconds = _MAX_LINGER * self.capacity.target_round_seconds
+        # The steps that a size-limited round deferred already fill the next one.
+        max_linger_seconds = 0 if report.is_size_limited else _MAX_LINGER * self.capacity.target_round_seconds
         self._linger_deadline = now + min(self.capacity.overhead_seconds, max_linger_seconds)
         self._expected_step_count = 0
         for observe_round in self.round_observers:

@@ -1,0 +1,35 @@
+"""Revoke devices' credentials, or restore them. Their acked steps remain."""
+
+import argparse
+from pathlib import Path
+
+from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.protocol.control import SetRevoked
+from splittune.protocol.errors import InvalidInputError
+
+_DEVICES_PER_COMMAND = 20_000
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--device-id", action="append", default=[], help="a device to revoke; repeatable")
+    parser.add_argument("--csv", type=Path, metavar="FILE", help="a device list with a device_id column")
+    parser.add_argument("--restore", action="store_true", help="make the devices' credentials valid again")
+    add_operator_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.cli._device_list import read_device_ids
+
+    listed_ids = read_device_ids(arguments.csv) if arguments.csv else []
+    device_ids = list(dict.fromkeys([*arguments.device_id, *listed_ids]))
+    if not device_ids:
+        raise InvalidInputError("no device is named; pass --device-id or --csv")
+    with open_client(arguments) as client:
+        for offset in range(0, len(device_ids), _DEVICES_PER_COMMAND):
+            batch = device_ids[offset : offset + _DEVICES_PER_COMMAND]
+            client.execute_command(SetRevoked(batch, is_revoked=not arguments.restore))
+    result = {"device_count": len(device_ids), "is_revoked": not arguments.restore}
+    print_result(
+        arguments, result, f"Devices {'restored' if arguments.restore else 'revoked'}: {len(device_ids):,}"
+    )
+    return 0
