@@ -38,7 +38,7 @@ class Engine:
     def __init__(self, settings: EngineSettings, weights: Weights) -> None:
         self.settings = settings
         self._shapes = settings.architecture.get_back_shapes(settings.cut_layer)
-        self.tiles = build_tiles(self._shapes)
+        self.tiles = build_tiles(settings.architecture, settings.cut_layer)
         self._weights = TiledTensors(self._shapes)
         self._weights.load_tensors(weights)
         self._agreement_samples = collections.deque[tuple[float, float]](maxlen=_MAX_AGREEMENT_SAMPLE_COUNT)

@@ -7,7 +7,7 @@ import torch
 from torch import Tensor
 
 from splittune.model.transformer import Weights
-from splittune.protocol.architecture import WeightShapes
+from splittune.protocol.architecture import Architecture, WeightShapes
 from splittune.protocol.errors import InvalidInputError
 from splittune.training.optimizer import TileKind
 
@@ -21,6 +21,7 @@ class Tile:
     matrix_name: str
     rows: slice
     columns: slice
+    key_rows: range = range(0)  # The tile's own rows that produce attention keys.
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -31,10 +32,20 @@ class Tile:
         return math.prod(self.shape)
 
 
-def build_tiles(shapes: WeightShapes) -> list[Tile]:
-    """Return the tiles of the weights with shapes, in the order in which a backward pass finishes them."""
+def build_tiles(architecture: Architecture, cut_layer: int) -> list[Tile]:
+    """Return the back's tiles, in the order in which a backward pass finishes them."""
+    shapes = architecture.get_back_shapes(cut_layer)
+    key_start = architecture.head_count * architecture.head_size
+    key_stop = key_start + architecture.key_value_head_count * architecture.head_size
+
+    def build_matrix_tile(name: str, rows: slice, columns: slice) -> Tile:
+        if not name.endswith("attention_input.weight"):
+            return Tile(TileKind.HEAD if name == "head.weight" else TileKind.MATRIX, name, rows, columns)
+        start, stop = (min(max(row, rows.start), rows.stop) - rows.start for row in (key_start, key_stop))
+        return Tile(TileKind.MATRIX, name, rows, columns, range(start, stop))
+
     tiles = [
-        Tile(TileKind.HEAD if name == "head.weight" else TileKind.MATRIX, name, rows, columns)
+        build_matrix_tile(name, rows, columns)
         for name, shape in reversed(shapes.items())
         if len(shape) == 2
         for rows in _split_range(shape[0], TILE_SIDE)
