@@ -231,7 +231,7 @@ async def run_scenarios(pool, duration_seconds):
 
 
 @contextlib.contextmanager
-def start_pool(job_directory, server_count, server_core_count):
+def start_pool(job_directory, server_count, server_core_count, launcher=None):
     """Pin each server to its own cores, and this process to the remaining ones."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cores = sorted(os.sched_getaffinity(0))
@@ -243,9 +243,11 @@ def start_pool(job_directory, server_count, server_core_count):
         ) as pool:
             for index, server in enumerate(pool.servers):
                 server.cores = cores[index * server_core_count :][:server_core_count]
+                server.launcher = launcher or server.launcher
             pool.start_servers()
             os.sched_setaffinity(0, cores[server_count * server_core_count :] or cores)
             yield pool
+            os.sched_setaffinity(0, cores)
             pool.check_servers()
 
 

@@ -84,7 +84,9 @@ class CapacityEstimator:
         # A member's overhead includes waiting for slower members, so the minimum is the fixed cost.
         peer_overheads = [peer.overhead_seconds for peer in peers if peer.compute_steps_per_second]
         fixed_seconds = min([self.overhead_seconds, *peer_overheads])
-        compute_seconds = max(self.target_round_seconds - fixed_seconds, self.target_round_seconds / 2)
+        target = self.target_round_seconds
+        # If the fixed cost alone exceeds the target, longer rounds at least amortize it.
+        compute_seconds = max(target - fixed_seconds, target / 2, min(fixed_seconds - target / 2, 2 * target))
         token_count = self.tokens_per_second * compute_seconds
         if len(self._size_limited_rounds) > 3:
             # The pool defers steps, so the commit rate and not the compute speed drains the queue.

@@ -1,0 +1,44 @@
+"""Alternates real servers with one mechanism on and off (journal/0051 and journal/0052).
+
+Run from the repository root: python -m experiments.server_variants JOB_DIRECTORY linger|pacing|switch
+"""
+
+import asyncio
+import contextlib
+import sys
+
+import uvloop
+
+from benchmarks.overload import Device, Scenario, measure_capacity, start_pool
+
+# Name: (module, assignment that disables it, servers, cores of each, devices, step interval in seconds)
+CASES = {
+    "linger": ("scheduler", "_MAX_LINGER = 0", 3, 2, 32, 0),
+    "pacing": ("listener", "_HANDSHAKES_PER_SECOND = 1e9", 1, 8, 2_500, 2.6),
+    "switch": ("process", "_SWITCH_INTERVAL_SECONDS = 0.005", 1, 8, 1_400, 2.6),
+}
+
+
+async def measure_case(pool, device_count, interval_seconds):
+    await measure_capacity(pool, 2)
+    async with contextlib.aclosing(Scenario(pool)) as scenario:
+        devices = scenario.start_devices(device_count, Device.follow_protocol, interval_seconds, 1)
+        goodput, _ = await scenario.measure_goodput(devices, 10)
+    with pool.create_client() as client:
+        status = await asyncio.to_thread(client.get_status)
+    lag_seconds = max(server.figures.max_event_loop_lag_seconds for server in status.servers)
+    return f"{goodput:.0f} steps/s, longest loop delay {lag_seconds:.3f} s"
+
+
+if __name__ == "__main__":
+    module, assignment, server_count, core_count, *load = CASES[sys.argv[2]]
+    for is_enabled in (True, False) * 3:
+        program = (
+            f"from splittune.server import {module}; {module}.{assignment}; "
+            "from splittune.cli.main import main; raise SystemExit(main())"
+        )
+        launcher = None if is_enabled else [sys.executable, "-c", program]
+        with start_pool(sys.argv[1], server_count, core_count, launcher) as pool:
+            print(
+                sys.argv[2], "on " if is_enabled else "off", uvloop.run(measure_case(pool, *load)), flush=True
+            )
