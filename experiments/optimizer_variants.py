@@ -31,7 +31,7 @@ OPTIONS = {
     "rate": 2e-4, "head_rate": 1e-4, "vector_rate": 1e-3, "scale": 1.0,
     "query_key_scale": 1.0, "output_scale": 1.0, "depth_scale": 1.0,
     "momentum": 0.9, "head_momentum": 0.9, "vector_momentum": 0.9, "nesterov": 1, "beta2": 0.95, "normalize": 1,
-    "block": 128, "iterations": 5, "row_power": 1.0, "update": "float32", "state": "float32",
+    "block": 128, "iterations": 5, "row_power": 1.0, "update": "float32", "state": "float32", "gradient": "float32",
     # Letters name the stages that transform the momentum; see transform_tiles.
     "matrix": "o", "head": "a",
 }  # fmt: skip
@@ -123,7 +123,7 @@ def train_back(texts):
                 rate = options.rate * options.depth_scale ** (int(name.split(".")[1]) - 3.5)
                 rate *= options.output_scale if "output" in name else 1
             for index, (tile, gradient) in enumerate(zip(split_tiles(weights[name]), split_tiles(gradients[name]))):
-                gradient = gradient.float()
+                gradient = quantize(gradient.float(), options.gradient)
                 if options.normalize:
                     gradient = gradient * (gradient.numel() ** 0.5 / (gradient.norm() + 1e-20))
                 state = states.setdefault((name, index), {})
