@@ -13,6 +13,9 @@ from splittune.protocol.messages import StepPayload
 from splittune.replay.directions import generate_signs
 from splittune.replay.front import Front
 
+# After a longer step, the arena returns its memory. Otherwise it keeps that of the longest step ever run.
+_MAX_RETAINED_TOKEN_COUNT = 64
+
 
 class FrontRuntime:
     """Runs forward passes of any `Front` of one bundle.
@@ -33,6 +36,8 @@ class FrontRuntime:
         self._session = onnxruntime.InferenceSession(
             directory / bundle.GRAPH_FILE_NAME, options, providers=["CPUExecutionProvider"]
         )
+        self._shrink_options = onnxruntime.RunOptions()
+        self._shrink_options.add_run_config_entry("memory.enable_memory_arena_shrinkage", "cpu:0")
 
     def compute_payload(self, front: Front, step: PackedStep, seed: int) -> StepPayload:
         """Run step through front at +epsilon and -epsilon along the direction of seed."""
@@ -65,6 +70,7 @@ class FrontRuntime:
             bundle.EPSILON_INPUT_NAME: np.array([epsilon], np.float32),
             **front.weights,
         }
-        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs)
+        run_options = self._shrink_options if len(input_ids) > _MAX_RETAINED_TOKEN_COUNT else None
+        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs, run_options)
         with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
             return np.asarray(passes, "<f2")  # [2, token_count, hidden_size]
