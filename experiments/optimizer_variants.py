@@ -29,12 +29,16 @@ OPTIONS = {
     "full": "", "head_ratio": 0.1, "seed": 0, "threads": 1, "budget": 280_000, "round": 1024,
     "warmup": 0.05, "hold": 0.0, "decay_power": 1.0,
     "rate": 2e-4, "head_rate": 1e-4, "vector_rate": 1e-3, "scale": 1.0,
-    "query_key_scale": 1.0, "output_scale": 1.0, "depth_scale": 1.0,
+    "key_scale": 0.05, "query_scale": 1.0, "output_scale": 1.0, "depth_scale": 1.0,
     "momentum": 0.9, "head_momentum": 0.9, "vector_momentum": 0.9, "nesterov": 1, "beta2": 0.95, "normalize": 1,
-    "block": 128, "iterations": 5, "row_power": 1.0, "update": "float32", "state": "float32", "gradient": "float32",
+    "block": 128, "iterations": 5, "polar": 0, "row_power": 1.0, "update": "float32", "state": "float32", "gradient": "float32",
     # Letters name the stages that transform the momentum; see transform_tiles.
     "matrix": "o", "head": "a",
 }  # fmt: skip
+
+# Steeper polynomials for the first iterations; each maps [0, m] into the next one's domain.
+STEEP = [(7.2086, -15.5131, 9.0178), (3.9623, -2.5813, 0.4542), (3.9466, -2.5765, 0.4544), (3.8991, -2.5671, 0.4566)]
+SCHEDULES = {count: STEEP[:count] for count in (2, 3, 4)}
 
 
 def normalize(values, dimensions):
@@ -45,9 +49,9 @@ def normalize(values, dimensions):
 def orthogonalize(tiles, block_rows):
     blocks = tiles.reshape(-1, block_rows, 512)
     blocks = (blocks / (blocks.norm(dim=(1, 2), keepdim=True) + 1e-20)).bfloat16()
-    for _ in range(options.iterations):
+    for linear, cubic, quintic in SCHEDULES[options.iterations] if options.polar else [(3.4445, -4.775, 2.0315)] * options.iterations:
         gram = blocks @ blocks.mT
-        blocks = torch.baddbmm(blocks, torch.baddbmm(gram, gram, gram, beta=-4.775, alpha=2.0315), blocks, beta=3.4445)
+        blocks = torch.baddbmm(blocks, torch.baddbmm(gram, gram, gram, beta=cubic, alpha=quintic), blocks, beta=linear)
     return blocks.float().view(tiles.shape).mul_(512**0.5)
 
 
@@ -133,7 +137,7 @@ def train_back(texts):
                 state["momentum"] = quantize(momentum, options.state)
                 direction = gradient.lerp(momentum, beta) if options.nesterov and stages != "a" else momentum
                 direction = quantize(transform_tiles(stages, direction, gradient, state, count), options.update)
-                tile_scale = options.query_key_scale if "attention_input.weight" in name and index < 2 else 1
+                tile_scale = (options.query_scale, options.key_scale, 1)[index] if "attention_input.weight" in name else 1
                 tile.add_(direction, alpha=-rate * factor * tile_scale)
             leaves[name].detach().copy_(weights[name])
         token_count += round_tokens
@@ -151,7 +155,7 @@ train_texts, validation_texts = ([n.text for n in notes] for notes in split_vali
 if options.full:
     full_settings = FullTrainingSettings(
         optimizer=MatrixOptimizer(options.full), learning_rate=options.rate, batch_tokens=options.round,
-        head_learning_rate_ratio=options.head_ratio,
+        head_learning_rate_ratio=options.head_ratio, key_learning_rate_ratio=options.key_scale,
     )  # fmt: skip
     training = FullTraining(job, train_texts, options.budget, full_settings, options.seed)
     training.train_until(options.budget)

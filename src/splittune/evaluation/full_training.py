@@ -1,5 +1,6 @@
 """Ordinary centralized training: backpropagation through every weight of the unsplit model."""
 
+import math
 import random
 from collections.abc import Iterator, Sequence
 
@@ -14,7 +15,6 @@ from splittune.notes.packer import TokenIds
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.training_settings import MatrixOptimizer
 from splittune.training.engine_settings import select_gemm_dtype
-from splittune.training.optimizer import orthogonalize_blocks
 
 _MICROBATCH_TOKEN_COUNT = 2048
 _MOMENTUM = 0.9
@@ -45,6 +45,13 @@ class FullTraining:
         segments = [segment for text in texts for segment in tokenizer.encode_segments(text, max_token_count)]
         self._batches = group_segments(_repeat_shuffled(segments, random.Random(seed)), settings.batch_tokens)
 
+        architecture = self._job_settings.architecture
+        key_start = architecture.head_count * architecture.head_size
+        self._key_weights = [
+            weight.detach().narrow(0, key_start, architecture.key_value_head_count * architecture.head_size)
+            for name, weight in self.weights.items()
+            if name.endswith("attention_input.weight")
+        ]
         self._momenta = {
             name: torch.zeros_like(weight)
             for name, weight in self.weights.items()
@@ -79,9 +86,12 @@ class FullTraining:
         learning_rate = self._settings.learning_rate * factor
         for group in self._adamw.param_groups:
             group["lr"] = learning_rate * group["ratio"]
+        previous_keys = [keys.clone() for keys in self._key_weights]
         self._adamw.step()
         for name, momentum in self._momenta.items():
             apply_muon_step(self.weights[name], momentum, learning_rate, self._gemm_dtype)
+        for keys, previous in zip(self._key_weights, previous_keys, strict=True):
+            keys.lerp_(previous, 1 - self._settings.key_learning_rate_ratio)
         for weight in self.weights.values():
             weight.grad = None
         self.token_count += batch_token_count
@@ -94,8 +104,12 @@ def apply_muon_step(weight: Tensor, momentum: Tensor, learning_rate: float, gemm
     direction = weight.grad.lerp_(momentum.lerp_(weight.grad, 1 - _MOMENTUM), _MOMENTUM)
     if weight.shape[0] > weight.shape[1]:
         weight, direction = weight.T, direction.T
-    direction = orthogonalize_blocks(direction, len(direction), _MUON_ITERATION_COUNT, gemm_dtype)
-    weight.add_(direction, alpha=-_MUON_UPDATE_RMS * learning_rate)
+    direction = (direction / direction.norm().clamp(min=1e-20)).to(gemm_dtype)
+    for _ in range(_MUON_ITERATION_COUNT):
+        gram = direction @ direction.T
+        polynomial = torch.addmm(gram, gram, gram, beta=-4.775, alpha=2.0315)
+        direction = torch.addmm(direction, polynomial, direction, beta=3.4445)
+    weight.add_(direction, alpha=-_MUON_UPDATE_RMS * math.sqrt(weight.shape[1]) * learning_rate)
 
 
 def _repeat_shuffled(segments: Sequence[TokenIds], rng: random.Random) -> Iterator[TokenIds]:

@@ -21,6 +21,7 @@ class FullTrainingSettings(msgspec.Struct, frozen=True):
     learning_rate: float
     batch_tokens: int
     head_learning_rate_ratio: float = 0.1
+    key_learning_rate_ratio: float = 0.05  # Large updates of attention keys saturate the softmax.
 
     def __str__(self) -> str:
         return f"{self.optimizer}:{self.learning_rate:g}:{self.batch_tokens}"
