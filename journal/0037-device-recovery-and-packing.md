@@ -14,8 +14,9 @@ others not, and a later snapshot would make that permanent. So the device discar
 | Archive the log and adopt the pool's list (`reset_on_divergence`) | Needs no visit to the devices. | Reduces a lost step to a warning. |
 
 **Timeouts.** A round takes under a second for the reference model and an estimated 35 s or more at real size, so no
-constant suits both. The timeout is three times the last wait for that kind of request, and at least 5 s. An expiry
-counts as a wait, so the timeout grows until it covers a round.
+constant suits both. The timeout is three times the longest recent wait for that kind of request, and at least 5 s.
+An expiry counts as a wait, so the timeout grows until it covers a round. The first version used only the last wait.
+With 70 s rounds every step then timed out several times, because the retry of a committed step is answered at once.
 
 **Pass counts** are in the ack log: each record lists hashes of its notes, so a pass is counted in the same write as
 its ack. A cursor into the notes file would be smaller but breaks when the file is trimmed. Packing depends only on

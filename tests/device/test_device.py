@@ -97,11 +97,14 @@ def test_upload_moves_to_another_server_after_timeout(pool, open_device, events)
     assert [event.request for event in events if isinstance(event, TimeoutEvent)] == ["submit"]
 
 
-def test_timeout_grows_until_it_covers_a_slow_pool(pool, open_device, events):
-    pool.faults["submit"].extend([lambda execute: time.sleep(0.5) or execute()] * 100)
+def test_timeout_grows_to_cover_slow_rounds_although_retries_are_fast(pool, open_device, events):
     with open_device(min_request_timeout_seconds=0.1) as device:
-        assert device.run_step(timeout_seconds=30).status is StepStatus.ACKED
-    assert any(isinstance(event, TimeoutEvent) for event in events)
+        device.synchronize()
+        for _ in range(6):
+            events.clear()
+            pool.faults["submit"].append(lambda execute: time.sleep(0.5) or execute())
+            assert device.run_step().status is StepStatus.ACKED
+    assert not any(isinstance(event, TimeoutEvent) and event.request == "submit" for event in events)
 
 
 def test_rejected_payload_is_replaced_by_other_notes(pool, open_device, events):

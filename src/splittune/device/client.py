@@ -41,6 +41,7 @@ _MIN_BACKOFF_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 5.0
 _RETRY_AFTER_JITTER = 0.25
 _TIMEOUT_RESPONSE_TIME_RATIO = 3
+_RESPONSE_TIME_DECAY = 0.8
 _MAX_REQUEST_TIMEOUT_SECONDS = 600.0
 
 _Reply = TypeVar("_Reply")
@@ -85,7 +86,7 @@ class DeviceClient:
         self.sent_time = 0.0
         self._recorder = recorder
         self._min_timeout_seconds = options.min_request_timeout_seconds
-        self._response_seconds: dict[str, float] = {}  # Latest wait, by request name.
+        self._response_seconds: dict[str, float] = {}  # Longest recent wait, by request name.
         self._backoff_seconds = _MIN_BACKOFF_SECONDS
         self._untrusted_urls: set[str] = set()
 
@@ -153,7 +154,9 @@ class DeviceClient:
             self.raise_with_backoff(str(error))
         finally:
             # A timeout counts as a response time, so the timeout grows until it covers a large model's round.
-            self._response_seconds[name] = time.monotonic() - start_time
+            # It shrinks slowly, because a refusal or the retry of a committed step is answered at once.
+            decayed_seconds = _RESPONSE_TIME_DECAY * self._response_seconds.get(name, 0)
+            self._response_seconds[name] = max(time.monotonic() - start_time, decayed_seconds)
 
     def _decode_reply(self, response: Response, *expected_types: type[_Reply]) -> _Reply:
         try:
