@@ -1,6 +1,7 @@
 """One server's part in the replicated state machine."""
 
 import asyncio
+import errno
 import logging
 import random
 from collections.abc import AsyncIterator
@@ -200,8 +201,10 @@ class Member:
                     new_record, self._metadata, context.log, self._history_files
                 )
                 return
-            except MetadataUnavailableError as error:
-                _logger.warning("%s", error)
+            except (MetadataUnavailableError, OSError) as error:
+                if isinstance(error, OSError) and error.errno != errno.ENOSPC:
+                    raise
+                _logger.warning("cannot start yet: %s", error)
                 self._supervisor.update_availability()
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
