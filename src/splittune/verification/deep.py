@@ -53,7 +53,7 @@ class _Scores:
     gradients: list[dict[int, Buffer]]  # For each batch, by tile index.
 
 
-class _Reference:
+class Reference:
     """The back and its optimizer state, with one level of undo."""
 
     def __init__(self, engine: Engine) -> None:
@@ -111,11 +111,11 @@ class RoundChecker:
             return
         with closing(load_engine(self.job, thread_counts[0])) as engine:
             try:
-                self._compare_rounds(_Reference(engine))
+                self._compare_rounds(Reference(engine))
             except _MissingPayloadError as error:
                 self._mark_incomplete(f"{error}; run every device with --keep-payloads")
 
-    def _compare_rounds(self, reference: _Reference) -> None:
+    def _compare_rounds(self, reference: Reference) -> None:
         previous: _Round | None = None
         wrong_reads: list[ReadRecord] = []
         for current in self._iterate_rounds():
@@ -183,12 +183,12 @@ class RoundChecker:
     def _list_checkpoint_reads(self, step_count: int) -> list[ReadRecord]:
         return [read for read in self.reads if read.checkpoint_digest and read.step_count == step_count]
 
-    def _find_wrong_reads(self, reference: _Reference, applied: _Round) -> list[ReadRecord]:
+    def _find_wrong_reads(self, reference: Reference, applied: _Round) -> list[ReadRecord]:
         reads = self._list_checkpoint_reads(int(applied.steps["step_number"][-1]))
         digest = reference.compute_digest() if reads else None
         return [read for read in reads if read.checkpoint_digest != digest]
 
-    def _diagnose_round(self, reference: _Reference, suspect: _Round, following: _Round) -> _Scores | None:
+    def _diagnose_round(self, reference: Reference, suspect: _Round, following: _Round) -> _Scores | None:
         """Report the step of suspect whose lost or doubled gradient reproduces the following losses.
 
         If there is one, the reference keeps the same fault, and the following round's scores are returned.

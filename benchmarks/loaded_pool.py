@@ -1,0 +1,89 @@
+"""A local pool on a 3-member etcd under a steady `splittune fleet` load, for the soak and recovery runs."""
+
+import argparse
+import json
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from splittune.administration.client import OperatorClient
+from splittune.emulation.local_pool import SPLITTUNE_COMMAND, LocalPool
+from splittune.emulation.processes import ProcessGroup
+from splittune.protocol.control import SetTokenBudget
+from splittune.protocol.job import JobDirectory
+from splittune.verification.report import Report
+from splittune.verification.verifier import verify_run
+from tests.support.etcd import EtcdCluster
+from tests.support.jobs import copy_tiny_job
+
+
+def add_load_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--job-directory", type=Path, help="default: the tests' tiny model")
+    parser.add_argument("--servers", type=int, default=3)
+    parser.add_argument("--threads", type=int, default=1, help="of each server")
+    parser.add_argument("--devices", type=int, default=100)
+    parser.add_argument("--rate", type=float, default=100.0, help="offered steps a second")
+    parser.add_argument("--load-generator", action="store_true", help="use precomputed activations")
+
+
+@dataclass(frozen=True)
+class LoadedPool:
+    directory: Path
+    etcd: EtcdCluster
+    pool: LocalPool
+    client: OperatorClient
+    fleet: subprocess.Popen[bytes]
+
+    def wait_for_fleet(self) -> dict[str, Any]:
+        return json.loads(self.fleet.communicate()[0])
+
+    def verify_promises(self) -> Report:
+        return verify_run(self.directory, self.pool.job.path, client=self.client)
+
+
+@contextmanager
+def start_loaded_pool(arguments: argparse.Namespace, duration_seconds: float) -> Iterator[LoadedPool]:
+    """Yield once the first step is committed."""
+    with tempfile.TemporaryDirectory(prefix="splittune-") as name:
+        directory = Path(name)
+        job = JobDirectory(arguments.job_directory or directory / "job")
+        if not arguments.job_directory:
+            copy_tiny_job(job.path)
+        with (
+            EtcdCluster(directory / "etcd", member_count=3) as etcd,
+            LocalPool(
+                job,
+                directory / "pool",
+                server_count=arguments.servers,
+                thread_count=arguments.threads,
+                etcd_endpoints=etcd.endpoints,
+            ) as pool,
+            OperatorClient(pool.urls, pool.operator_credential) as client,
+            ProcessGroup() as group,
+        ):
+            pool.start_servers()
+            mean_step_tokens = job.load_settings().device.mean_step_tokens
+            client.execute_command(
+                SetTokenBudget(int(2 * arguments.rate * duration_seconds * mean_step_tokens))
+            )
+            command = [
+                *(*SPLITTUNE_COMMAND, "fleet", "--json"),
+                *(f"--url={url}" for url in pool.urls),
+                f"--job-directory={job.path}",
+                f"--output-directory={directory}",
+                f"--devices={arguments.devices}",
+                f"--rate={arguments.rate}",
+                f"--duration-seconds={duration_seconds}",
+                *(["--load-generator"] if arguments.load_generator else []),
+            ]
+            fleet = group.start_process(command, stdout=subprocess.PIPE)
+            while not client.get_version().step_count:
+                if fleet.poll() is not None:
+                    raise RuntimeError(f"the fleet exited with code {fleet.returncode} before its first step")
+                time.sleep(0.2)
+            yield LoadedPool(directory, etcd, pool, client, fleet)

@@ -1,0 +1,154 @@
+"""Full, old, empty, lost and damaged disks, and power loss."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from splittune.administration.client import OperatorUnavailableError
+from splittune.storage.round_log import EntryKind, LogEntry
+from tests.support.faults.deployment import Deployment
+
+
+def flip_bit(path: Path, fraction: float) -> None:
+    with path.open("r+b") as file:
+        offset = file.seek(int(path.stat().st_size * fraction))
+        [value] = file.read(1)
+        file.seek(offset)
+        file.write(bytes([value ^ 1]))
+
+
+def get_entry_path(deployment: Deployment, index: int, kind: EntryKind) -> Path:
+    """Return one server's file of the last committed round, or of the snapshot that it depends on."""
+    record = deployment.read_record()
+    version = record.version if kind is EntryKind.ROUND else record.snapshot_version
+    return deployment.get_data_directory(index) / LogEntry(kind, record.commit_epoch, version).file_name
+
+
+def kill_pool_with_three_copies(deployment: Deployment) -> None:
+    """Kill all servers. On a busy machine one may have just been evicted; the pool then starts again."""
+    deployment.kill_servers(range(3))
+    while len(deployment.read_record().holders) < 3:
+        deployment.start_servers()
+        deployment.kill_servers(range(3))
+
+
+def test_server_with_a_full_disk_is_evicted_until_it_has_space(deployment: Deployment) -> None:
+    deployment.server_faults[0].set_faults(is_disk_full=True)
+    deployment.wait_for_occurrences(deployment.server_faults[0], "full_disk")
+    deployment.wait_for_members([1, 2])
+    deployment.wait_for_progress()
+
+    deployment.clear_faults()
+    deployment.wait_for_members(range(3))
+    deployment.assert_promises_hold()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_server_returns_with_another_disk(deployment: Deployment, tmp_path: Path, disk: str) -> None:
+    data_directory = deployment.get_data_directory(0)
+    deployment.pool.kill_server(0)
+    if disk == "old":
+        shutil.copytree(data_directory, tmp_path / "replacement")
+        deployment.start_servers()
+        deployment.wait_for_progress()
+        deployment.pool.kill_server(0)
+    else:
+        (tmp_path / "replacement").mkdir()
+    shutil.rmtree(data_directory)
+    (tmp_path / "replacement").rename(data_directory)
+
+    deployment.start_servers()
+    deployment.assert_promises_hold()
+
+
+def test_two_disks_are_lost_while_the_pool_is_down(deployment: Deployment) -> None:
+    kill_pool_with_three_copies(deployment)
+    deployment.drop_unsynced_writes(2)
+    for index in (0, 1):
+        shutil.rmtree(deployment.get_data_directory(index))
+        deployment.pool.start_server(index)
+
+    # Without the only remaining copy, the pool names the members that it needs and does not roll back.
+    version = deployment.read_record().version
+    log_path = deployment.pool.servers[0].log_path
+    deployment.wait_until(lambda: f"version {version} needs intact data" in log_path.read_text(), "a warning")
+    with (
+        deployment.create_client([0, 1], timeout_seconds=1) as client,
+        pytest.raises(OperatorUnavailableError),
+    ):
+        client.download_checkpoint()
+    assert deployment.read_record().version == version
+
+    deployment.start_servers()
+    deployment.assert_promises_hold()
+
+
+def test_two_of_five_servers_are_lost_with_their_disks(create_deployment) -> None:
+    deployment = create_deployment(server_count=5)
+    deployment.start_training()
+
+    deployment.kill_servers([0, 1])
+
+    deployment.wait_for_members([2, 3, 4])
+    deployment.assert_promises_hold()
+
+
+def test_torn_log_tails(deployment: Deployment) -> None:
+    kill_pool_with_three_copies(deployment)
+    record = deployment.read_record()
+    uncommitted_entry = LogEntry(EntryKind.ROUND, record.epoch, record.version + 1)
+    for index in range(3):
+        path = get_entry_path(deployment, index, EntryKind.ROUND)
+        content = path.read_bytes()
+        path.with_name(uncommitted_entry.file_name).write_bytes(content[: len(content) // 3])
+        if index != 2:  # These disks also lose part of an entry that they had reported as durable.
+            path.write_bytes(content[: 10 + index * len(content) // 2])
+
+    deployment.start_servers()
+    deployment.assert_promises_hold()
+
+
+@pytest.mark.parametrize("kind", list(EntryKind))
+def test_flipped_bits_are_repaired_from_another_copy(deployment: Deployment, kind: EntryKind) -> None:
+    kill_pool_with_three_copies(deployment)
+    for index in (0, 1):
+        for fraction in (0.1, 0.3, 0.5, 0.7, 0.9):
+            flip_bit(get_entry_path(deployment, index, kind), fraction)
+
+    deployment.start_servers()
+    deployment.assert_promises_hold()
+
+
+def test_flipped_bit_in_the_step_history_is_repaired_in_the_background(deployment: Deployment) -> None:
+    [path] = deployment.get_data_directory(1).glob("history-*")
+    original_prefix = path.read_bytes()[:128]
+    with path.open("r+b") as file:
+        file.write(bytes([original_prefix[0] ^ 1]))
+
+    deployment.wait_until(lambda: path.read_bytes().startswith(original_prefix), "the repair")
+    deployment.assert_promises_hold()
+
+
+def test_whole_pool_and_etcd_lose_power(create_deployment) -> None:
+    deployment = create_deployment(server_count=4, etcd_member_count=3)
+    deployment.start_training()
+    # Every server is between a write and its fsync when the power fails.
+    for fault_file in deployment.server_faults:
+        fault_file.set_faults(sync_delay_seconds=600)
+    for fault_file in deployment.server_faults:
+        deployment.wait_for_occurrences(fault_file, "slow_sync")
+
+    deployment.kill_servers(range(4))
+    for index in range(3):
+        deployment.etcd.kill_member(index)
+    for index in range(4):
+        deployment.drop_unsynced_writes(index)
+    deployment.clear_faults()
+
+    for index in range(4):
+        deployment.pool.start_server(index)
+    for index in range(3):
+        deployment.etcd.start_member(index)
+    deployment.wait_for_members(range(4))
+    deployment.assert_promises_hold()

@@ -1,0 +1,120 @@
+"""Silent server bugs, each of which breaks one promise. Bugs in one step record its payload hash."""
+
+import asyncio
+import copy
+import dataclasses
+import itertools
+
+import msgspec
+import numpy as np
+
+from splittune.protocol.identifiers import hash_payload
+from splittune.protocol.pool_settings import PoolSettings
+from splittune.protocol.ports import StepScore
+from splittune.rounds.records import LEDGER_PART
+from splittune.rounds.transaction import RoundAttempt
+from splittune.server.reads import PoolReader
+from splittune.training.engine import Engine
+from splittune.training.trainer import EngineTrainer
+from tests.support.faults.control import Injector, wrap_function
+
+_FAULTY_CALL_INDEX = 5
+
+
+def _discard_gradient(tile_index, gradient) -> None:
+    pass
+
+
+def _replace_one_computation(injector: Injector):
+    """Make the decorated function handle one call of compute_steps, in which it corrupts the first step."""
+    call_indexes = itertools.count()
+
+    def install_function(compute_faulty_steps):
+        @wrap_function(EngineTrainer, "compute_steps")
+        async def compute_steps(original, trainer, payloads, emit_gradient):
+            if next(call_indexes) != _FAULTY_CALL_INDEX:
+                return await original(trainer, payloads, emit_gradient)
+            injector.record_occurrence("bug", hash_payload(payloads[0]).hex())
+            return await compute_faulty_steps(original, trainer, list(payloads), emit_gradient)
+
+    return install_function
+
+
+def tear_pair(injector: Injector) -> None:
+    """Score one minus pass against the previous version."""
+    engines: list[Engine] = []
+
+    @_replace_one_computation(injector)
+    async def compute_steps(original, trainer, payloads, emit_gradient):
+        first, *others = await original(trainer, payloads, emit_gradient)
+        minus_payload = msgspec.structs.replace(payloads[0], plus=payloads[0].minus)
+        [minus_score] = await original(EngineTrainer(engines[0]), [minus_payload], _discard_gradient)
+        scalar = (first.loss - minus_score.loss) / (2 * trainer.engine.settings.epsilon)
+        return [StepScore(float(np.float32(scalar)), first.loss), *others]
+
+    @wrap_function(EngineTrainer, "apply_updates")
+    async def apply_updates(original, trainer, updates):
+        if not engines:
+            engines.append(Engine(trainer.engine.settings, await trainer.export_weights()))
+        for index in range(len(trainer.tile_sizes)):
+            engines[0].import_tile(index, await trainer.export_tile(index))
+        await original(trainer, updates)
+
+
+def double_gradient(injector: Injector) -> None:
+    @_replace_one_computation(injector)
+    async def compute_steps(original, trainer, payloads, emit_gradient):
+        await original(trainer, [payloads[0], *payloads], emit_gradient)
+        return await original(trainer, payloads, _discard_gradient)
+
+
+def lose_gradient(injector: Injector) -> None:
+    @_replace_one_computation(injector)
+    async def compute_steps(original, trainer, payloads, emit_gradient):
+        await original(trainer, payloads[1:], emit_gradient)
+        return await original(trainer, payloads, _discard_gradient)
+
+
+def ack_before_fsync(injector: Injector) -> None:
+    """Ack one step before its round's log entry is written, and so before the commit."""
+
+    @wrap_function(RoundAttempt, "_persist_round")
+    async def persist_round(original, attempt, *arguments):
+        if not attempt.admitted_steps or injector.faults.crash_point != "before_fsync":
+            return await original(attempt, *arguments)
+        ledger, step = copy.deepcopy(attempt._context.replica.ledger), attempt.admitted_steps[0]
+        ledger.apply_update(attempt.updates[LEDGER_PART])
+        step.set_outcome(ledger.check_sequence(step.device_key, step.sequence, step.chain_hash))
+        injector.record_occurrence("bug", step.payload_hash.hex())
+        await asyncio.Event().wait()  # The test cuts the power once the device has the ack.
+
+
+def ignore_staleness_bound(injector: Injector) -> None:
+    wrap_function(PoolSettings, "get_max_staleness_versions")(lambda original, settings: 60_000)
+
+
+def serve_old_checkpoint(injector: Injector) -> None:
+    """Cache the first checkpoint forever."""
+
+    @wrap_function(PoolReader, "read_weights")
+    async def read_weights(original, reader):
+        if not cache:
+            cache.append(await original(reader))
+        return cache[0]
+
+    cache = []
+
+
+def serve_old_weights(injector: Injector) -> None:
+    """Label the weights of the previous version with the current one."""
+    previous_weights = {}
+
+    @wrap_function(EngineTrainer, "apply_updates")
+    async def apply_updates(original, trainer, updates):
+        previous_weights.update(await trainer.export_weights())
+        await original(trainer, updates)
+
+    @wrap_function(PoolReader, "read_weights")
+    async def read_weights(original, reader):
+        back = await original(reader)
+        return dataclasses.replace(back, weights=dict(previous_weights) or back.weights)

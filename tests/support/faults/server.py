@@ -1,0 +1,140 @@
+"""Runs `splittune serve` with faults in its network, disk, metadata store and model."""
+
+import asyncio
+import errno
+import os
+import shutil
+import socket
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from splittune.cli.main import main
+from splittune.metadata.etcd import EtcdMetadataStore
+from splittune.protocol.ports import MetadataUnavailableError
+from splittune.rounds.catch_up import StateTransfer
+from splittune.rounds.peer_messages import FetchPart
+from splittune.rounds.records import POOL_KEY, decode_record
+from splittune.rounds.replica import Replica
+from splittune.rounds.transaction import RoundAttempt
+from splittune.storage.disk import DirectoryDisk
+from splittune.training.trainer import EngineTrainer
+from splittune.transport.network import TcpNetwork
+from tests.support.faults import bugs
+from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
+
+
+def inject_network_faults(injector: Injector) -> None:
+    @wrap_function(TcpNetwork, "send")
+    def send_message(original, network, address, *message):
+        if address in injector.faults.blocked_peers:
+            injector.record_occurrence("blocked_message")
+        else:
+            original(network, address, *message)
+
+    @wrap_function(socket.socket, "bind")
+    def bind_socket(original, listener, address):
+        if injector.faults.packet_loss:
+            drop_incoming_packets(listener, injector.faults.packet_loss)
+        original(listener, address)
+
+    async def call_etcd(original, *arguments):
+        if injector.faults.is_etcd_blocked:
+            injector.record_occurrence("blocked_etcd_request")
+            await asyncio.sleep(1)
+            raise MetadataUnavailableError("injected timeout")
+        return await original(*arguments)
+
+    for name in ("get", "get_prefix", "put", "delete", "compare_and_swap"):
+        wrap_function(EtcdMetadataStore, name)(call_etcd)
+
+
+def inject_disk_faults(injector: Injector) -> None:
+    """Also keep each file as of its last sync in a sibling directory, which a power loss restores."""
+
+    def get_synced_path(disk: DirectoryDisk, name: str) -> Path:
+        return disk._path.with_suffix(".synced") / name
+
+    @wrap_function(DirectoryDisk, "write")
+    async def write_file(original, disk, name, offset, buffers):
+        if not injector.faults.is_disk_full:
+            return await original(disk, name, offset, buffers)
+        content = b"".join(buffers)
+        await original(disk, name, offset, [content[: len(content) // 2]])
+        injector.record_occurrence("full_disk")
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    @wrap_function(DirectoryDisk, "sync")
+    async def sync_file(original, disk, name):
+        def copy_file() -> None:
+            synced_path = get_synced_path(disk, name)
+            synced_path.parent.mkdir(exist_ok=True)
+            with suppress(FileNotFoundError):
+                os.replace(shutil.copyfile(disk._path / name, f"{disk._path}.{name}.tmp"), synced_path)
+
+        if delay_seconds := injector.faults.sync_delay_seconds:
+            injector.record_occurrence("slow_sync")
+            await asyncio.sleep(delay_seconds)
+        await asyncio.gather(original(disk, name), disk._run_ordered(name, copy_file))
+
+    @wrap_function(DirectoryDisk, "delete")
+    async def delete_file(original, disk, name):
+        get_synced_path(disk, name).unlink(missing_ok=True)
+        await original(disk, name)
+
+
+def inject_round_faults(injector: Injector) -> None:
+    @wrap_function(EngineTrainer, "reduce_tile")  # Unlike compute_steps, routing cannot avoid it.
+    async def reduce_tile(original, *arguments):
+        if delay_seconds := injector.faults.compute_delay_seconds:
+            injector.record_occurrence("slow_compute")
+            await asyncio.sleep(delay_seconds)
+        return await original(*arguments)
+
+    @wrap_function(RoundAttempt, "_commit_round")
+    async def commit_round(original, attempt, *arguments):
+        if attempt._record.commit_epoch != attempt.epoch:
+            injector.crash_at("during_regrouping")
+        await original(attempt, *arguments)
+
+    @wrap_function(EtcdMetadataStore, "compare_and_swap")
+    async def swap_value(original, store, key, expected, value):
+        if (
+            key != POOL_KEY
+            or not expected
+            or decode_record(expected).step_count == decode_record(value).step_count
+        ):
+            return await original(store, key, expected, value)
+        injector.crash_at("before_commit")
+        if not await original(store, key, expected, value):
+            return False
+        injector.crash_at("after_commit")
+        if injector.faults.is_commit_reply_lost:
+            injector.record_occurrence("lost_commit_reply")
+            raise MetadataUnavailableError("injected timeout")
+        return True
+
+    @wrap_function(Replica, "apply_delta")
+    async def apply_delta(original, *arguments):
+        await original(*arguments)
+        injector.crash_at("during_catch_up")
+
+    @wrap_function(StateTransfer, "answer_query")
+    async def answer_query(original, transfer, query):
+        if isinstance(query, FetchPart):
+            injector.crash_at("while_serving_catch_up")
+        return await original(transfer, query)
+
+
+def run_server() -> int:
+    injector = Injector()
+    inject_network_faults(injector)
+    inject_disk_faults(injector)
+    inject_round_faults(injector)
+    if injector.faults.bug:
+        getattr(bugs, injector.faults.bug)(injector)
+    return main()
+
+
+if __name__ == "__main__":
+    sys.exit(run_server())
