@@ -1,6 +1,7 @@
 """Small random models and steps, and a float64 autograd reference for the engine."""
 
 from collections.abc import Sequence
+from contextlib import closing
 
 import msgspec
 import numpy as np
@@ -8,13 +9,16 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.model.kernels.encodings import encode_matrix
+from splittune.model.kernels.matrices import view_array
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_back
 from splittune.protocol.architecture import ActivationKind, Architecture, NormKind
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer, RoundProgress, StepScore
+from splittune.protocol.training_settings import TensorEncoding
+from splittune.training.codecs import allocate_matrices, view_matrices
 from splittune.training.engine import Engine
 from splittune.training.engine_settings import EngineSettings
-from splittune.training.gradients import sum_gradients
 from splittune.training.tiles import TiledTensors
 
 PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)
@@ -78,6 +82,10 @@ def generate_weights(architecture: Architecture, seed: int = 0) -> dict[str, Ten
     }
 
 
+def open_engine(family="neox", **overrides):
+    return closing(Engine(build_settings(family, **overrides), generate_weights(ARCHITECTURES[family])))
+
+
 def generate_payloads(
     architecture: Architecture, step_count: int, seed: int = 0, max_note_length: int = 24
 ) -> list[StepPayload]:
@@ -104,7 +112,8 @@ def compute_round(engine: Engine, payloads: Sequence[StepPayload]) -> tuple[list
     gradients = TiledTensors(engine.settings.architecture.get_back_shapes(engine.settings.cut_layer))
     for tile_index, gradient in emitted:
         tile = engine.tiles[tile_index]
-        gradients.get_tile(tile).copy_(sum_gradients([gradient], tile.shape))
+        values = torch.frombuffer(bytearray(gradient), dtype=engine.settings.gradient_dtype)
+        gradients.get_tile(tile)[:] = values.float().view(tile.shape).numpy()
     return scores, gradients.by_name
 
 
@@ -124,3 +133,20 @@ def compute_reference(
         (losses[0] * len(labels)).backward()
         scores.append(StepScore((losses[0] - losses[1]).item() / (2 * settings.epsilon), losses[0].item()))
     return scores, {name: leaf.grad.float() for name, leaf in leaves.items()}
+
+
+def encode_values(matrix: np.ndarray, encoding: TensorEncoding) -> bytes:
+    """Return a float32 matrix in the format of `training.codecs`."""
+    buffer = allocate_matrices(matrix.shape, 1, encoding)
+    encode_matrix(view_array(matrix), *view_matrices(buffer, matrix.shape, 1))
+    return bytes(buffer)
+
+
+def decode_values(buffer: Buffer, shape: tuple[int, int]) -> np.ndarray:
+    """Decode the first matrix of buffer to float64, without the kernels."""
+    encoding, size = list(TensorEncoding)[buffer[2]], shape[0] * shape[1]
+    if encoding is TensorEncoding.INT8:
+        scales = np.frombuffer(buffer, "<f4", shape[0], offset=4).astype(np.float64)
+        return scales[:, None] * np.frombuffer(buffer, np.int8, size, offset=4 + 4 * shape[0]).reshape(shape)
+    dtype = torch.bfloat16 if encoding is TensorEncoding.BFLOAT16 else torch.float32
+    return torch.frombuffer(bytearray(buffer), dtype=dtype, count=size, offset=4).double().view(shape).numpy()

@@ -1,14 +1,15 @@
 import math
 import threading
 from concurrent.futures import CancelledError
-from contextlib import closing
 
 import msgspec
 import numpy as np
 import pytest
 import torch
 
+from splittune.model.kernels import tracing
 from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import NonFiniteStepsError
 from splittune.training.engine import Engine
 from tests.support.engines import (
@@ -19,11 +20,8 @@ from tests.support.engines import (
     compute_round,
     generate_payloads,
     generate_weights,
+    open_engine,
 )
-
-
-def open_engine(family="neox", **overrides):
-    return closing(Engine(build_settings(family, **overrides), generate_weights(ARCHITECTURES[family])))
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
@@ -120,3 +118,71 @@ def test_wrong_sizes_are_rejected():
             engine.import_tile(0, bytes(8))
         with pytest.raises(InvalidInputError, match="gradient of 8 bytes"):
             engine.reduce_tile(0, [bytes(8)], b"", PROGRESS)
+
+
+@pytest.mark.parametrize(
+    "overrides", [{"thread_count": 1}, {"thread_count": 5}, {"max_activation_bytes": 1 << 20}]
+)
+def test_results_do_not_depend_on_thread_count_or_chunking(overrides):
+    payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
+    for settings in ({}, overrides):
+        with open_engine("opt", **settings) as engine:
+            results.append((engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()))
+    assert results[0] == results[1]
+
+
+def test_score_does_not_depend_on_the_other_steps_of_its_round():
+    payloads = generate_payloads(ARCHITECTURES["llama"], 12)
+    with open_engine("llama") as engine:
+        assert [compute_round(engine, [step])[0][0] for step in payloads] == compute_round(engine, payloads)[
+            0
+        ]
+
+
+@pytest.mark.parametrize("family", ARCHITECTURES)
+def test_stage_boundaries_change_only_the_time_of_emission(family, monkeypatch):
+    payloads, emitted_indexes = generate_payloads(ARCHITECTURES[family], 20), []
+    with open_engine(family) as engine:
+        expected = engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()
+    monkeypatch.setattr(tracing, "_FORWARD_STAGE_WEIGHT_COUNT", 1)
+    monkeypatch.setattr(tracing, "_BACKWARD_STAGE_WEIGHT_COUNT", 1)
+    with open_engine(family, thread_count=3) as engine:
+        assert (engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()) == expected
+
+    cancellation = threading.Event()
+
+    def cancel_round(tile_index, _):
+        emitted_indexes.append(tile_index)
+        cancellation.set()
+
+    with open_engine(family, thread_count=1) as engine, pytest.raises(CancelledError):
+        engine.compute_steps(payloads, cancel_round, cancellation)
+    assert emitted_indexes == [0]
+
+
+def test_midpoint_gradient_approximates_the_loss_difference():
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    with open_engine(precision="float32", uses_midpoint_gradient=True) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+    expected_scores, _ = compute_reference(engine.settings, engine.weights, payloads)
+    assert scalars == pytest.approx([score.scalar for score in expected_scores], rel=0.02, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"labels": np.int32([0, 600]).tobytes()}, "vocabulary_size=600"),
+        ({"labels": np.int32([-1, 0]).tobytes()}, "vocabulary_size=600"),
+        ({"labels": bytes(7)}, "do not match note_lengths"),
+        ({"minus": bytes(254)}, "do not match note_lengths"),
+        ({"note_lengths": b"\3\0"}, "do not match note_lengths"),
+        ({"note_lengths": b"\2\0\0"}, "do not match note_lengths"),
+        ({"note_lengths": b"\2\0\0\0"}, "max_position_count=512"),
+        ({"note_lengths": b"\1\2"}, "max_position_count=512"),
+        ({"note_lengths": b"", "labels": b"", "plus": b"", "minus": b""}, "max_position_count=512"),
+    ],
+)
+def test_inconsistent_payload_is_rejected(fields, message):
+    valid_fields = {"note_lengths": b"\2\0", "labels": bytes(8), "plus": bytes(256), "minus": bytes(256)}
+    with open_engine() as engine, pytest.raises(InvalidInputError, match=message):
+        compute_round(engine, [StepPayload(**valid_fields | fields)])

@@ -13,7 +13,7 @@ def test_tiles_cover_each_weight_once(family, hidden_size, mlp_size):
     for tile in build_tiles(architecture, 1):
         assert counts.get_tile(tile).shape == tile.shape
         assert 0 < tile.size <= TILE_SIDE**2
-        counts.get_tile(tile).add_(1)
+        counts.get_tile(tile)[:] += 1
     assert all((tensor == 1).all() for tensor in counts.by_name.values())
 
 

@@ -30,6 +30,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     reference_round_tokens: int = 1024
     head_learning_rate: float = 2e-4
     vector_learning_rate: float = 1e-3
+    # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
+    # saturates, which makes the loss jagged and the scalars noisy (journal/0012).
+    key_learning_rate_fraction: float = 0.05
     warmup_fraction: float = 0.05
     final_learning_rate_fraction: float = 0.02
 
@@ -52,7 +55,12 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         ):
             if getattr(self, name) < 1:
                 raise InvalidInputError(f"training.{name}={getattr(self, name)} must be at least 1")
-        for name in ("learning_rate", "head_learning_rate", "vector_learning_rate"):
+        for name in (
+            "learning_rate",
+            "head_learning_rate",
+            "vector_learning_rate",
+            "key_learning_rate_fraction",
+        ):
             if not 0 <= getattr(self, name) < math.inf:
                 raise InvalidInputError(
                     f"training.{name}={getattr(self, name)} must be finite and at least 0"

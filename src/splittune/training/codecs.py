@@ -5,10 +5,10 @@ for int8 one float32 scale per row, then the row-major values, padded to a multi
 """
 
 import struct
-from collections.abc import Sequence
 
-import torch
+import numpy as np
 
+from splittune.model.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES, INT8_BYTES, Matrix, round_up
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.ports import Buffer
 from splittune.protocol.training_settings import TensorEncoding
@@ -18,81 +18,39 @@ FORMAT_VERSION = 1
 MatrixShape = tuple[int, int]
 
 _HEADER = struct.Struct("<HH")
-_DTYPES = {
-    TensorEncoding.INT8: torch.int8,
-    TensorEncoding.BFLOAT16: torch.bfloat16,
-    TensorEncoding.FLOAT32: torch.float32,
+_ITEM_SIZES = {
+    TensorEncoding.INT8: INT8_BYTES,
+    TensorEncoding.BFLOAT16: BFLOAT16_BYTES,
+    TensorEncoding.FLOAT32: FLOAT32_BYTES,
 }
-_ENCODINGS = tuple(_DTYPES)  # The header stores an index into this tuple.
-_MIN_SCALE = 2.0**-100  # Keeps products normal, so that flush-to-zero modes do not change them.
+_ENCODINGS = tuple(_ITEM_SIZES)  # The header stores an index into this tuple.
 
 
-def encode_matrix(matrix: torch.Tensor, encoding: TensorEncoding) -> bytes:
-    """Serialize a finite float32 matrix."""
-    parts: list[Buffer] = [_HEADER.pack(FORMAT_VERSION, _ENCODINGS.index(encoding))]
-    if encoding is TensorEncoding.INT8:
-        # A scale with 8 significant bits makes scale * value exact in float32.
-        scales = (matrix.abs().amax(1, keepdim=True) / 126.5).clamp_(min=_MIN_SCALE).bfloat16().float()
-        matrix = (matrix / scales).round_()
-        parts.append(_view_bytes(scales))
-    values = _view_bytes(matrix.to(_DTYPES[encoding]))
-    return b"".join([*parts, values, bytes(-len(values) % 4)])
+def allocate_matrices(shape: MatrixShape, matrix_count: int, encoding: TensorEncoding) -> Buffer:
+    """Return a buffer with headers and uninitialized values, for `kernels.encodings` to fill."""
+    rows = np.empty((matrix_count, _get_layout(shape, _ITEM_SIZES[encoding])[1]), np.uint8)
+    rows[:, -3:] = 0  # Covers the padding.
+    rows[:, : _HEADER.size] = list(_HEADER.pack(FORMAT_VERSION, _ENCODINGS.index(encoding)))
+    return rows.data.cast("B")
 
 
-def decode_matrices(buffer: Buffer, shapes: Sequence[MatrixShape]) -> list[torch.Tensor]:
-    """Return new float32 matrices from concatenated results of encode_matrix."""
-    return [
-        values.to(torch.float32, copy=True) if scales is None else values.float().mul_(scales)
-        for values, scales in _parse_matrices(buffer, shapes)
-    ]
-
-
-def apply_update(weights: torch.Tensor, update: Buffer) -> None:
-    """Add an encoded update in place to a float32 vector or matrix, which may be a strided view.
-
-    Decoding is exact, so each weight gets one rounding with or without fused multiply-add: the result
-    has the same bits on every CPU.
-    """
-    matrix = weights if weights.ndim == 2 else weights[None]
-    [(values, scales)] = _parse_matrices(update, [(matrix.shape[0], matrix.shape[1])])
-    if scales is None:
-        matrix.add_(values.float())
-    else:
-        matrix.addcmul_(values.float(), scales)
-
-
-def _view_bytes(tensor: torch.Tensor) -> memoryview:
-    return tensor.contiguous().view(-1).view(torch.uint8).numpy().data
-
-
-def _parse_matrices(
-    buffer: Buffer, shapes: Sequence[MatrixShape]
-) -> list[tuple[torch.Tensor, torch.Tensor | None]]:
-    """Return (values, row scales or None) for each matrix. Callers must not write to them."""
-    view = memoryview(buffer)
-    if view.readonly:
-        view = memoryview(bytearray(view))  # PyTorch has no read-only tensors.
-    matrices: list[tuple[torch.Tensor, torch.Tensor | None]] = []
-    offset = 0
-
-    def read_bytes(size_bytes: int) -> memoryview:
-        nonlocal offset
-        start, offset = offset, offset + size_bytes + -size_bytes % 4
-        if offset > len(view):
-            raise InvalidInputError(f"buffer of {len(view)} bytes is too short for shapes={list(shapes)}")
-        return view[start : start + size_bytes]
-
-    def read_matrix(row_count: int, column_count: int, dtype: torch.dtype) -> torch.Tensor:
-        data = read_bytes(row_count * column_count * dtype.itemsize)
-        return torch.frombuffer(data, dtype=dtype).view(row_count, column_count)
-
-    for row_count, column_count in shapes:
-        format_version, encoding_index = _HEADER.unpack(read_bytes(_HEADER.size))
+def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list[Matrix]:
+    """Validate the headers and the length of buffer, and return views of its matrices."""
+    address, offset, matrices = np.frombuffer(buffer, np.uint8).ctypes.data, 0, list[Matrix]()
+    while len(matrices) < matrix_count and offset + _HEADER.size <= len(buffer):
+        format_version, encoding_index = _HEADER.unpack_from(buffer, offset)
         if format_version != FORMAT_VERSION or encoding_index >= len(_ENCODINGS):
             raise InvalidInputError(f"unsupported tensor {format_version=}, {encoding_index=}")
-        encoding = _ENCODINGS[encoding_index]
-        scales = read_matrix(row_count, 1, torch.float32) if encoding is TensorEncoding.INT8 else None
-        matrices.append((read_matrix(row_count, column_count, _DTYPES[encoding]), scales))
-    if offset != len(view):
-        raise InvalidInputError(f"buffer of {len(view)} bytes is too long for shapes={list(shapes)}")
+        item_size = _ITEM_SIZES[_ENCODINGS[encoding_index]]
+        values_offset, size_bytes = _get_layout(shape, item_size)
+        matrices.append(Matrix(address + offset + values_offset, shape[1] * item_size, *shape, item_size))
+        offset += size_bytes
+    if len(matrices) != matrix_count or offset != len(buffer):
+        raise InvalidInputError(f"buffer of {len(buffer)} bytes does not match {shape=}, {matrix_count=}")
     return matrices
+
+
+def _get_layout(shape: MatrixShape, item_size: int) -> tuple[int, int]:
+    """Return the offset of the values in one encoded matrix, and its size in bytes."""
+    values_offset = _HEADER.size + (shape[0] * FLOAT32_BYTES if item_size == INT8_BYTES else 0)
+    return values_offset, values_offset + round_up(shape[0] * shape[1] * item_size, 4)

@@ -1,34 +1,32 @@
 """The back's weights and all computation on them, as blocking calls.
 
-Results are a pure function of the weights, the arguments and the settings on one CPU type. A call that
-writes weights must not overlap with any other call that uses them; `EngineTrainer` enforces that.
+On one CPU type, results are a pure function of the weights, the arguments and the settings other than
+thread_count. A call that writes weights must not overlap with any other call that uses them;
+`EngineTrainer` enforces that.
 """
 
 import collections
-import math
 import threading
 from collections.abc import Callable, Mapping, MutableMapping, Sequence
-from concurrent.futures import CancelledError
-from functools import partial
 
 import numpy as np
-import torch
+import numpy.typing as npt
 import xxhash
-from torch.nn import functional
 
-from splittune.model.transformer import TorchOperations, Weights, run_back
+from splittune.model.kernels.matrices import ABSENT_MATRIX, Matrix, view_array
+from splittune.model.kernels.packed_weights import PackedWeights, WeightBlock
+from splittune.model.transformer import Weights
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer, NonFiniteStepsError, RoundProgress, StepScore
-from splittune.training.batches import DecodedBatch, split_microbatches
-from splittune.training.codecs import apply_update
+from splittune.training.codecs import view_matrices
 from splittune.training.engine_settings import EngineSettings
-from splittune.training.gradients import MAX_GRADIENT_MAGNITUDE, encode_gradient, sum_gradients
-from splittune.training.optimizer import compute_update
-from splittune.training.tiles import TiledTensors, build_tiles
+from splittune.training.optimizer import TileKind, compute_update
+from splittune.training.passes import Passes
+from splittune.training.scheduler import RoundScheduler
+from splittune.training.tiles import Tile, TiledTensors, build_tiles
 from splittune.training.workers import Priority, WorkerPool
 
-_MICROBATCH_TOKEN_COUNT = 256
 _MAX_AGREEMENT_SAMPLE_COUNT = 1024
 
 
@@ -37,12 +35,20 @@ class Engine:
 
     def __init__(self, settings: EngineSettings, weights: Weights) -> None:
         self.settings = settings
-        self._shapes = settings.architecture.get_back_shapes(settings.cut_layer)
+        shapes = settings.architecture.get_back_shapes(settings.cut_layer)
         self.tiles = build_tiles(settings.architecture, settings.cut_layer)
-        self._weights = TiledTensors(self._shapes)
+        self._weights = TiledTensors(shapes)
         self._weights.load_tensors(weights)
+        self._packed_weights = PackedWeights(
+            settings.architecture, settings.cut_layer, settings.gemm_dtype.itemsize
+        )
         self._agreement_samples = collections.deque[tuple[float, float]](maxlen=_MAX_AGREEMENT_SAMPLE_COUNT)
         self.workers = WorkerPool(settings.thread_count)
+        passes = Passes(self._packed_weights, settings.uses_midpoint_gradient)
+        self._scheduler = RoundScheduler(settings, passes, self.tiles, self.workers)
+        self._weight_blocks = [self._locate_tile(tile) for tile in self.tiles]
+        self._update_tiles(dict.fromkeys(range(len(self.tiles)), ABSENT_MATRIX))
+        self._load_kernels()
 
     @property
     def weights(self) -> Weights:
@@ -83,35 +89,40 @@ class Engine:
         Raises concurrent.futures.CancelledError soon after cancellation is set.
         """
         cancellation = cancellation or threading.Event()
-        result = self._score_steps(payloads, cancellation)
-        if result is None:
-            raise NonFiniteStepsError(self._bisect_steps(payloads, range(len(payloads)), cancellation))
-        scores, gradients = result
-        for tile_index, gradient in enumerate(gradients):
-            emit_gradient(tile_index, gradient)
-        return scores
+        try:
+            results = self._scheduler.run_round(payloads, emit_gradient, cancellation)
+        except FloatingPointError as error:
+            step_indexes = self._bisect_steps(payloads, range(len(payloads)), cancellation)
+            raise NonFiniteStepsError(step_indexes) from error
+        if not self.settings.uses_midpoint_gradient:
+            self._agreement_samples.extend((result.scalar, result.linearized_scalar) for result in results)
+        return [StepScore(result.scalar, result.loss) for result in results]
 
     def reduce_tile(
         self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress
     ) -> tuple[Buffer, Buffer]:
         """See `Trainer.reduce_tile`. Runs on the calling thread and does not use the weights."""
         tile, settings = self.tiles[tile_index], self.settings
-        total = sum_gradients(gradients, tile.shape)
         return compute_update(
-            tile.kind, total, optimizer_state, progress, settings.training, settings.gemm_dtype
+            tile.kind,
+            tile.shape,
+            gradients,
+            optimizer_state,
+            progress,
+            settings.training,
+            settings.gemm_dtype,
+            tile.key_rows,
         )
 
     def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
-        """See `Trainer.apply_updates`."""
-
-        def update_tile(tile_index: int) -> None:
-            apply_update(self._weights.get_tile(self.tiles[tile_index]), updates[tile_index])
-
-        self.workers.map_items(Priority.TILE, update_tile, updates)
+        """See `Trainer.apply_updates`. If one update is malformed, none is applied."""
+        self._update_tiles(
+            {index: view_matrices(update, self.tiles[index].shape, 1)[0] for index, update in updates.items()}
+        )
 
     def export_tile(self, tile_index: int) -> Buffer:
         """Return a copy of one tile's row-major float32 weights."""
-        return self._weights.get_tile(self.tiles[tile_index]).numpy().flatten().view(np.uint8).data
+        return self._weights.get_tile(self.tiles[tile_index]).flatten().view(np.uint8).data
 
     def import_tile(self, tile_index: int, weights: Buffer) -> None:
         """Replace one tile's weights with a result of export_tile."""
@@ -120,90 +131,66 @@ class Engine:
             raise InvalidInputError(
                 f"tile_index={tile_index} needs {4 * tile.size} bytes, not {len(weights)}"
             )
-        self._weights.get_tile(tile).numpy()[:] = np.frombuffer(weights, "<f4").reshape(tile.shape)
+        self._weights.get_tile(tile)[:] = np.frombuffer(weights, "<f4").reshape(tile.shape)
+        self._update_tiles({tile_index: ABSENT_MATRIX})
 
     def compute_digest(self) -> bytes:
-        """Return a hash of the tiles' hashes."""
+        """Return a hash of the weights."""
 
-        def hash_tile(tile_index: int) -> bytes:
-            return xxhash.xxh3_128_digest(self.export_tile(tile_index))
+        def hash_matrix(matrix: npt.NDArray[np.float32]) -> bytes:
+            hasher = xxhash.xxh3_128()
+            hasher.update(matrix.data)
+            return hasher.digest()
 
-        digests = self.workers.map_items(Priority.TILE, hash_tile, range(len(self.tiles)))
+        digests = self.workers.map_items(Priority.TILE, hash_matrix, self._weights.matrices.values())
         return xxhash.xxh3_128_digest(b"".join(digests))
 
     def take_agreement_samples(self) -> list[tuple[float, float]]:
         """Remove and return recent (scalar, dot(gradient at the cut, plus - minus) / (2 * epsilon))."""
         return [self._agreement_samples.popleft() for _ in range(len(self._agreement_samples))]
 
+    def _locate_tile(self, tile: Tile) -> WeightBlock:
+        weights = view_array(self._weights.get_tile(tile))
+        if tile.kind is TileKind.VECTOR:
+            return self._packed_weights.locate_vectors(tile.columns.start, weights)
+        return self._packed_weights.locate_block(
+            tile.matrix_name, tile.rows.start, tile.columns.start, weights
+        )
+
+    def _update_tiles(self, updates: Mapping[int, Matrix]) -> None:
+        """Add the updates that are present, and repack all their tiles."""
+        pairs = [(self._weight_blocks[index], update) for index, update in updates.items()]
+        # One tile takes less time than passing the GIL to another thread, so each thread gets one task.
+        task_count = min(len(pairs), self.settings.thread_count)
+        shares = [pairs[index::task_count] for index in range(task_count)]
+        self.workers.map_items(Priority.TILE, self._packed_weights.update_blocks, shares)
+
+    def _load_kernels(self) -> None:
+        """Call every kernel once, so that no round waits for the compiler."""
+        upload = bytes(2 * self.settings.architecture.hidden_size)
+        payload = StepPayload(note_lengths=b"\1\0", labels=bytes(4), plus=upload, minus=upload)
+        self._is_finite([payload], threading.Event())
+        progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
+        self.reduce_tile(0, [], b"", progress)
+
+    def _is_finite(self, payloads: Sequence[StepPayload], cancellation: threading.Event) -> bool:
+        try:
+            self._scheduler.run_round(payloads, lambda tile_index, gradient: None, cancellation)
+        except FloatingPointError:
+            return False
+        return True
+
     def _bisect_steps(
         self, payloads: Sequence[StepPayload], indexes: range, cancellation: threading.Event
     ) -> list[int]:
         """Return the steps that make the result of the steps at indexes non-finite."""
-        if len(indexes) <= 1:
+        if len(indexes) == 1:
             return list(indexes)
         middle = len(indexes) // 2
         failed_indexes = [
             index
             for half in (indexes[:middle], indexes[middle:])
-            if self._score_steps(payloads[half.start : half.stop], cancellation) is None
+            if not self._is_finite(payloads[half.start : half.stop], cancellation)
             for index in self._bisect_steps(payloads, half, cancellation)
         ]
         return failed_indexes or list(indexes)
-
-    def _score_steps(
-        self, payloads: Sequence[StepPayload], cancellation: threading.Event
-    ) -> tuple[list[StepScore], list[Buffer]] | None:
-        """Return the scores and the tiles' gradients, or None if any is non-finite."""
-        microbatches = split_microbatches(payloads, _MICROBATCH_TOKEN_COUNT)
-        share_count = max(1, min(len(microbatches), self.settings.thread_count))
-        shares = [
-            microbatches[
-                len(microbatches) * index // share_count : len(microbatches) * (index + 1) // share_count
-            ]
-            for index in range(share_count)
-        ]
-        results = self.workers.map_items(Priority.COMPUTE, partial(self._score_share, cancellation), shares)
-
-        def finish_tile(tile_index: int) -> Buffer:
-            total, *others = (gradients.get_tile(self.tiles[tile_index]) for _, gradients in results)
-            for other in others:
-                total += other
-            is_bounded = total.abs().max() <= MAX_GRADIENT_MAGNITUDE
-            return encode_gradient(total, self.settings.gradient_dtype) if is_bounded else b""
-
-        encoded = self.workers.map_items(Priority.COMPUTE, finish_tile, range(len(self.tiles)))
-        scores = [score for share_scores, _ in results for score in share_scores]
-        is_finite = all(encoded) and all(math.isfinite(score.scalar + score.loss) for score in scores)
-        return (scores, encoded) if is_finite else None
-
-    def _score_share(
-        self, cancellation: threading.Event, microbatches: Sequence[Sequence[StepPayload]]
-    ) -> tuple[list[StepScore], TiledTensors]:
-        settings, scores, gradients = self.settings, [], TiledTensors(self._shapes)
-        leaves = {name: weight.detach().requires_grad_() for name, weight in self.weights.items()}
-        for name, leaf in leaves.items():
-            leaf.grad = gradients.by_name[name]
-        for microbatch in microbatches:
-            if cancellation.is_set():
-                raise CancelledError
-            batch = DecodedBatch(microbatch)
-            operations = TorchOperations(settings.architecture, leaves, batch.positions, settings.gemm_dtype)
-            logits = run_back(operations, batch.plus.requires_grad_(), settings.cut_layer)
-            plus_losses = functional.cross_entropy(logits, batch.labels, reduction="none")
-            torch.autograd.backward(plus_losses.sum())
-            assert batch.plus.grad is not None
-            with torch.no_grad():
-                logits = run_back(operations, batch.minus, settings.cut_layer)
-                minus_losses = functional.cross_entropy(logits, batch.labels, reduction="none")
-                scalars = batch.average_steps((plus_losses - minus_losses) / (2 * settings.epsilon))
-                slopes = (batch.plus.grad * (batch.plus - batch.minus)).sum(1) / (2 * settings.epsilon)
-            self._agreement_samples.extend(
-                sample
-                for sample in zip(scalars, batch.average_steps(slopes), strict=True)
-                if math.isfinite(sum(sample))
-            )
-            scores += [
-                StepScore(float(np.float32(scalar)), float(np.float32(loss)))
-                for scalar, loss in zip(scalars, batch.average_steps(plus_losses), strict=True)
-            ]
-        return scores, gradients

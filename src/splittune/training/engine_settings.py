@@ -1,6 +1,7 @@
 """The configuration of an `Engine`."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Literal, Self
 
 import torch
@@ -28,6 +29,9 @@ class EngineSettings:
     training: TrainingSettings = field(default_factory=TrainingSettings)
     precision: Precision = "auto"
     thread_count: int = 1
+    # A round whose saved activations exceed this runs in several chunks, and emits gradients in the last.
+    max_activation_bytes: int = 4 << 30
+    uses_midpoint_gradient: bool = False  # See `PoolSettings.uses_midpoint_gradient`.
 
     def __post_init__(self) -> None:
         if self.thread_count < 1:
@@ -44,7 +48,7 @@ class EngineSettings:
             thread_count=thread_count,
         )
 
-    @property
+    @cached_property
     def gemm_dtype(self) -> torch.dtype:
         return select_gemm_dtype(self.precision)
 

@@ -1,30 +1,18 @@
 """The wire format of a tile's gradient: its row-major values, as bfloat16 or float32."""
 
-from collections.abc import Sequence
-
 import numpy as np
-import torch
 
+from splittune.model.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES, Matrix, view_array
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.ports import Buffer
 
-# Larger values count as non-finite, because the squared norm of a sum of such tiles could overflow.
-MAX_GRADIENT_MAGNITUDE = 2.0**40
+# A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
+MAX_SQUARED_NORM = 2.0**100
 
 
-def encode_gradient(gradient: torch.Tensor, dtype: torch.dtype) -> Buffer:
-    """Return the bytes of a copy of gradient, rounded to dtype."""
-    return torch.empty(gradient.shape, dtype=dtype).copy_(gradient).view(-1).view(torch.uint8).numpy().data
-
-
-def sum_gradients(gradients: Sequence[Buffer], shape: tuple[int, int]) -> torch.Tensor:
-    """Decode gradients, whose lengths determine their types, and add them in order in float32."""
-    total = np.zeros(shape[0] * shape[1], np.float32)
-    for gradient in gradients:
-        if len(gradient) == total.nbytes:
-            total += np.frombuffer(gradient, np.float32)
-        elif 2 * len(gradient) == total.nbytes:
-            total += (np.frombuffer(gradient, np.uint16).astype(np.uint32) << 16).view(np.float32)
-        else:
-            raise InvalidInputError(f"gradient of {len(gradient)} bytes does not match shape={shape}")
-    return torch.from_numpy(total).view(shape)
+def view_gradient(gradient: Buffer, shape: tuple[int, int]) -> Matrix:
+    """Return a view of gradient, whose length determines its type."""
+    item_size, remainder = divmod(len(gradient), shape[0] * shape[1])
+    if remainder or item_size not in (BFLOAT16_BYTES, FLOAT32_BYTES):
+        raise InvalidInputError(f"gradient of {len(gradient)} bytes does not match shape={shape}")
+    return view_array(np.frombuffer(gradient, f"u{item_size}").reshape(shape))

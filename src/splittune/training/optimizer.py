@@ -4,16 +4,23 @@ Only a tile's owner runs it, so it need not be bit-exact across CPUs; `codecs.ap
 """
 
 import math
+from collections.abc import Sequence
 from enum import StrEnum
 
+import numpy as np
 import torch
 
+from splittune.model.kernels import tile_update
+from splittune.model.kernels.matrices import ThreadArena, build_table
 from splittune.protocol.ports import Buffer, RoundProgress
 from splittune.protocol.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
-from splittune.training.codecs import decode_matrices, encode_matrix
+from splittune.training.codecs import MatrixShape, allocate_matrices, view_matrices
+from splittune.training.gradients import view_gradient
 from splittune.training.schedule import compute_learning_rate_factor
 
 _SECOND_MOMENT_DECAY = 0.95
+NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
+_WORKSPACE = ThreadArena()
 
 
 class TileKind(StrEnum):
@@ -24,57 +31,56 @@ class TileKind(StrEnum):
 
 def compute_update(
     kind: TileKind,
-    gradient: torch.Tensor,
+    shape: MatrixShape,
+    gradients: Sequence[Buffer],
     state: Buffer,
     progress: RoundProgress,
     settings: TrainingSettings,
     gemm_dtype: torch.dtype = torch.float32,
-) -> tuple[bytes, bytes]:
-    """Return (encoded update, new state) without changing gradient or state.
+    key_rows: range = range(0),
+) -> tuple[Buffer, Buffer]:
+    """Return (encoded update, new state) without changing gradients or state.
 
-    gradient is float32 with the tile's shape, summed over the round's tokens. An empty state is the
-    initial one.
+    The sum of gradients is that over the round's tokens. An empty state is the initial one.
     """
-    gradient = gradient.reshape(-1, gradient.shape[-1])
-    shape = (gradient.shape[0], gradient.shape[1])
-    factor = compute_learning_rate_factor(progress, settings)
-    gradient = gradient * (math.sqrt(progress.round_token_count) / (float(gradient.norm()) + 1e-20))
     uses_muon = kind is TileKind.MATRIX and settings.matrix_optimizer is MatrixOptimizer.MUON
-    shapes = [shape] if uses_muon else [shape, shape]
-    moments = decode_matrices(state, shapes) if len(state) else [torch.zeros(size) for size in shapes]
-    momentum = moments[0].lerp_(gradient, 1 - settings.momentum)
-    if uses_muon:
-        direction = orthogonalize_blocks(
-            gradient.lerp_(momentum, settings.momentum),
-            settings.muon_block_rows,
-            settings.muon_iteration_count,
-            gemm_dtype,
-        )
-        update = encode_matrix(direction.mul_(-factor * settings.learning_rate), settings.update_encoding)
-        return update, encode_matrix(momentum, settings.state_encoding)
-    second_moment = moments[1].lerp_(gradient.square_(), 1 - _SECOND_MOMENT_DECAY)
-    count = progress.update_count + 1
-    factor *= math.sqrt(1 - _SECOND_MOMENT_DECAY**count) / (1 - settings.momentum**count)
+    block_row_count = math.gcd(shape[0], settings.muon_block_rows)
+    factor = -compute_learning_rate_factor(progress, settings)
     factor *= {
         TileKind.MATRIX: settings.learning_rate,
         TileKind.HEAD: settings.head_learning_rate,
         TileKind.VECTOR: settings.vector_learning_rate,
     }[kind]
-    direction = momentum / second_moment.sqrt().add_(1e-12)
-    return (
-        encode_matrix(direction.mul_(-factor), settings.update_encoding),
-        b"".join(encode_matrix(moment, TensorEncoding.BFLOAT16) for moment in moments),
+    if uses_muon:  # Gives the direction a root mean square of about 1.
+        factor *= math.sqrt(max(block_row_count, shape[1]))
+    else:
+        count = progress.update_count + 1
+        factor *= math.sqrt(1 - _SECOND_MOMENT_DECAY**count) / (1 - settings.momentum**count)
+    hyperparameters = tile_update.Hyperparameters(
+        gradient_norm=math.sqrt(progress.round_token_count),
+        first_moment_decay=float(settings.momentum),
+        second_moment_decay=_SECOND_MOMENT_DECAY,
+        factor=factor,
+        key_factor=float(settings.key_learning_rate_fraction),
+        key_start=key_rows.start,
+        key_stop=key_rows.stop,
+        block_row_count=block_row_count,
+        coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
+        item_size=gemm_dtype.itemsize,
     )
 
-
-def orthogonalize_blocks(
-    matrix: torch.Tensor, block_rows: int, iteration_count: int, gemm_dtype: torch.dtype
-) -> torch.Tensor:
-    """Return matrix with each block's singular values near-equal, at a root mean square of about 1."""
-    blocks = matrix.reshape(-1, math.gcd(matrix.shape[0], block_rows), matrix.shape[1])
-    blocks = (blocks / (blocks.norm(dim=(1, 2), keepdim=True) + 1e-20)).to(gemm_dtype)
-    for _ in range(iteration_count):
-        gram = blocks @ blocks.mT
-        polynomial = torch.baddbmm(gram, gram, gram, beta=-4.775, alpha=2.0315)
-        blocks = torch.baddbmm(blocks, polynomial, blocks, beta=3.4445)
-    return blocks.float().view(matrix.shape).mul_(math.sqrt(max(blocks.shape[1:])))
+    moment_count, state_encoding = (1, settings.state_encoding) if uses_muon else (2, TensorEncoding.BFLOAT16)
+    update = allocate_matrices(shape, 1, settings.update_encoding)
+    new_state = allocate_matrices(shape, moment_count, state_encoding)
+    [update_view] = view_matrices(update, shape, 1)
+    tile_update.compute_tile_update(
+        build_table([view_gradient(gradient, shape) for gradient in gradients]),
+        build_table(view_matrices(state, shape, moment_count if len(state) else 0)),
+        build_table(view_matrices(new_state, shape, moment_count)),
+        update_view,
+        hyperparameters,
+        _WORKSPACE.reserve_bytes(
+            tile_update.get_workspace_size(update_view, block_row_count if uses_muon else None)
+        ),
+    )
+    return update, new_state

@@ -3,15 +3,17 @@
 import math
 from dataclasses import dataclass
 
+import numpy as np
+import numpy.typing as npt
 import torch
-from torch import Tensor
 
+from splittune.model.kernels.products import DEPTH_BLOCK_SIZE
 from splittune.model.transformer import Weights
 from splittune.protocol.architecture import Architecture, WeightShapes
 from splittune.protocol.errors import InvalidInputError
 from splittune.training.optimizer import TileKind
 
-TILE_SIDE = 512
+TILE_SIDE = DEPTH_BLOCK_SIZE  # An update repacks exactly its tile.
 VECTORS_NAME = "vectors"  # A one-row matrix that concatenates all biases and norm weights.
 
 
@@ -67,14 +69,19 @@ class TiledTensors:
 
     def __init__(self, shapes: WeightShapes) -> None:
         vector_sizes = {name: shape[0] for name, shape in shapes.items() if len(shape) == 1}
-        self.vectors = torch.zeros(sum(vector_sizes.values()))
-        views = dict(zip(vector_sizes, torch.split(self.vectors, list(vector_sizes.values())), strict=True))
-        self.by_name = {name: views[name] if name in views else torch.zeros(shapes[name]) for name in shapes}
+        matrix_shapes = {name: shape for name, shape in shapes.items() if len(shape) == 2}
+        matrix_shapes[VECTORS_NAME] = (1, sum(vector_sizes.values()))
+        # Compute threads use the NumPy arrays: every PyTorch call releases the GIL and then waits for it.
+        self.matrices = {name: np.zeros(shape, np.float32) for name, shape in matrix_shapes.items()}
+        tensors = {name: torch.from_numpy(matrix) for name, matrix in self.matrices.items()}
+        tensors.update(
+            zip(vector_sizes, torch.split(tensors[VECTORS_NAME][0], list(vector_sizes.values())), strict=True)
+        )
+        self.by_name = {name: tensors[name] for name in shapes}
 
-    def get_tile(self, tile: Tile) -> Tensor:
+    def get_tile(self, tile: Tile) -> npt.NDArray[np.float32]:
         """Return a writable view with the tile's shape."""
-        matrix = self.vectors[None] if tile.kind is TileKind.VECTOR else self.by_name[tile.matrix_name]
-        return matrix[tile.rows, tile.columns]
+        return self.matrices[tile.matrix_name][tile.rows, tile.columns]
 
     def load_tensors(self, source: Weights) -> None:
         """Copy each tensor from source, which may contain further tensors."""

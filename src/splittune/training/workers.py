@@ -4,7 +4,7 @@ import itertools
 import queue
 import threading
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future, wait
+from concurrent.futures import CancelledError, Future, wait
 from enum import IntEnum
 from functools import partial
 from typing import Any, TypeVar
@@ -17,8 +17,8 @@ Result = TypeVar("Result")
 
 class Priority(IntEnum):
     TILE = 0  # Other members wait for these tasks.
-    COMPUTE = 1
-    SHUTDOWN = 2
+    COMPUTE = 1  # The most urgent of a TaskGroup's priorities.
+    SHUTDOWN = 1 << 30
 
 
 class WorkerPool:
@@ -36,7 +36,7 @@ class WorkerPool:
         for thread in self._threads:
             thread.start()
 
-    def submit_task(self, priority: Priority, task: Callable[[], Result]) -> Future[Result]:
+    def submit_task(self, priority: int, task: Callable[[], Result]) -> Future[Result]:
         """Queue task. Cancelling the future skips the task unless it has started."""
         future: Future[Result] = Future()
         self._queue.put((priority, next(self._task_numbers), future, task))
@@ -70,3 +70,40 @@ class WorkerPool:
                 except BaseException as error:
                     future.set_exception(error)
             del future, task  # An idle thread must not keep payloads in memory.
+
+
+class TaskGroup:
+    """Tasks that may submit further tasks. After a failure or cancellation, the rest are skipped."""
+
+    def __init__(self, workers: WorkerPool, cancellation: threading.Event) -> None:
+        self._workers = workers
+        self._cancellation = cancellation
+        self._condition = threading.Condition()
+        self._pending_count = 0
+        self._error: BaseException | None = None
+
+    def submit_task(self, rank: int, task: Callable[[], None]) -> None:
+        """Queue task behind the tasks with a lower or equal rank, which is at least 0."""
+        with self._condition:
+            self._pending_count += 1
+        self._workers.submit_task(Priority.COMPUTE + rank, partial(self._run_task, task))
+
+    def wait_for_tasks(self) -> None:
+        """Block until no task is queued or running, then raise the first failure or CancelledError."""
+        with self._condition:
+            self._condition.wait_for(lambda: self._pending_count == 0)
+        if self._error is not None:
+            raise self._error
+
+    def _run_task(self, task: Callable[[], None]) -> None:
+        try:
+            if self._cancellation.is_set():
+                raise CancelledError
+            if self._error is None:
+                task()
+        except BaseException as error:
+            self._error = self._error or error
+        with self._condition:
+            self._pending_count -= 1
+            if self._pending_count == 0:
+                self._condition.notify_all()

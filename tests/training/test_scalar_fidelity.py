@@ -1,0 +1,23 @@
+import numpy as np
+
+from benchmarks.scalar_fidelity import StepSample
+from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.model.job_weights import load_base_weights
+from splittune.preparation.prepare import PrepareOptions, prepare_job
+from splittune.training.engine_settings import EngineSettings
+
+
+def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_model(tmp_path):
+    texts = PickNoteGenerator().sample_notes(device_count=50)
+    options = PrepareOptions(model="EleutherAI/pythia-70m", vocabulary_size=4096, texts=texts)
+    job = prepare_job(options, tmp_path / "job")
+    settings, weights = EngineSettings.from_job(job.load_settings(), thread_count=2), load_base_weights(job)
+    sample = StepSample(job, texts, step_count=50)
+
+    scalars, derivatives = (
+        sample.compute_scalars(settings, weights),
+        sample.compute_derivatives(settings, weights),
+    )
+
+    assert np.corrcoef(scalars, derivatives)[0, 1] >= 0.9
+    assert 0.8 < np.std(scalars) / np.std(derivatives) < 1.2
