@@ -1,6 +1,6 @@
 """The server optimizer, as a pure function of one tile's gradient and state.
 
-Only a tile's owner runs it, so it need not be bit-exact across CPUs; `codecs.apply_update` is.
+Only a tile's owner runs it, so it need not be bit-exact across CPUs; `kernels.encodings.add_encoded` is.
 """
 
 import math
