@@ -6,7 +6,7 @@ from splittune.cli.main import main
 from splittune.protocol.events import AckFields
 from splittune.verification.report import Report, Verdict
 from splittune.verification.verifier import verify_run
-from tests.support.faults.deployment import Deployment
+from tests.support.faults.deployment import TIMEOUT_SECONDS, Deployment
 
 
 @pytest.fixture
@@ -74,8 +74,15 @@ def test_doubled_client_update_violates_p3(create_deployment) -> None:
 
 def test_ack_before_fsync_violates_p1_after_a_power_loss(start_with_bug) -> None:
     deployment = start_with_bug("ack_before_fsync")
+    for device in deployment.devices:
+        device.may_fail = True
     deployment.server_faults[1].set_faults(crash_point="before_fsync")
     ack = wait_for_faulty_ack(deployment)
+    # The device's next request has a hash chain that the pool has not committed.
+    [device] = [device for device in deployment.devices if device.device_id == ack.device_id]
+    assert device.wait_for_exit(TIMEOUT_SECONDS) == 1
+    assert "diverged" in device.log_path.read_text()
+
     deployment.kill_servers(range(2))
     deployment.stop_devices(deployment.devices)
     deployment.clear_faults()

@@ -157,7 +157,7 @@ class Deployment:
         """Return the first true result of condition. Fails if a process exits, except at a crash point."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while not (result := condition()):
-            for owner in (*self.pool.servers, *self.devices):
+            for owner in (*self.pool.servers, *(device for device in self.devices if not device.may_fail)):
                 exit_code = owner.process and owner.process.poll()
                 assert exit_code in (None, -signal.SIGKILL), (
                     f"{exit_code=}: {owner.log_path.read_text()[-3000:]}"

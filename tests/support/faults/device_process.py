@@ -20,9 +20,9 @@ class DeviceProcess:
         self, pool: LocalPool, group: ProcessGroup, run_directory: Path, index: int, name: str
     ) -> None:
         """Two processes with one index and different names are clones."""
-        self.name = name
         self.device_id = f"device-{index}"
         self.process: subprocess.Popen[bytes] | None = None
+        self.may_fail = False
         self.directory = run_directory / "devices" / name
         self.data_directory = self.directory / "data"
         self.log_path = self.directory / "device.log"
