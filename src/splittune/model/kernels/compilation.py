@@ -2,15 +2,15 @@
 """Decorators that compile kernels with Numba, and the features of the CPU that they target."""
 
 import contextlib
-import hashlib
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
-from numba.core import caching, codegen, config, types
+from numba.core import codegen, config, types
 from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import lower_builtin, register_jitable
+
+from splittune.model.kernels.code_cache import CodeCache
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Intrinsic = Callable[..., Any]
@@ -25,20 +25,12 @@ HAS_NATIVE_BFLOAT16 = "+avx512bf16" in _FEATURES
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}
 
 
-class _PackageCache(caching.FunctionCache):
-    """Keys compiled code by every source file of this package; Numba checks only the caller's file."""
-
-    def _index_key(self, signature: Any, target: Any) -> Any:
-        sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
-        return super()._index_key(signature, target), hashlib.sha256(sources).hexdigest()
-
-
 def compile_entry_point(function: Function) -> Function:
     """Compile a function that Python calls. It releases the GIL."""
     dispatcher = numba.njit(nogil=True, **_OPTIONS)(function)
     # Without a writable cache directory, Numba raises RuntimeError; each process then compiles anew.
     with contextlib.suppress(RuntimeError):
-        dispatcher._cache = _PackageCache(function)
+        dispatcher._cache = CodeCache(function)
     return cast(Function, dispatcher)
 
 

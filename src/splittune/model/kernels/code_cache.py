@@ -1,0 +1,59 @@
+# mypy: disable-error-code="no-untyped-call"
+"""Stores compiled kernels in Numba's cache directory, so that only a machine's first start compiles them.
+
+Numba's own files are not safe for a server: they stay valid after a change to a called function in another
+module, and a full disk or a file truncated by a power loss raises an exception at every start.
+"""
+
+import contextlib
+import fcntl
+import hashlib
+import pickle
+import sys
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import numba
+from numba.core import caching, serialize
+
+_SOURCES = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+
+
+class CodeCache(caching.FunctionCache):
+    """One file for each function, signature and CPU type, with a checksum that also covers the sources."""
+
+    _locked_file: BinaryIO | None = None
+
+    def _load_overload(self, signature: Any, context: Any) -> Any:
+        key = repr((signature, context.codegen().magic_tuple(), numba.__version__, sys.version))
+        name = f"{self._py_func.__name__}-{hashlib.sha256(key.encode()).hexdigest()[:16]}.kernel"
+        path, data = Path(self.cache_path, name), None
+        with contextlib.suppress(OSError):
+            if (data := _read_verified(path)) is None:
+                # Of the processes that start together, one compiles, and the others wait for its result.
+                self._locked_file = path.open("ab")
+                fcntl.flock(self._locked_file, fcntl.LOCK_EX)
+                if (data := _read_verified(path)) is not None:
+                    self._locked_file.close()
+                    self._locked_file = None
+        return None if data is None else self._impl.rebuild(context, pickle.loads(data))
+
+    def _save_overload(self, signature: Any, result: Any) -> None:
+        file, self._locked_file = self._locked_file, None
+        if file is not None:
+            with contextlib.suppress(OSError), file:
+                assert self._impl.check_cachable(result)
+                data = serialize.dumps(self._impl.reduce(result))
+                file.truncate(0)
+                file.write(_compute_checksum(data) + data)
+
+
+def _compute_checksum(data: bytes) -> bytes:
+    return hashlib.sha256(_SOURCES + data).digest()
+
+
+def _read_verified(path: Path) -> bytes | None:
+    content = path.read_bytes() if path.exists() else b""
+    checksum_size = hashlib.sha256().digest_size
+    checksum, data = content[:checksum_size], content[checksum_size:]
+    return data if checksum == _compute_checksum(data) else None
