@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import subprocess
 import time
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from splittune.device import Device
+from splittune.device import Device, StepStatus
 from splittune.emulation.local_pool import LocalPool
 from splittune.protocol.credentials import write_credential
 from splittune.replay.front import replay_front
@@ -109,3 +110,24 @@ def test_user_errors_are_one_line(pool, arguments, tmp_path):
     )
     operator_path = SecretsDirectory(pool.job.secrets_directory).operator_credential_path
     assert "role=operator" in run_failing_command("complete", "x", *arguments, "--credential", operator_path)
+
+
+def test_device_completes_after_job_ends_and_follows_successor(tmp_path):
+    first_job = copy_tiny_job(tmp_path / "first", job_id="first", training={"token_budget": 100})
+    successor = copy_tiny_job(tmp_path / "successor", job_id="successor")
+    shutil.copytree(first_job.secrets_directory, successor.secrets_directory, dirs_exist_ok=True)
+    credential = SecretsDirectory(first_job.secrets_directory).issue_credential("device")
+    texts = [f"pallet {index} damaged" for index in range(100)]
+
+    with LocalPool(first_job, tmp_path / "first-servers", server_count=1, thread_count=1) as pool:
+        pool.start_servers()
+        with Device(pool.urls, credential, tmp_path / "state", texts) as device:
+            assert 0 < device.train(50) < 50
+            assert device.run_step().status is StepStatus.FINISHED
+            assert device.complete("pallet", 3) == device.complete("pallet", 3) != ""
+
+    with LocalPool(successor, tmp_path / "successor-servers", server_count=1, thread_count=1) as pool:
+        pool.start_servers()
+        with Device(pool.urls, credential, tmp_path / "state", texts) as device:
+            assert device.job_id == "first"
+            assert (device.run_step().ack.sequence, device.job_id) == (1, "successor")
