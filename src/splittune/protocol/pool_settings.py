@@ -27,10 +27,14 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     snapshot_interval_versions: int = 32
     # Input type of matrix products. "auto" selects bfloat16 on CPUs with native support.
     precision: Literal["auto", "float32", "bfloat16"] = "auto"
+    # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
+    # minus pass: about 1.3x the steps per second. Off because P2 specifies a loss difference, and because
+    # scalar agreement is then not monitored. Turn it on if the pool is compute-bound (journal/0013).
+    uses_midpoint_gradient: bool = False
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
-            is_checked = isinstance(value, int | float) and name != "max_staleness_versions"
+            is_checked = type(value) in (int, float) and name != "max_staleness_versions"
             if is_checked and not 0 < value < math.inf:
                 raise InvalidInputError(f"pool.{name}={value} must be positive and finite")
         if not 0 <= self.get_max_staleness_versions() <= _MAX_STALENESS_VERSIONS:

@@ -45,6 +45,7 @@ class EngineSettings:
             epsilon=job.device.epsilon,
             training=job.training,
             precision=job.pool.precision,
+            uses_midpoint_gradient=job.pool.uses_midpoint_gradient,
             thread_count=thread_count,
         )
 
