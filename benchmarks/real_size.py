@@ -86,7 +86,7 @@ def measure_pool(job: JobDirectory, directory: Path, arguments: argparse.Namespa
             (result["front_digest"], result["total_step_count"]) == (digest, arguments.steps)
             for result in devices.values()
         ),
-        "ack_seconds": [round(event.time - event.sent_time, 1) for event in ack_events],
+        "ack_seconds": [round(event.time - event.due_time, 1) for event in ack_events],
         "token_counts": [event.token_count for event in ack_events],
         "losses": [round(loss, 2) for loss in losses],
         "server": {

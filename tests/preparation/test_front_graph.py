@@ -56,10 +56,11 @@ def test_outputs_equal_passes_with_perturbed_weights(exported_front, note_length
         np.testing.assert_allclose(actual, expected.numpy(), atol=1e-5, rtol=0)
 
 
-def test_each_matrix_is_read_by_one_gemm_and_nothing_else(exported_front):
+def test_each_matrix_is_only_the_left_operand_of_one_product(exported_front):
     architecture, _, path = exported_front
     nodes = onnx.load(path).graph.node
 
     for name, shape in architecture.get_block_shapes(range(CUT_LAYER)).items():
         if len(shape) == 2:
-            assert [node.op_type for node in nodes if name in node.input] == ["Gemm"], name
+            readers = [(node.op_type, node.input[0]) for node in nodes if name in node.input]
+            assert readers == [("MatMul", name)]

@@ -53,11 +53,12 @@ def read_architecture(config: ModelConfig) -> Architecture:
 
 
 def convert_to_canonical(config: ModelConfig, state: Weights) -> dict[str, Tensor]:
-    """Return the canonical float32 weights of a Transformers state dict. They share no memory with it."""
+    """Return the canonical float32 weights of a Transformers state dict. They may be views of it."""
     family, architecture = _get_family(config), read_architecture(config)
     weights = {}
     for name in architecture.get_weight_shapes():
-        tensor = torch.cat([state[source_name] for source_name in _get_source_names(family, name)]).float()
+        parts = [state[source_name].float() for source_name in _get_source_names(family, name)]
+        tensor = parts[0] if len(parts) == 1 else torch.cat(parts)
         if name == "position_embedding.weight":
             tensor = tensor[_OPT_POSITION_OFFSET:]
         elif family.has_interleaved_heads and ".attention_input." in name:

@@ -40,8 +40,9 @@ class _PerturbedOperations(TorchOperations):
         if f"{name}.bias" in self.weights:
             coefficients += [self._scales, torch.ones_like(self._scales)]
             vectors += [*self._signs[f"{name}.bias"], self.weights[f"{name}.bias"]]
-        offsets = torch.cat(coefficients, 1) @ torch.stack(vectors)
-        return functional.linear(inputs, self.weights[f"{name}.weight"], offsets)
+        # W is the left operand because ONNX Runtime repacks the right operand on every run.
+        products = functional.linear(self.weights[f"{name}.weight"], inputs).T
+        return torch.addmm(products, torch.cat(coefficients, 1), torch.stack(vectors))
 
     def apply_norm(self, name: str, inputs: Tensor) -> Tensor:
         outputs = super().apply_norm("identity_norm", inputs) * self._perturb_vector(f"{name}.weight")

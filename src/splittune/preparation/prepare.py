@@ -59,7 +59,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     weights = source_model.load_weights(options.model, source.original_ids)
     # Updates of weights that are multiples of the quantum are exact, which lets replay batch them.
     for name in architecture.get_block_shapes(range(cut_layer)):
-        weights[name].div_(COEFFICIENT_QUANTUM).round_().mul_(COEFFICIENT_QUANTUM)
+        weights[name] = (weights[name] / COEFFICIENT_QUANTUM).round_().mul_(COEFFICIENT_QUANTUM)
     end_of_text_id = source.get_special_token_id("eos_token")
     max_activation = calibrate_max_activation(architecture, cut_layer, weights, end_of_text_id)
 

@@ -94,7 +94,8 @@ def load_weights(model: str, original_ids: list[int] | None) -> dict[str, Tensor
         if not tensor.sum().isfinite():
             raise InvalidInputError(f"model={model!r} has a non-finite value in {name}")
     # Softmax is unchanged, and the logits become small enough for bfloat16 to resolve a loss difference.
-    weights["head.weight"] -= weights["head.weight"].mean(0)
+    # The subtraction is not in place because a tied head shares its memory with the embedding.
+    weights["head.weight"] = weights["head.weight"] - weights["head.weight"].mean(0)
     return weights
 
 
