@@ -91,13 +91,15 @@ class GlooExchange:
 
 
 class ComputeLoad:
-    def __init__(self, thread_count: int) -> None:
+    def __init__(self, thread_count: int, nice_value: int) -> None:
+        self._nice_value = nice_value
         self.enabled = threading.Event()
         self.call_counts = [0] * thread_count
         for index in range(thread_count):
             threading.Thread(target=self._run_gemms, args=(index,), daemon=True).start()
 
     def _run_gemms(self, index: int) -> None:
+        os.nice(self._nice_value)  # Per thread on Linux.
         torch.set_num_threads(1)
         inputs, weight = torch.randn(256, 512).bfloat16(), torch.randn(512, 512).bfloat16()
         output = torch.empty_like(inputs)
@@ -177,7 +179,7 @@ async def run_member(arguments: argparse.Namespace) -> None:
         await stream_network.connect_peers(addresses)
     await asyncio.to_thread(group.barrier().wait)
 
-    load = ComputeLoad(arguments.compute_threads)
+    load = ComputeLoad(arguments.compute_threads, arguments.compute_nice)
     for cores in ("idle", "busy"):
         if cores == "busy":
             load.enabled.set()
@@ -197,6 +199,7 @@ if __name__ == "__main__":
     parser.add_argument("--secrets-directory", type=Path, required=True)
     parser.add_argument("--transport", action="append", help="default: all")
     parser.add_argument("--compute-threads", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--compute-nice", type=int, default=0)
     parser.add_argument("--rounds", type=int, default=15)
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--switch-interval-seconds", type=float, default=sys.getswitchinterval())
