@@ -13,5 +13,9 @@ def test_search_ends_near_the_highest_passing_rate(capacity: float, usable_fract
     assert 0.93 * limit <= rate <= limit
 
 
+def test_low_goodput_under_overload_does_not_cap_the_result() -> None:
+    assert search_capacity(lambda rate: (rate <= 200, rate if rate <= 200 else 120), initial_rate=400) > 185
+
+
 def test_search_returns_zero_if_no_rate_passes() -> None:
     assert search_capacity(lambda rate: (False, 0.0), initial_rate=300) == 0

@@ -162,12 +162,14 @@ def _summarize_stage(stage: StageCounters) -> dict[str, Any]:
         round(2 ** (bucket / _BUCKETS_PER_DOUBLING), 4): count
         for bucket, count in stage.latency_buckets.items()
     }
+    # Acks arrive a round at a time, so a window can contain more acks than steps were due in it.
+    steps_per_second = _divide(min(stage.window_ack_count, due_count), duration_seconds)
     quantiles = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1.0}
     return {
         "duration_seconds": duration_seconds,
         "offered_steps_per_second": _divide(due_count, duration_seconds),
-        "steps_per_second": _divide(stage.window_ack_count, duration_seconds),
-        "tokens_per_second": _divide(stage.window_token_count, duration_seconds),
+        "steps_per_second": steps_per_second,
+        "tokens_per_second": steps_per_second * _divide(stage.window_token_count, stage.window_ack_count),
         "due_step_count": due_count,
         "late_step_count": acked_count - on_time_count,
         "unacked_step_count": due_count - acked_count,  # Skipped or abandoned.
