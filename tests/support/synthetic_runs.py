@@ -70,7 +70,6 @@ def generate_run(job: JobDirectory, *, device_count: int, round_count: int, seed
         step_count=steps.size,
         token_count=_TOKEN_COUNT * steps.size,
         budget_changes=[],
-        server_thread_counts=[1],
     )
     events = [
         _generate_events(job, job_id, f"device-{index}", steps[:, index]) for index in range(device_count)

@@ -2,7 +2,7 @@
 
 Muon amplifies rounding differences until they exceed the effect of one lost gradient, so no tolerance
 separates a correct run from a faulty one (journal/0070). The reference therefore repeats the pool's
-arithmetic exactly: the same batches, thread count and order of summation.
+arithmetic exactly: the same batches and the same order of summation.
 """
 
 from collections.abc import Iterator
@@ -17,6 +17,7 @@ import numpy.typing as npt
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.job import JobDirectory
+from splittune.protocol.machine import count_usable_cores
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer, RoundProgress
 from splittune.protocol.step_records import StepRecords
@@ -28,6 +29,7 @@ from splittune.verification.pool_evidence import PoolEvidence
 from splittune.verification.read_recorder import ReadRecord, digest_weights
 from splittune.verification.report import Findings, Violation
 
+_MAX_THREAD_COUNT = 8
 _MAX_DIAGNOSED_STEP_COUNT = 64  # Identifying a faulty step costs two rounds per step of its round.
 
 
@@ -105,11 +107,7 @@ class RoundChecker:
 
     def check_rounds(self) -> None:
         """Add to the findings of P1 (gradients), P2 (scalars) and P4 (the contents of checkpoints)."""
-        thread_counts = self.pool.summary.server_thread_counts
-        if len(thread_counts) != 1:
-            self._mark_incomplete(f"deep mode needs one thread count, but servers used {thread_counts}")
-            return
-        with closing(load_engine(self.job, thread_counts[0])) as engine:
+        with closing(load_engine(self.job, min(count_usable_cores(), _MAX_THREAD_COUNT))) as engine:
             try:
                 self._compare_rounds(Reference(engine))
             except _MissingPayloadError as error:

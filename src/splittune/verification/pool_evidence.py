@@ -24,9 +24,7 @@ class PoolSummary(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     step_count: int
     token_count: int
-    # Deep mode needs these to reproduce the rounds.
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
-    server_thread_counts: list[int]  # Distinct values.
 
 
 @dataclass(frozen=True)
@@ -37,14 +35,12 @@ class PoolEvidence:
 
 def fetch_pool_evidence(client: OperatorClient) -> PoolEvidence:
     version = client.get_version()
-    servers = client.get_status().servers
     summary = PoolSummary(
         job_id=version.job_id,
         version=version.version,
         step_count=version.step_count,
         token_count=version.token_count,
         budget_changes=version.budget_changes,
-        server_thread_counts=sorted({server.figures.thread_count for server in servers if server.figures}),
     )
     return PoolEvidence(summary, client.read_steps(1, version.step_count))
 
