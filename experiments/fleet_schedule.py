@@ -1,0 +1,18 @@
+"""The share of scheduled steps that devices could not take if every ack needed ACK_SECONDS."""
+
+import numpy as np
+
+from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.workload import Schedule, Workload
+
+ACK_SECONDS = 1.4
+
+sites = list(map(PickNoteGenerator().get_site, range(8000)))
+for min_interval_seconds in (0.01, 1.0, 2.0):
+    workload = Workload(
+        stage_rates=(8000 / 2.6,), duration_seconds=600, min_interval_seconds=min_interval_seconds
+    )
+    rates = 1 / Schedule(workload, sites, seed=0).intervals[0]
+    skipped_fraction = 1 - np.minimum(rates, 1 / ACK_SECONDS).sum() / rates.sum()
+    intervals = np.percentile(1 / rates, [0, 50, 99, 100]).round(1)
+    print(f"{min_interval_seconds=}: {skipped_fraction:.1%} skipped; min, p50, p99, max interval {intervals}")
