@@ -3,13 +3,9 @@
 Run from the repository root: python -m experiments.server_variants JOB_DIRECTORY linger|pacing|switch
 """
 
-import asyncio
-import contextlib
 import sys
 
-import uvloop
-
-from benchmarks.overload import Device, Scenario, measure_capacity, start_pool
+from benchmarks.server_load import Device, DeviceGroup, start_pool
 
 # Name: (module, assignment that disables it, servers, cores of each, devices, step interval in seconds)
 CASES = {
@@ -19,14 +15,11 @@ CASES = {
 }
 
 
-async def measure_case(pool, device_count, interval_seconds):
-    await measure_capacity(pool, 2)
-    async with contextlib.aclosing(Scenario(pool)) as scenario:
-        devices = scenario.start_devices(device_count, Device.follow_protocol, interval_seconds, 1)
-        goodput, _ = await scenario.measure_goodput(devices, 10)
-    with pool.create_client() as client:
-        status = await asyncio.to_thread(client.get_status)
-    lag_seconds = max(server.figures.max_event_loop_lag_seconds for server in status.servers)
+def measure_case(target, device_count, interval_seconds):
+    target.measure_capacity(4)
+    group = DeviceGroup(device_count, Device.follow_protocol, (interval_seconds, 1))
+    goodput, _, statuses = target.run_load([group], 10)
+    lag_seconds = max(server.figures.max_event_loop_lag_seconds for server in statuses[-1].servers)
     return f"{goodput:.0f} steps/s, longest loop delay {lag_seconds:.3f} s"
 
 
@@ -39,6 +32,4 @@ if __name__ == "__main__":
         )
         launcher = None if is_enabled else [sys.executable, "-c", program]
         with start_pool(sys.argv[1], server_count, core_count, launcher) as pool:
-            print(
-                sys.argv[2], "on " if is_enabled else "off", uvloop.run(measure_case(pool, *load)), flush=True
-            )
+            print(sys.argv[2], "on " if is_enabled else "off", measure_case(pool, *load), flush=True)

@@ -23,6 +23,7 @@ from splittune.server.device_api import DeviceApi
 from splittune.server.listener import HttpsListener
 from splittune.server.operator_api import OperatorApi
 from splittune.server.services import Services, create_inference_executor, open_services
+from splittune.server.shared_settings import check_shared_settings
 
 _logger = logging.getLogger(__name__)
 # Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.
@@ -59,7 +60,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
         coroutines: list[Coroutine[Any, Any, None]] = [
             listener.serve_application(build_application(services)),
             listener.watch_certificate(services.network.reload_certificate),
-            services.member.run(),
+            _run_member(services),
             services.steps.poll_member(),
             services.checkpoints.maintain_files(),
             _drain_server(services, stop),
@@ -92,6 +93,11 @@ def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:
     if not (texts := [note.text for note in read_notes(config.heldout_path)]):
         raise InvalidInputError(f"heldout_path={config.heldout_path} contains no notes")
     return HeldoutEvaluator(config.job, texts)
+
+
+async def _run_member(services: Services) -> None:
+    await check_shared_settings(services.settings, services.metadata)
+    await services.member.run()
 
 
 async def _drain_server(services: Services, stop: asyncio.Event) -> None:

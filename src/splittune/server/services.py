@@ -15,6 +15,7 @@ from splittune.metadata.etcd import EtcdMetadataStore
 from splittune.metadata.sqlite import SqliteMetadataStore
 from splittune.protocol.connection import normalize_url
 from splittune.protocol.job import JobDirectory, JobSettings
+from splittune.protocol.ports import MetadataStore
 from splittune.rounds.interface import MemberInfo, MemberSettings
 from splittune.rounds.member import Member
 from splittune.security.secrets import SecretsDirectory
@@ -47,6 +48,7 @@ class Services:
     info: MemberInfo
     member: Member
     network: TcpNetwork
+    metadata: MetadataStore
     scheduler: StepScheduler
     statistics: ServerStatistics
     steps: StepService
@@ -148,6 +150,7 @@ async def open_services(
             info=info,
             member=member,
             network=network,
+            metadata=metadata,
             scheduler=scheduler,
             statistics=statistics,
             steps=StepService(settings, member, scheduler, secrets.signer, statistics),

@@ -1,0 +1,23 @@
+import asyncio
+
+import pytest
+
+from splittune.metadata.sqlite import SqliteMetadataStore
+from splittune.protocol.job import apply_overrides
+from splittune.rounds.interface import PoolMismatchError
+from splittune.server.shared_settings import check_shared_settings
+from tests.support.jobs import copy_tiny_job
+
+
+def test_timeouts_may_change_after_the_first_start_but_replicated_settings_may_not(tmp_path):
+    async def check_overrides(**overrides):
+        async with SqliteMetadataStore(tmp_path / "metadata.sqlite") as metadata:
+            await check_shared_settings(apply_overrides(settings, overrides), metadata)
+
+    settings = copy_tiny_job(tmp_path / "job").load_settings()
+    asyncio.run(check_overrides())
+    asyncio.run(check_overrides(pool={"peer_timeout_seconds": 9.0}))
+    with pytest.raises(PoolMismatchError, match=r"training.token_budget=12345.*splittune extend"):
+        asyncio.run(check_overrides(training={"token_budget": 12_345}))
+    with pytest.raises(PoolMismatchError, match="max_staleness_versions=3,"):
+        asyncio.run(check_overrides(pool={"max_staleness_versions": 3}))
