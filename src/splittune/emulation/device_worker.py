@@ -6,6 +6,9 @@ from splittune.device import Device, DeviceOptions, FrontRuntime, StepStatus
 from splittune.emulation.fleet_settings import FleetSettings
 from splittune.emulation.worker_table import EmulatedDevice, WorkerTable
 
+# Every device records a digest at exit. A sample also does so earlier, as evidence for P3 while it runs.
+_DEVICES_PER_DIGEST_SAMPLE = 16
+
 
 def run_device_worker(
     settings: FleetSettings,
@@ -18,6 +21,7 @@ def run_device_worker(
         event_path=settings.get_event_path(emulated.credential.id),
         keep_payloads=settings.keep_payloads,
         tcp_segment_bytes=settings.tcp_segment_bytes,
+        record_periodic_digests=worker_index % _DEVICES_PER_DIGEST_SAMPLE == 0,
     )
     data_directory = settings.get_data_directory(emulated.credential.id)
     with Device(
