@@ -31,7 +31,6 @@ from splittune.replay.front import Front
 from splittune.training.engine import Engine
 from splittune.training.engine_settings import EngineSettings
 from splittune.training.roofline import count_flops_per_token, measure_gemm_rate
-from splittune.training.workers import Priority
 
 _EVENT_LOOP_PERIOD_SECONDS = 0.001
 
@@ -74,7 +73,7 @@ def time_round(
     times = [time.perf_counter()]
     engine.compute_steps(payloads, store_gradient)
     times.append(time.perf_counter())
-    updates = engine.workers.map_items(Priority.TILE, reduce_tile, range(len(engine.tiles)))
+    updates = engine.workers.run_tasks(reduce_tile, range(len(engine.tiles)))
     times.append(time.perf_counter())
     engine.apply_updates(dict(enumerate(updates)))
     times.append(time.perf_counter())

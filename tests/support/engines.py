@@ -9,7 +9,8 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from splittune.model.kernels.encodings import encode_matrix
+from splittune.model.kernels.compilation import compile_entry_point
+from splittune.model.kernels.encodings import encode_rows
 from splittune.model.kernels.matrices import view_array
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_back
 from splittune.protocol.architecture import ActivationKind, Architecture, NormKind
@@ -23,6 +24,7 @@ from splittune.training.tiles import TiledTensors
 
 PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)
 
+_encode_rows = compile_entry_point(encode_rows)
 _NEOX = Architecture(
     vocabulary_size=600,
     hidden_size=64,
@@ -112,8 +114,7 @@ def compute_round(engine: Engine, payloads: Sequence[StepPayload]) -> tuple[list
     gradients = TiledTensors(engine.settings.architecture.get_back_shapes(engine.settings.cut_layer))
     for tile_index, gradient in emitted:
         tile = engine.tiles[tile_index]
-        values = torch.frombuffer(bytearray(gradient), dtype=engine.settings.gradient_dtype)
-        gradients.get_tile(tile)[:] = values.float().view(tile.shape).numpy()
+        gradients.get_tile(tile)[:] = decode_values(gradient, tile.shape)
     return scores, gradients.by_name
 
 
@@ -138,7 +139,7 @@ def compute_reference(
 def encode_values(matrix: np.ndarray, encoding: TensorEncoding) -> bytes:
     """Return a float32 matrix in the format of `training.codecs`."""
     buffer = allocate_matrices(matrix.shape, 1, encoding)
-    encode_matrix(view_array(matrix), *view_matrices(buffer, matrix.shape, 1))
+    _encode_rows(view_array(matrix), *view_matrices(buffer, matrix.shape, 1))
     return bytes(buffer)
 
 

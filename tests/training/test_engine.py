@@ -66,17 +66,9 @@ def test_non_finite_steps_are_identified_and_leave_no_trace(field, value):
         scores, gradients = compute_round(engine, payloads[:11])
 
     assert list(raised.value.step_indexes) == [3, 4, 17]
-    assert all(np.isfinite(np.frombuffer(gradient, np.float32)).all() for gradient in emitted)
+    assert all(np.isfinite(np.frombuffer(gradient, np.float32, offset=4)).all() for gradient in emitted)
     assert scores == expected_scores
     assert all(torch.equal(gradients[name], expected) for name, expected in expected_gradients.items())
-
-
-def test_round_without_steps_has_zero_gradient():
-    with open_engine() as engine:
-        compute_round(engine, generate_payloads(ARCHITECTURES["neox"], 3))
-        scores, gradients = compute_round(engine, [])
-    assert scores == []
-    assert not any(gradient.any() for gradient in gradients.values())
 
 
 def test_cancelled_computation_raises():
@@ -116,8 +108,10 @@ def test_wrong_sizes_are_rejected():
     with open_engine() as engine:
         with pytest.raises(InvalidInputError, match="tile_index=0"):
             engine.import_tile(0, bytes(8))
-        with pytest.raises(InvalidInputError, match="gradient of 8 bytes"):
-            engine.reduce_tile(0, [bytes(8)], b"", PROGRESS)
+        with pytest.raises(InvalidInputError, match="buffer of 3 bytes"):
+            engine.reduce_tile(0, [bytes(3)], b"", PROGRESS)
+        with pytest.raises(InvalidInputError, match="at least one step"):
+            compute_round(engine, [])
 
 
 @pytest.mark.parametrize(
@@ -140,24 +134,14 @@ def test_score_does_not_depend_on_the_other_steps_of_its_round():
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
-def test_stage_boundaries_change_only_the_time_of_emission(family, monkeypatch):
-    payloads, emitted_indexes = generate_payloads(ARCHITECTURES[family], 20), []
+def test_stage_boundaries_do_not_change_results(family, monkeypatch):
+    payloads = generate_payloads(ARCHITECTURES[family], 20)
     with open_engine(family) as engine:
         expected = engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()
     monkeypatch.setattr(tracing, "_FORWARD_STAGE_WEIGHT_COUNT", 1)
     monkeypatch.setattr(tracing, "_BACKWARD_STAGE_WEIGHT_COUNT", 1)
     with open_engine(family, thread_count=3) as engine:
         assert (engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()) == expected
-
-    cancellation = threading.Event()
-
-    def cancel_round(tile_index, _):
-        emitted_indexes.append(tile_index)
-        cancellation.set()
-
-    with open_engine(family, thread_count=1) as engine, pytest.raises(CancelledError):
-        engine.compute_steps(payloads, cancel_round, cancellation)
-    assert emitted_indexes == [0]
 
 
 def test_midpoint_gradient_approximates_the_loss_difference():
@@ -186,3 +170,19 @@ def test_inconsistent_payload_is_rejected(fields, message):
     valid_fields = {"note_lengths": b"\2\0", "labels": bytes(8), "plus": bytes(256), "minus": bytes(256)}
     with open_engine() as engine, pytest.raises(InvalidInputError, match=message):
         compute_round(engine, [StepPayload(**valid_fields | fields)])
+
+
+def test_digest_changes_with_any_bit_of_any_tile():
+    rng = np.random.default_rng(0)
+    with open_engine("opt") as engine:
+        digests = [engine.compute_digest()]
+        for tile_index, tile in enumerate(engine.tiles):
+            original = engine.export_tile(tile_index)
+            for bit in range(32):
+                words = np.frombuffer(original, np.uint32).copy()
+                words[rng.choice([0, rng.integers(tile.size), -1])] ^= 1 << bit
+                engine.import_tile(tile_index, words.tobytes())
+                digests.append(engine.compute_digest())
+            engine.import_tile(tile_index, original)
+        assert engine.compute_digest() == digests[0]
+    assert len(set(digests)) == len(digests)

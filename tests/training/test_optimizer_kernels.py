@@ -19,7 +19,7 @@ def generate_inputs(shape):
     """Return encoded gradients of two members, their normalized sum, and a momentum."""
     first, second, momentum = np.random.default_rng(0).normal(size=(3, *shape)).astype(np.float32)
     total = (first + second) * math.sqrt(PROGRESS.round_token_count) / np.linalg.norm(first + second)
-    return [first.tobytes(), second.tobytes()], total, momentum * total.std()
+    return [encode_values(first, FLOAT32), encode_values(second, FLOAT32)], total, momentum * total.std()
 
 
 def orthogonalize_blocks(

@@ -13,6 +13,7 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
+from splittune.model.kernels.interpreter import MINUS_LOSS, PLUS_LOSS, PROJECTION
 from splittune.model.kernels.matrices import ABSENT_MATRIX, Matrix, view_array
 from splittune.model.kernels.packed_weights import PackedWeights, WeightBlock
 from splittune.model.transformer import Weights
@@ -22,10 +23,9 @@ from splittune.protocol.ports import Buffer, NonFiniteStepsError, RoundProgress,
 from splittune.training.codecs import view_matrices
 from splittune.training.engine_settings import EngineSettings
 from splittune.training.optimizer import TileKind, compute_update
-from splittune.training.passes import Passes
 from splittune.training.scheduler import RoundScheduler
 from splittune.training.tiles import Tile, TiledTensors, build_tiles
-from splittune.training.workers import Priority, WorkerPool
+from splittune.training.workers import WorkerPool
 
 _MAX_AGREEMENT_SAMPLE_COUNT = 1024
 
@@ -44,9 +44,12 @@ class Engine:
         )
         self._agreement_samples = collections.deque[tuple[float, float]](maxlen=_MAX_AGREEMENT_SAMPLE_COUNT)
         self.workers = WorkerPool(settings.thread_count)
-        passes = Passes(self._packed_weights, settings.uses_midpoint_gradient)
-        self._scheduler = RoundScheduler(settings, passes, self.tiles, self.workers)
-        self._weight_blocks = [self._locate_tile(tile) for tile in self.tiles]
+        self._scheduler = RoundScheduler(settings, self._packed_weights, self.tiles)
+        hash_stops = np.cumsum([tile.shape[1] for tile in self.tiles])
+        self._column_hashes = np.zeros(hash_stops[-1], np.uint32)
+        self._weight_blocks = list(
+            map(self._locate_tile, self.tiles, np.split(self._column_hashes, hash_stops))
+        )
         self._update_tiles(dict.fromkeys(range(len(self.tiles)), ABSENT_MATRIX))
         self._load_kernels()
 
@@ -56,7 +59,8 @@ class Engine:
         return self._weights.by_name
 
     def close(self) -> None:
-        self.workers.close()
+        self._scheduler.close()
+        self.workers.shutdown()
 
     def train_round(
         self,
@@ -74,7 +78,7 @@ class Engine:
             optimizer_states[tile_index] = state
             return update
 
-        updates = self.workers.map_items(Priority.TILE, compute_tile_update, range(len(self.tiles)))
+        updates = self.workers.run_tasks(compute_tile_update, range(len(self.tiles)))
         self.apply_updates(dict(enumerate(updates)))
         return scores
 
@@ -84,19 +88,18 @@ class Engine:
         emit_gradient: Callable[[int, Buffer], None],
         cancellation: threading.Event | None = None,
     ) -> list[StepScore]:
-        """See `Trainer.compute_steps`; emit_gradient may be called on any thread.
-
-        Raises concurrent.futures.CancelledError soon after cancellation is set.
-        """
+        """See `Trainer.compute_steps`. Raises concurrent.futures.CancelledError soon after cancellation."""
+        if not payloads:
+            raise InvalidInputError("payloads must contain at least one step")
         cancellation = cancellation or threading.Event()
         try:
-            results = self._scheduler.run_round(payloads, emit_gradient, cancellation)
+            losses, scalars, linearized_scalars = self._score_steps(payloads, emit_gradient, cancellation)
         except FloatingPointError as error:
             step_indexes = self._bisect_steps(payloads, range(len(payloads)), cancellation)
             raise NonFiniteStepsError(step_indexes) from error
         if not self.settings.uses_midpoint_gradient:
-            self._agreement_samples.extend((result.scalar, result.linearized_scalar) for result in results)
-        return [StepScore(result.scalar, result.loss) for result in results]
+            self._agreement_samples.extend(zip(scalars, linearized_scalars, strict=True))
+        return list(map(StepScore, scalars, losses))
 
     def reduce_tile(
         self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress
@@ -135,26 +138,20 @@ class Engine:
         self._update_tiles({tile_index: ABSENT_MATRIX})
 
     def compute_digest(self) -> bytes:
-        """Return a hash of the weights."""
-
-        def hash_matrix(matrix: npt.NDArray[np.float32]) -> bytes:
-            hasher = xxhash.xxh3_128()
-            hasher.update(matrix.data)
-            return hasher.digest()
-
-        digests = self.workers.map_items(Priority.TILE, hash_matrix, self._weights.matrices.values())
-        return xxhash.xxh3_128_digest(b"".join(digests))
+        """Return a hash of the weights, from the hashes that each write computes for its tiles' columns."""
+        return xxhash.xxh3_128_digest(self._column_hashes.data)
 
     def take_agreement_samples(self) -> list[tuple[float, float]]:
         """Remove and return recent (scalar, dot(gradient at the cut, plus - minus) / (2 * epsilon))."""
         return [self._agreement_samples.popleft() for _ in range(len(self._agreement_samples))]
 
-    def _locate_tile(self, tile: Tile) -> WeightBlock:
-        weights = view_array(self._weights.get_tile(tile))
+    def _locate_tile(self, tile: Tile, column_hashes: npt.NDArray[np.uint32]) -> WeightBlock:
         if tile.kind is TileKind.VECTOR:
-            return self._packed_weights.locate_vectors(tile.columns.start, weights)
-        return self._packed_weights.locate_block(
-            tile.matrix_name, tile.rows.start, tile.columns.start, weights
+            addresses = self._packed_weights.locate_vectors(tile.columns)
+        else:
+            addresses = self._packed_weights.locate_block(tile.matrix_name, tile.rows, tile.columns)
+        return WeightBlock(
+            view_array(self._weights.get_tile(tile)), view_array(column_hashes[None]), *addresses
         )
 
     def _update_tiles(self, updates: Mapping[int, Matrix]) -> None:
@@ -163,7 +160,7 @@ class Engine:
         # One tile takes less time than passing the GIL to another thread, so each thread gets one task.
         task_count = min(len(pairs), self.settings.thread_count)
         shares = [pairs[index::task_count] for index in range(task_count)]
-        self.workers.map_items(Priority.TILE, self._packed_weights.update_blocks, shares)
+        self.workers.run_tasks(self._packed_weights.update_blocks, shares)
 
     def _load_kernels(self) -> None:
         """Call every kernel once, so that no round waits for the compiler."""
@@ -173,9 +170,29 @@ class Engine:
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
         self.reduce_tile(0, [], b"", progress)
 
+    def _score_steps(
+        self,
+        payloads: Sequence[StepPayload],
+        emit_gradient: Callable[[int, Buffer], None],
+        cancellation: threading.Event,
+    ) -> list[list[float]]:
+        """Return the steps' float32 losses, scalars and linearized scalars, or raise FloatingPointError."""
+        token_results = self._scheduler.run_round(payloads, emit_gradient, cancellation)
+        token_counts = np.array([payload.token_count for payload in payloads])
+        with np.errstate(all="ignore"):
+            means = np.add.reduceat(token_results, token_counts.cumsum() - token_counts).T / token_counts
+            linearized_scalars = means[PROJECTION] / (2 * self.settings.epsilon)
+            scalars = (means[PLUS_LOSS] - means[MINUS_LOSS]) / (2 * self.settings.epsilon)
+            if self.settings.uses_midpoint_gradient:
+                scalars = linearized_scalars
+            results = np.array([means[PLUS_LOSS], scalars, linearized_scalars], np.float32)
+        if not np.isfinite(results).all():
+            raise FloatingPointError("a loss or scalar is not finite")
+        return [row.tolist() for row in results]
+
     def _is_finite(self, payloads: Sequence[StepPayload], cancellation: threading.Event) -> bool:
         try:
-            self._scheduler.run_round(payloads, lambda tile_index, gradient: None, cancellation)
+            self._score_steps(payloads, lambda tile_index, gradient: None, cancellation)
         except FloatingPointError:
             return False
         return True

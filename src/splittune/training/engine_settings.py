@@ -9,7 +9,7 @@ import torch
 from splittune.protocol.architecture import Architecture
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.job import JobSettings
-from splittune.protocol.training_settings import TrainingSettings
+from splittune.protocol.training_settings import TensorEncoding, TrainingSettings
 
 Precision = Literal["auto", "float32", "bfloat16"]
 
@@ -54,6 +54,5 @@ class EngineSettings:
         return select_gemm_dtype(self.precision)
 
     @property
-    def gradient_dtype(self) -> torch.dtype:
-        """The type in which gradients are sent; it does not depend on the CPU."""
-        return torch.float32 if self.precision == "float32" else torch.bfloat16
+    def gradient_encoding(self) -> TensorEncoding:
+        return TensorEncoding.FLOAT32 if self.precision == "float32" else TensorEncoding.BFLOAT16

@@ -15,7 +15,6 @@ from splittune.model.kernels.matrices import ThreadArena, build_table
 from splittune.protocol.ports import Buffer, RoundProgress
 from splittune.protocol.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
 from splittune.training.codecs import MatrixShape, allocate_matrices, view_matrices
-from splittune.training.gradients import view_gradient
 from splittune.training.schedule import compute_learning_rate_factor
 
 _SECOND_MOMENT_DECAY = 0.95
@@ -74,7 +73,7 @@ def compute_update(
     new_state = allocate_matrices(shape, moment_count, state_encoding)
     [update_view] = view_matrices(update, shape, 1)
     tile_update.compute_tile_update(
-        build_table([view_gradient(gradient, shape) for gradient in gradients]),
+        build_table([view_matrices(gradient, shape, 1)[0] for gradient in gradients]),
         build_table(view_matrices(state, shape, moment_count if len(state) else 0)),
         build_table(view_matrices(new_state, shape, moment_count)),
         update_view,

@@ -3,7 +3,6 @@
 import math
 import statistics
 import time
-from contextlib import closing
 from dataclasses import dataclass
 
 import torch
@@ -11,7 +10,7 @@ import torch
 from splittune.protocol.architecture import Architecture
 from splittune.protocol.job import JobDirectory
 from splittune.training.engine_settings import select_gemm_dtype
-from splittune.training.workers import Priority, WorkerPool
+from splittune.training.workers import WorkerPool
 
 _ROW_COUNT, _DEPTH, _COLUMN_COUNT = 2048, 512, 2048
 _TRIAL_COUNT = 5
@@ -55,8 +54,7 @@ def measure_gemm_rate(dtype: torch.dtype, thread_count: int, duration_seconds: f
             product_count += 1
         return 2 * _ROW_COUNT * _DEPTH * _COLUMN_COUNT * product_count / (time.perf_counter() - start_time)
 
-    with closing(WorkerPool(thread_count)) as workers:
+    with WorkerPool(thread_count) as workers:
         return statistics.median(
-            sum(workers.map_items(Priority.COMPUTE, measure_thread, range(thread_count)))
-            for _ in range(_TRIAL_COUNT)
+            sum(workers.run_tasks(measure_thread, range(thread_count))) for _ in range(_TRIAL_COUNT)
         )

@@ -1,133 +1,177 @@
-"""Runs a round's passes as a graph of single-threaded tasks.
+"""Allocates a round's memory, starts the compute threads on its task graph, and emits their gradients."""
 
-Each microbatch runs its stages in order. Once all have finished a stage, one task for each tile of that
-stage computes the tile's gradient over all tokens and emits it. Tiles run first and then the earliest
-stage, so gradients leave early, minus passes come last, and no thread waits for a slower one.
-"""
-
-import collections
+import contextlib
+import os
+import select
+import sys
 import threading
-from collections.abc import Callable, Sequence
-from functools import partial
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import numpy as np
+import numpy.typing as npt
 
-from splittune.model.kernels.matrices import ABSENT_MATRIX, Arena
+from splittune.model.kernels import task_graph
+from splittune.model.kernels.matrices import FLOAT32_BYTES, Arena, Matrix, ThreadArena, build_table, round_up
+from splittune.model.kernels.packed_weights import PackedWeights
+from splittune.model.kernels.products import BLOCK_HEIGHT
+from splittune.model.kernels.task_graph import Chunk, Int64Array, Outputs, Tokens
+from splittune.model.kernels.tracing import Trace
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer
-from splittune.training.batches import Microbatch, split_chunks, split_microbatches
+from splittune.training.batches import concatenate_steps, split_chunks, split_microbatches
+from splittune.training.codecs import allocate_matrices, view_matrices
 from splittune.training.engine_settings import EngineSettings
-from splittune.training.gradients import MAX_SQUARED_NORM, view_gradient
 from splittune.training.optimizer import TileKind
-from splittune.training.passes import Passes
 from splittune.training.tiles import Tile
-from splittune.training.workers import TaskGroup, WorkerPool
+
+# A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
+_MAX_SQUARED_NORM = 2.0**100
+_CANCELLATION_POLL_MILLISECONDS = 20
+_THREAD_EXIT = -1  # Sent through the pipe instead of a tile index.
+_NICENESS_INCREMENT = 5
 
 
-class StepResult(NamedTuple):
-    """Float32 means over a step's tokens."""
-
-    loss: float
-    scalar: float
-    linearized_scalar: float  # dot(gradient at the cut, plus - minus) / (2 * epsilon)
+def _lower_thread_priority() -> None:
+    """Let the event loop and the optimizer, which other members wait for, preempt this thread."""
+    if sys.platform == "linux":  # Elsewhere, niceness applies to the whole process.
+        os.nice(_NICENESS_INCREMENT)
 
 
 class RoundScheduler:
-    def __init__(
-        self, settings: EngineSettings, passes: Passes, tiles: Sequence[Tile], workers: WorkerPool
-    ) -> None:
+    def __init__(self, settings: EngineSettings, weights: PackedWeights, tiles: Sequence[Tile]) -> None:
         self._settings = settings
-        self._passes = passes
         self._tiles = tiles
-        self._workers = workers
-        self._saved_activations = Arena()
-        self._round_lock = threading.Lock()  # A cancelled round may still be using the arena.
-        self._stage_tile_indexes = collections.defaultdict[int, list[int]](list)
-        for tile_index, tile in enumerate(tiles):
-            self._stage_tile_indexes[passes.get_last_stage(tile)].append(tile_index)
+        self._trace = Trace(weights, settings.uses_midpoint_gradient)
+        self._tile_table = np.array([self._describe_tile(tile) for tile in tiles], task_graph.TILE_DTYPE)
+        self._threads = ThreadPoolExecutor(settings.thread_count, "compute", _lower_thread_priority)
+        self._scratch = ThreadArena()
+        self._saved_activations, self._vector_gradients, self._accumulators = Arena(), Arena(), Arena()
+        self._round_lock = threading.Lock()  # A cancelled round may still be using the arenas.
+
+    def close(self) -> None:
+        self._threads.shutdown()
 
     def run_round(
         self,
         payloads: Sequence[StepPayload],
         emit_gradient: Callable[[int, Buffer], None],
         cancellation: threading.Event,
-    ) -> list[StepResult]:
-        """Emit each tile's gradient and return the results. Raises FloatingPointError or CancelledError."""
-        settings, passes = self._settings, self._passes
-        if not payloads:
-            for tile_index, tile in enumerate(self._tiles):
-                emit_gradient(tile_index, bytes(tile.size * settings.gradient_dtype.itemsize))
-            return []
-        microbatches = split_microbatches(payloads, settings.architecture)
-        chunks = split_chunks(microbatches, settings.max_activation_bytes // passes.saved_bytes_per_row)
-        accumulators = collections.defaultdict[int, Arena](Arena)  # By tile index; unused with one chunk.
+    ) -> npt.NDArray[np.float64]:
+        """Emit each tile's gradient and return `Tokens.results`, for at least one step.
 
-        def compute_tile(chunk: list[Microbatch], tile_index: int) -> None:
-            tile = self._tiles[tile_index]
-            if chunk is not chunks[-1]:
-                if tile.kind is not TileKind.VECTOR:
-                    passes.sum_matrix_gradients(tile, chunk, ABSENT_MATRIX, accumulators[tile_index])
-                return
-            gradient = np.empty(tile.size * settings.gradient_dtype.itemsize, np.uint8).data
-            encoded = view_gradient(gradient, tile.shape)
-            if tile.kind is TileKind.VECTOR:
-                squared_norm = passes.sum_vector_gradients(tile, microbatches, encoded)
-            else:
-                squared_norm = passes.sum_matrix_gradients(
-                    tile, chunk, encoded, accumulators.pop(tile_index, None)
-                )
-            if not squared_norm <= MAX_SQUARED_NORM:
+        Raises FloatingPointError or CancelledError.
+        """
+        tokens = concatenate_steps(payloads, self._settings.architecture)
+        shapes, encoding = [tile.shape for tile in self._tiles], self._settings.gradient_encoding
+        gradients = {index: allocate_matrices(shape, 1, encoding) for index, shape in enumerate(shapes)}
+        views = build_table([view_matrices(gradients[index], shapes[index], 1)[0] for index in gradients])
+
+        def emit_tile(tile_index: int, squared_norm: float) -> None:
+            if not squared_norm <= _MAX_SQUARED_NORM:
                 raise FloatingPointError(f"the gradient of {tile_index=} has {squared_norm=}")
-            emit_gradient(tile_index, gradient)
+            emit_gradient(tile_index, gradients.pop(tile_index))
 
         with self._round_lock:
-            for chunk in chunks:
-                self._run_chunk(chunk, partial(compute_tile, chunk), cancellation)
-        return self._summarize_steps(payloads, microbatches)
+            for chunk in self._allocate_chunks(tokens):
+                self._run_chunk(tokens, chunk, views, emit_tile, cancellation)
+        return tokens.results
+
+    def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
+        if tile.kind is TileKind.VECTOR:
+            return self._trace.code.first_minus_stage - 1, True, 0, tile.columns.start, 0, 0
+        operands = self._trace.gradient_operands[tile.matrix_name]
+        offsets = operands.output_gradients.offset_per_row, operands.inputs.offset_per_row
+        return operands.stage_index, False, tile.rows.start, tile.columns.start, *offsets
+
+    def _allocate_chunks(self, tokens: Tokens) -> Iterator[Chunk]:
+        """Yield the round's chunks. Each reuses the memory of the one before."""
+        token_starts, note_starts = split_microbatches(tokens.note_lengths)
+        row_capacities = [round_up(count, BLOCK_HEIGHT) for count in np.diff(token_starts).tolist()]
+        sizes_bytes = [capacity * self._trace.saved_bytes_per_row for capacity in row_capacities]
+        chunks = split_chunks(sizes_bytes, self._settings.max_activation_bytes)
+        offsets = np.cumsum([0, *sizes_bytes])
+        saved_bytes = max(int(offsets[chunk.stop] - offsets[chunk.start]) for chunk in chunks)
+        saved_address = self._saved_activations.reserve_bytes(saved_bytes)
+        vector_size = self._trace.vector_size
+        vector_address = self._vector_gradients.reserve_bytes(len(sizes_bytes) * vector_size * FLOAT32_BYTES)
+        accumulator_bytes = len(self._tiles) * task_graph.ACCUMULATOR_BYTES
+        for chunk in chunks:
+            boundaries = slice(chunk.start, chunk.stop + 1)
+            yield Chunk(
+                token_starts=token_starts[boundaries],
+                note_starts=note_starts[boundaries],
+                saved_addresses=saved_address + offsets[boundaries] - offsets[chunk.start],
+                vector_gradients=Matrix(
+                    vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, FLOAT32_BYTES
+                ),
+                accumulators=self._accumulators.reserve_bytes(accumulator_bytes) if len(chunks) > 1 else 0,
+                is_first=chunk is chunks[0],
+                is_last=chunk is chunks[-1],
+            )
 
     def _run_chunk(
-        self, chunk: list[Microbatch], compute_tile: Callable[[int], None], cancellation: threading.Event
+        self,
+        tokens: Tokens,
+        chunk: Chunk,
+        gradient_views: Int64Array,
+        emit_tile: Callable[[int, float], None],
+        cancellation: threading.Event,
     ) -> None:
-        passes, tasks = self._passes, TaskGroup(self._workers, cancellation)
-        remaining_counts, count_lock = [len(chunk)] * len(passes.stages), threading.Lock()
-
-        def run_stage(microbatch: Microbatch, stage_index: int) -> None:
-            passes.run_stage(microbatch, stage_index)
-            with count_lock:
-                remaining_counts[stage_index] -= 1
-                is_stage_complete = remaining_counts[stage_index] == 0
-            if is_stage_complete:
-                for tile_index in self._stage_tile_indexes[stage_index]:
-                    tasks.submit_task(0, partial(compute_tile, tile_index))
-            if stage_index + 1 < len(passes.stages):
-                tasks.submit_task(stage_index + 1, partial(run_stage, microbatch, stage_index + 1))
-
-        row_count = sum(microbatch.row_capacity for microbatch in chunk)
-        address = self._saved_activations.reserve_bytes(row_count * passes.saved_bytes_per_row)
-        for microbatch in chunk:
-            microbatch.saved_address = address
-            address += microbatch.row_capacity * passes.saved_bytes_per_row
-        # With the longest first, the threads finish at almost the same time.
-        for microbatch in sorted(chunk, key=lambda microbatch: -microbatch.token_count):
-            tasks.submit_task(0, partial(run_stage, microbatch, 0))
-        tasks.wait_for_tasks()
-
-    def _summarize_steps(
-        self, payloads: Sequence[StepPayload], microbatches: list[Microbatch]
-    ) -> list[StepResult]:
-        token_counts = np.array([payload.token_count for payload in payloads])
-        token_values = np.hstack(
-            [(batch.plus_losses, batch.minus_losses, batch.projections) for batch in microbatches]
+        """Return or raise only after all threads have stopped, because they write to the round's memory."""
+        code, token_counts = self._trace.code, np.diff(chunk.token_starts)
+        progress = task_graph.create_progress(len(self._tiles), len(code.stage_starts) - 1, len(token_counts))
+        scratch_bytes = task_graph.get_scratch_size(
+            code, int(token_counts.max()), int(tokens.note_lengths.max())
         )
-        with np.errstate(all="ignore"):
-            sums = np.add.reduceat(token_values, token_counts.cumsum() - token_counts, axis=1)
-            plus_losses, minus_losses, projections = sums / token_counts
-            differences = projections if self._settings.uses_midpoint_gradient else plus_losses - minus_losses
-            distance = 2 * self._settings.epsilon
-            results = np.stack([plus_losses, differences / distance, projections / distance], 1).astype(
-                np.float32
-            )
-        if not np.isfinite(results).all():
-            raise FloatingPointError("a loss or scalar is not finite")
-        return [StepResult(*values) for values in results.tolist()]
+
+        def run_thread() -> None:
+            try:
+                scratch = self._scratch.reserve_bytes(scratch_bytes)
+                task_graph.run_tasks(code, self._tile_table, tokens, chunk, outputs, progress, scratch)
+            finally:
+                pipe.report_exit()
+
+        with contextlib.closing(_TilePipe()) as pipe:
+            outputs, calls = Outputs(gradient_views, np.empty(len(self._tiles)), pipe.write_descriptor), []
+            try:
+                for _ in range(self._settings.thread_count):
+                    calls.append(self._threads.submit(run_thread))
+                    pipe.writer_count += 1
+                while pipe.writer_count:
+                    if cancellation.is_set():
+                        raise CancelledError
+                    for tile_index in pipe.read_tile_indexes():
+                        emit_tile(tile_index, outputs.squared_norms[tile_index])
+            finally:
+                progress.stop_flag[0] = 1
+        for call in calls:
+            call.result()
+
+
+class _TilePipe:
+    """Carries the indexes of finished tiles from the compute threads, which do not hold the GIL."""
+
+    def __init__(self) -> None:
+        self._read_descriptor, self.write_descriptor = os.pipe()
+        self.writer_count = 0  # Threads whose exit has not been read yet.
+        self._poller = select.poll()
+        self._poller.register(self._read_descriptor, select.POLLIN)
+
+    def report_exit(self) -> None:
+        os.write(self.write_descriptor, np.int32(_THREAD_EXIT).tobytes())
+
+    def read_tile_indexes(self) -> list[int]:
+        """Return the indexes that arrive within a short timeout."""
+        if not self._poller.poll(_CANCELLATION_POLL_MILLISECONDS):
+            return []
+        values = memoryview(os.read(self._read_descriptor, 4096)).cast("i").tolist()
+        self.writer_count -= values.count(_THREAD_EXIT)
+        return [value for value in values if value != _THREAD_EXIT]
+
+    def close(self) -> None:
+        """Wait until every writer has exited, then close the pipe."""
+        while self.writer_count:
+            self.read_tile_indexes()
+        os.close(self._read_descriptor)
+        os.close(self.write_descriptor)

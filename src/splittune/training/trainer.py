@@ -16,7 +16,6 @@ from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer, RoundProgress, StepScore
 from splittune.training.engine import Engine
 from splittune.training.engine_settings import EngineSettings
-from splittune.training.workers import Priority
 
 Result = TypeVar("Result")
 
@@ -63,7 +62,7 @@ class EngineTrainer:
         self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress
     ) -> tuple[Buffer, Buffer]:
         task = partial(self.engine.reduce_tile, tile_index, list(gradients), optimizer_state, progress)
-        return await asyncio.wrap_future(self.engine.workers.submit_task(Priority.TILE, task))
+        return await asyncio.wrap_future(self.engine.workers.submit(task))
 
     async def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
         await self._run_call(partial(self.engine.apply_updates, dict(updates)), writes_weights=True)
@@ -75,6 +74,8 @@ class EngineTrainer:
         await self._run_call(partial(self.engine.import_tile, tile_index, weights), writes_weights=True)
 
     async def compute_digest(self) -> bytes:
+        if all(call.done() for call, is_write in self._pending_calls if is_write):
+            return self.engine.compute_digest()  # It takes less time than a switch to another thread.
         return await self._run_call(self.engine.compute_digest)
 
     async def read_weights(self, function: Callable[[Weights], Result]) -> Result:

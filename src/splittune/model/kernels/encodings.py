@@ -7,13 +7,13 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.model.kernels import memory
-from splittune.model.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
+from splittune.model.kernels.compilation import compile_inline, compile_kernel
 from splittune.model.kernels.matrices import (
     FLOAT32_BYTES,
     INT8_BYTES,
     Matrix,
     add_rows,
-    compute_squared_norm,
+    clear_matrix,
     copy_matrix,
     get_address,
     load_vector,
@@ -55,13 +55,6 @@ def encode_rows(source: Matrix, encoded: Matrix) -> None:
             memory.store_int8(get_address(encoded, row, column), encoded.column_count - column, value)
 
 
-@compile_entry_point
-def encode_matrix(source: Matrix, encoded: Matrix) -> float:
-    """Encode source and return its squared norm."""
-    encode_rows(source, encoded)
-    return compute_squared_norm(source)
-
-
 @compile_kernel
 def add_encoded(encoded: Matrix, total: Matrix) -> None:
     """Add encoded, unless it is absent, to total.
@@ -83,8 +76,6 @@ def add_encoded(encoded: Matrix, total: Matrix) -> None:
 @compile_kernel
 def sum_encoded(terms: npt.NDArray[np.int64], start: int, stop: int, total: Matrix) -> None:
     """Set total to the sum, in order, of the matrices whose fields are terms[start:stop]."""
-    for row in range(total.row_count):
-        for column in range(0, total.column_count, LANE_COUNT):
-            store_vector(total, row, column, broadcast_scalar(0.0))
+    clear_matrix(total)
     for index in range(start, min(stop, len(terms))):
         add_encoded(read_matrix(terms, index, 0), total)

@@ -1,4 +1,4 @@
-"""Executes a list of kernel calls on one microbatch, without returning to Python in between."""
+"""Executes the traced sequence of kernel calls on one microbatch."""
 
 from enum import IntEnum, auto
 from typing import NamedTuple
@@ -7,9 +7,11 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.model.kernels import attention, products, rowwise
-from splittune.model.kernels.compilation import compile_entry_point, compile_inline
-from splittune.model.kernels.matrices import Matrix, add_rows, copy_matrix, slice_rows
+from splittune.model.kernels.compilation import compile_inline, compile_kernel
+from splittune.model.kernels.matrices import Matrix, add_rows, clear_matrix, copy_matrix, round_up, slice_rows
 
+# The columns of a token's results. The projection is dot(gradient of the summed losses, plus - minus).
+PLUS_LOSS, MINUS_LOSS, PROJECTION, RESULT_COUNT = range(4)
 MAX_OPERAND_COUNT = 5
 OPERAND_DTYPE = np.dtype(
     [(name, np.int64) for name in ("region", "offset", "offset_per_row", "row_stride", "width", "item_size")]
@@ -19,7 +21,9 @@ OPERAND_DTYPE = np.dtype(
 class Opcode(IntEnum):
     """Each comment lists the operands; brackets mark optional ones."""
 
-    AVERAGE_UPLOADS = auto()  # first, second, outputs
+    LOAD_PLUS = auto()  # outputs
+    LOAD_MINUS = auto()  # outputs
+    LOAD_MIDPOINT = auto()  # outputs
     COPY = auto()  # source, target
     ADD = auto()  # source, totals
     PACK = auto()  # source, packed
@@ -30,47 +34,70 @@ class Opcode(IntEnum):
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
     ATTENTION = auto()  # cosines, sines, projections, context
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
-    LOSS = auto()  # logits, [gradients]
-    PROJECT_DIFFERENCE = auto()  # gradients, plus, minus
+    LOSS = auto()  # logits, [gradients]; the minus pass has none
+    PROJECT_DIFFERENCE = auto()  # gradients at the cut
 
 
-class Invocation(NamedTuple):
-    """The arguments of one pass over a microbatch."""
+class Region(IntEnum):
+    """The memory to which an operand's offsets are relative."""
 
-    region_addresses: npt.NDArray[np.int64]
-    attention_workspace: int
-    row_capacity: int  # The number of rows that each buffer has room for.
-    note_lengths: npt.NDArray[np.uint16]
-    labels: npt.NDArray[np.int32]
-    losses: npt.NDArray[np.float64]  # Output, for each token.
-    projections: npt.NDArray[np.float64]  # Output of PROJECT_DIFFERENCE, for each token.
+    ABSOLUTE = 0  # Starts at address 0.
+    SCRATCH = 1  # Belongs to a thread, and is valid during one stage.
+    SAVED = 2  # Belongs to a microbatch, and is valid until the weights' gradients are complete.
+    VECTOR_GRADIENTS = 3
+
+
+class Code(NamedTuple):
+    """The instructions of the plus pass and then of the minus pass, in stages, and the model's constants."""
+
+    opcodes: npt.NDArray[np.int64]
+    operands: npt.NDArray[np.void]  # [len(opcodes), MAX_OPERAND_COUNT]
+    stage_starts: npt.NDArray[np.int64]  # Indexes into opcodes; the last is len(opcodes).
+    first_minus_stage: int
+    scratch_bytes_per_row: int
+    item_size: int  # Of the operands of the linear layers' products.
     head_size: int
     activation_code: int
     norm_epsilon: float
 
 
+class Microbatch(NamedTuple):
+    """Consecutive notes that one thread computes together."""
+
+    note_lengths: npt.NDArray[np.uint16]
+    labels: npt.NDArray[np.int32]
+    upload_addresses: npt.NDArray[np.int64]  # For each token, of its float16 (plus, minus) activations.
+    results: npt.NDArray[np.float64]  # [token_count, RESULT_COUNT]
+    saved_address: int
+    vector_gradients: Matrix
+
+
 @compile_inline
-def _resolve_operand(operand: np.void, invocation: Invocation) -> Matrix:
-    offset = operand["offset"] + operand["offset_per_row"] * invocation.row_capacity
-    address = invocation.region_addresses[operand["region"]] + offset
-    return Matrix(
-        address, operand["row_stride"], len(invocation.labels), operand["width"], operand["item_size"]
-    )
+def _resolve_operand(operand: np.void, region_addresses: tuple[int, ...], row_count: int) -> Matrix:
+    offset = operand["offset"] + operand["offset_per_row"] * round_up(row_count, products.BLOCK_HEIGHT)
+    address = region_addresses[operand["region"]] + offset
+    return Matrix(address, operand["row_stride"], row_count, operand["width"], operand["item_size"])
 
 
-@compile_entry_point
-def run_instructions(
-    opcodes: npt.NDArray[np.int64], operands: npt.NDArray[np.void], invocation: Invocation
-) -> None:
-    """Execute opcodes in order. operands has shape [len(opcodes), MAX_OPERAND_COUNT]."""
-    for index, opcode in enumerate(opcodes):
-        first = _resolve_operand(operands[index, 0], invocation)
-        second = _resolve_operand(operands[index, 1], invocation)
-        third = _resolve_operand(operands[index, 2], invocation)
-        fourth = _resolve_operand(operands[index, 3], invocation)
-        fifth = _resolve_operand(operands[index, 4], invocation)
-        if opcode == Opcode.AVERAGE_UPLOADS:
-            rowwise.average_uploads(first, second, third)
+@compile_kernel
+def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> None:
+    """Execute one stage. scratch is the address of `task_graph.get_scratch_size` bytes."""
+    row_count, uploads, results = len(microbatch.labels), microbatch.upload_addresses, microbatch.results
+    regions = 0, scratch, microbatch.saved_address, microbatch.vector_gradients.address
+    workspace = scratch + round_up(row_count, products.BLOCK_HEIGHT) * code.scratch_bytes_per_row
+    if stage == 0:
+        clear_matrix(microbatch.vector_gradients)
+    for index in range(code.stage_starts[stage], code.stage_starts[stage + 1]):
+        opcode = code.opcodes[index]
+        first = _resolve_operand(code.operands[index, 0], regions, row_count)
+        second = _resolve_operand(code.operands[index, 1], regions, row_count)
+        third = _resolve_operand(code.operands[index, 2], regions, row_count)
+        fourth = _resolve_operand(code.operands[index, 3], regions, row_count)
+        fifth = _resolve_operand(code.operands[index, 4], regions, row_count)
+        if opcode <= Opcode.LOAD_MIDPOINT:
+            rowwise.average_uploads(
+                uploads, int(opcode == Opcode.LOAD_MINUS), int(opcode != Opcode.LOAD_PLUS), first
+            )
         elif opcode == Opcode.COPY:
             copy_matrix(first, second)
         elif opcode == Opcode.ADD:
@@ -80,25 +107,21 @@ def run_instructions(
         elif opcode == Opcode.MULTIPLY:
             products.multiply_packed(first, second.address, third.address, fourth, fifth)
         elif opcode == Opcode.NORM:
-            rowwise.apply_norm(first, second, third, fourth, invocation.norm_epsilon)
+            rowwise.apply_norm(first, second, third, fourth, code.norm_epsilon)
         elif opcode == Opcode.NORM_BACKWARD:
-            rowwise.backpropagate_norm(
-                first, second, fourth, fifth, third.address != 0, invocation.norm_epsilon
-            )
+            rowwise.backpropagate_norm(first, second, fourth, fifth, third.address != 0, code.norm_epsilon)
         elif opcode == Opcode.ACTIVATION:
-            rowwise.apply_activation(first, second, third, invocation.activation_code)
+            rowwise.apply_activation(first, second, third, code.activation_code)
         elif opcode == Opcode.ACTIVATION_BACKWARD:
             rowwise.backpropagate_activation(first, second, third)
         elif opcode == Opcode.LOSS:
-            rowwise.compute_losses(first, second, invocation.labels, invocation.losses)
+            losses = results[:, PLUS_LOSS if second.address else MINUS_LOSS]
+            rowwise.compute_losses(first, second, microbatch.labels, losses)
         elif opcode == Opcode.PROJECT_DIFFERENCE:
-            rowwise.project_difference(first, second, third, invocation.projections)
+            rowwise.project_difference(first, uploads, results[:, PROJECTION])
         else:
-            heads, start = (
-                attention.Heads(invocation.head_size, first, second, invocation.attention_workspace),
-                0,
-            )
-            for length in invocation.note_lengths:
+            heads, start = attention.Heads(code.head_size, first, second, workspace), 0
+            for length in microbatch.note_lengths:
                 projections, context = slice_rows(third, start, length), slice_rows(fourth, start, length)
                 if opcode == Opcode.ATTENTION:
                     attention.apply_attention(projections, context, heads)

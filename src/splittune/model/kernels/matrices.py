@@ -131,6 +131,13 @@ def store_converted(matrix: Matrix, row: int, column: int, value: Vector) -> Non
 
 
 @compile_kernel
+def clear_matrix(matrix: Matrix) -> None:
+    for row in range(matrix.row_count):
+        for column in range(0, matrix.column_count, LANE_COUNT):
+            store_vector(matrix, row, column, broadcast_scalar(0.0))
+
+
+@compile_kernel
 def copy_matrix(source: Matrix, target: Matrix) -> None:
     """Copy float32 values, rounding them to the type of target."""
     for row in range(source.row_count):

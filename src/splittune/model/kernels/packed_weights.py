@@ -9,15 +9,19 @@ import numpy as np
 import numpy.typing as npt
 import torch
 
-from splittune.model.kernels.compilation import compile_entry_point
+from splittune.model.kernels.compilation import compile_entry_point, compile_kernel
 from splittune.model.kernels.encodings import add_encoded
+from splittune.model.kernels.interpreter import Region
 from splittune.model.kernels.matrices import (
     FLOAT32_BYTES,
     Arena,
     Matrix,
     ThreadArena,
+    clear_matrix,
     copy_matrix,
+    load_vector,
     read_matrix,
+    store_vector,
 )
 from splittune.model.kernels.products import (
     PACKING_WORKSPACE_BYTES,
@@ -25,26 +29,41 @@ from splittune.model.kernels.products import (
     get_packed_size,
     pack_weights,
 )
-from splittune.model.kernels.program import ABSENT, Operand, Region
+from splittune.model.kernels.program import ABSENT, Operand
+from splittune.model.kernels.vectors import LANE_COUNT, extend_hashes
 from splittune.model.transformer import compute_rotation
 from splittune.protocol.architecture import Architecture
 
-_MATRIX_FIELD_COUNT = len(Matrix._fields)
-
 
 class WeightBlock(NamedTuple):
-    """Float32 weights that the caller owns, and the addresses of their copies."""
+    """The caller's float32 weights and their columns' hashes, and the addresses of the weights' copies."""
 
     weights: Matrix
+    hashes: Matrix
     address: int
     transposed_address: int  # 0 for vectors, whose one copy is not packed.
+
+
+# Offsets within a row that holds the fields of an update and then those of its WeightBlock.
+_UPDATE, _WEIGHTS, _HASHES, _ADDRESSES = (index * len(Matrix._fields) for index in range(4))
+
+
+@compile_kernel
+def _hash_columns(weights: Matrix, hashes: Matrix) -> None:
+    clear_matrix(hashes)
+    for row in range(weights.row_count):
+        for column in range(0, weights.column_count, LANE_COUNT):
+            extended = extend_hashes(load_vector(hashes, 0, column), load_vector(weights, row, column))
+            store_vector(hashes, 0, column, extended)
 
 
 @compile_entry_point
 def _update_blocks(table: npt.NDArray[np.int64], item_size: int, workspace: int) -> None:
     for index in range(len(table)):
-        address, transposed_address, weights = table[index, 0], table[index, 1], read_matrix(table, index, 2)
-        add_encoded(read_matrix(table, index, 2 + _MATRIX_FIELD_COUNT), weights)
+        weights = read_matrix(table, index, _WEIGHTS)
+        add_encoded(read_matrix(table, index, _UPDATE), weights)
+        _hash_columns(weights, read_matrix(table, index, _HASHES))
+        address, transposed_address = table[index, _ADDRESSES], table[index, _ADDRESSES + 1]
         if transposed_address:
             pack_weights(weights, address, transposed_address, item_size, workspace)
         else:
@@ -80,28 +99,24 @@ class PackedWeights:
         self.max_note_length = min(architecture.max_position_count, np.iinfo(np.uint16).max)
         self._rotation = compute_rotation(architecture, torch.arange(self.max_note_length))
 
-    def locate_block(self, name: str, row: int, column: int, weights: Matrix) -> WeightBlock:
-        """Pair the 512 x 512 weights (fewer at an edge) at (row, column) of a matrix with their copies."""
+    def locate_block(self, name: str, rows: slice, columns: slice) -> tuple[int, int]:
+        """Return the addresses of the copies of a matrix's 512 x 512 block, which is smaller at an edge."""
         (row_count, column_count), size = (
             self.shapes[name],
             partial(get_packed_size, item_size=self.item_size),
         )
-        offset = size(row, column_count) + size(weights.row_count, column)
-        transposed_offset = size(column, row_count) + size(weights.column_count, row)
+        offset = size(rows.start, column_count) + size(rows.stop - rows.start, columns.start)
+        transposed_offset = size(columns.start, row_count) + size(columns.stop - columns.start, rows.start)
         addresses = self._matrix_addresses
-        return WeightBlock(
-            weights, addresses[name, False] + offset, addresses[name, True] + transposed_offset
-        )
+        return addresses[name, False] + offset, addresses[name, True] + transposed_offset
 
-    def locate_vectors(self, start: int, weights: Matrix) -> WeightBlock:
-        """Pair the concatenated vectors' weights from index start on with their copy."""
-        return WeightBlock(weights, self._vectors[start:].ctypes.data, 0)
+    def locate_vectors(self, columns: slice) -> tuple[int, int]:
+        """Like locate_block, for a part of the concatenated vectors."""
+        return self._vectors[columns].ctypes.data, 0
 
     def update_blocks(self, updates: Sequence[tuple[WeightBlock, Matrix]]) -> None:
-        """Add each encoded update, unless it is absent, to its block's weights, and renew their copies."""
-        rows = [
-            (block.address, block.transposed_address, *block.weights, *update) for block, update in updates
-        ]
+        """Add each encoded update, unless absent, to its block's weights. Renew their hashes and copies."""
+        rows = [(*update, *block.weights, *block.hashes, *block[2:]) for block, update in updates]
         workspace = self._scratch.reserve_bytes(PACKING_WORKSPACE_BYTES)
         _update_blocks(np.array(rows, np.int64), self.item_size, workspace)
 

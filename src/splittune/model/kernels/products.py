@@ -11,7 +11,6 @@ import numpy.typing as npt
 from splittune.model.kernels import memory
 from splittune.model.kernels.compilation import (
     HAS_AVX512,
-    compile_entry_point,
     compile_inline,
     compile_kernel,
 )
@@ -19,7 +18,6 @@ from splittune.model.kernels.matrices import (
     BFLOAT16_BYTES,
     FLOAT32_BYTES,
     Matrix,
-    compute_squared_norm,
     copy_matrix,
     get_address,
     load_converted,
@@ -135,15 +133,14 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
         bias, addend = 0, outputs
 
 
-@compile_entry_point
+@compile_kernel
 def accumulate_gradient(
-    operands: npt.NDArray[np.int64], item_size: int, total: Matrix, is_initialized: bool, encoded: Matrix
-) -> float:
+    operands: npt.NDArray[np.int64], item_size: int, total: Matrix, is_initialized: bool
+) -> None:
     """Add each microbatch's left.T @ right in order to total, whose memory is padded to whole panels.
 
     A row of operands is (address of packed left, address of packed right, token count). Unless
-    is_initialized, the earlier content of total is ignored. If encoded is present, copy the result to it
-    and return its squared norm.
+    is_initialized, the earlier content of total is ignored.
     """
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
@@ -183,7 +180,3 @@ def accumulate_gradient(
                     prefetch = (
                         operands[next_index, 1] if prefetch < left_end <= next_prefetch else next_prefetch
                     )
-    if not encoded.address:
-        return 0.0
-    copy_matrix(total, encoded)
-    return compute_squared_norm(total)

@@ -3,36 +3,21 @@
 import collections
 from collections.abc import Sequence
 from dataclasses import dataclass
-from enum import IntEnum
-
-import numpy as np
 
 from splittune.model.kernels.interpreter import (
     MAX_OPERAND_COUNT,
     OPERAND_DTYPE,
-    Invocation,
     Opcode,
-    run_instructions,
+    Region,
 )
 from splittune.model.kernels.matrices import FLOAT32_BYTES, round_up
 from splittune.model.kernels.products import PANEL_WIDTH
 from splittune.model.kernels.vectors import VECTOR_BYTES
 
 
-class Region(IntEnum):
-    """An index into `Invocation.region_addresses`."""
-
-    ABSOLUTE = 0  # Starts at address 0.
-    SCRATCH = 1  # Belongs to a thread, and is valid during one stage.
-    SAVED = 2  # Belongs to a microbatch, and is valid until the weights' gradients are complete.
-    VECTOR_GRADIENTS = 3
-    PLUS_UPLOAD = 4
-    MINUS_UPLOAD = 5
-
-
 @dataclass(eq=False)
 class Operand:
-    """A matrix with one row for each token. `Program` assigns memory to one that has no region."""
+    """A matrix with one row for each token. `assign_memory` locates one that has no region."""
 
     width: int
     item_size: int = FLOAT32_BYTES
@@ -51,30 +36,13 @@ class Instruction:
     operands: list[Operand]
 
 
-class Program:
-    """A sequence of stages. A microbatch runs them in order, each on any thread."""
-
-    def __init__(self, stages: Sequence[Sequence[Instruction]]) -> None:
-        self.stage_count = len(stages)
-        self.bytes_per_row = _assign_memory(stages)
-        self._tables = [
-            (
-                np.array([instruction.opcode for instruction in stage], np.int64),
-                np.array([_encode_operands(instruction.operands) for instruction in stage], OPERAND_DTYPE),
-            )
-            for stage in stages
-        ]
-
-    def run_stage(self, stage_index: int, invocation: Invocation) -> None:
-        run_instructions(*self._tables[stage_index], invocation)
-
-
-def _encode_operands(operands: list[Operand]) -> list[tuple[int, ...]]:
-    padded = operands + [ABSENT] * (MAX_OPERAND_COUNT - len(operands))
+def encode_operands(instruction: Instruction) -> list[tuple[int, ...]]:
+    """Return the instruction's row of `Code.operands`."""
+    padded = instruction.operands + [ABSENT] * (MAX_OPERAND_COUNT - len(instruction.operands))
     return [tuple(getattr(operand, name) for name in OPERAND_DTYPE.names or ()) for operand in padded]
 
 
-def _assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
+def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
     """Locate each operand that has no region, and return the regions' sizes in bytes per row.
 
     Operands that a later stage or a weight gradient reads are saved. The others share scratch buffers,

@@ -30,6 +30,7 @@ from splittune.model.kernels.vectors import (
 )
 from splittune.protocol.architecture import ActivationKind
 
+_FLOAT16_BYTES = 2
 _GELU, _GELU_TANH, _RELU, _SILU = range(4)
 ACTIVATION_CODES = {
     ActivationKind.GELU: _GELU,
@@ -40,28 +41,31 @@ ACTIVATION_CODES = {
 
 
 @compile_inline
-def _load_upload(upload: Matrix, row: int, column: int) -> Vector:
-    return memory.load_float16(get_address(upload, row, column), upload.column_count - column)
+def _load_upload(address: int, column: int, column_count: int) -> Vector:
+    return memory.load_float16(address + column * _FLOAT16_BYTES, column_count - column)
 
 
 @compile_kernel
-def average_uploads(first: Matrix, second: Matrix, outputs: Matrix) -> None:
-    """Set outputs to the mean of two float16 matrices."""
+def average_uploads(addresses: npt.NDArray[np.int64], first: int, second: int, outputs: Matrix) -> None:
+    """Set each row of outputs to the mean of the float16 values at two of that row's addresses."""
+    width = outputs.column_count
     for row in range(outputs.row_count):
-        for column in range(0, outputs.column_count, LANE_COUNT):
-            total = _load_upload(first, row, column) + _load_upload(second, row, column)
+        for column in range(0, width, LANE_COUNT):
+            total = _load_upload(addresses[row, first], column, width)
+            total += _load_upload(addresses[row, second], column, width)
             store_vector(outputs, row, column, total * 0.5)
 
 
 @compile_kernel
 def project_difference(
-    gradients: Matrix, plus: Matrix, minus: Matrix, results: npt.NDArray[np.float64]
+    gradients: Matrix, addresses: npt.NDArray[np.int64], results: npt.NDArray[np.float64]
 ) -> None:
-    """Set each token's result to dot(gradient, plus - minus), for float16 plus and minus."""
+    """Set each token's result to dot(gradient, plus - minus), given the addresses of (plus, minus)."""
+    width = gradients.column_count
     for row in range(gradients.row_count):
-        total = broadcast_scalar(0.0)
-        for column in range(0, gradients.column_count, LANE_COUNT):
-            difference = _load_upload(plus, row, column) - _load_upload(minus, row, column)
+        plus, minus, total = addresses[row, 0], addresses[row, 1], broadcast_scalar(0.0)
+        for column in range(0, width, LANE_COUNT):
+            difference = _load_upload(plus, column, width) - _load_upload(minus, column, width)
             total = multiply_add(load_vector(gradients, row, column), difference, total)
         results[row] = reduce_sum(total)
 

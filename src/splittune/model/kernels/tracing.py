@@ -3,12 +3,14 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splittune.model.kernels.interpreter import Opcode
+import numpy as np
+
+from splittune.model.kernels.interpreter import OPERAND_DTYPE, Code, Opcode, Region
 from splittune.model.kernels.packed_weights import PackedWeights
-from splittune.model.kernels.program import ABSENT, Instruction, Operand, Program, Region
+from splittune.model.kernels.program import ABSENT, Instruction, Operand, assign_memory, encode_operands
+from splittune.model.kernels.rowwise import ACTIVATION_CODES
 from splittune.model.transformer import run_back
 
-_FLOAT16_BYTES = 2
 _ADDEND_INDEX = 3  # Among the operands of MULTIPLY.
 # A stage ends between two residual branches, after this many weights. Stages cannot be interrupted, and
 # the end of a backward stage releases its weights' gradients.
@@ -26,36 +28,45 @@ class GradientOperands:
 
 
 class Trace:
-    """The program of a pass that computes token losses and, if has_backward, backpropagates their sum.
+    """The code of the plus pass, which also backpropagates the summed losses, and of the minus pass.
 
-    Its input is the mean of the two uploads in sources. The backward pass omits the matrices' gradients:
-    each tile's is one product over all microbatches, of the operands in `gradient_operands`.
+    The backward pass omits the matrices' gradients: each tile's is one product over all microbatches, of
+    the operands in `gradient_operands`. With uses_midpoint_gradient, one pass at the midpoint replaces both.
     """
 
-    def __init__(self, weights: PackedWeights, sources: tuple[Region, Region], *, has_backward: bool) -> None:
+    def __init__(self, weights: PackedWeights, uses_midpoint_gradient: bool) -> None:
         self.architecture = weights.architecture
         self.gradient_operands: dict[str, GradientOperands] = {}
         self._weights = weights
-        self._has_backward = has_backward
-        self._stages: list[list[Instruction]] = [[]]
+        self._has_backward = True
+        self._stages: list[list[Instruction]] = []
         self._stage_weight_count = 0
         self._backward_steps: list[Callable[[], None]] = []
         self._gradients: dict[Operand, Operand] = {}
 
-        width = self.architecture.hidden_size
-        first, second, plus, minus = (
-            Operand(width, _FLOAT16_BYTES, region, row_stride=width * _FLOAT16_BYTES)
-            for region in (*sources, Region.PLUS_UPLOAD, Region.MINUS_UPLOAD)
+        hidden = self._emit_forward(Opcode.LOAD_MIDPOINT if uses_midpoint_gradient else Opcode.LOAD_PLUS)
+        for emit_backward in reversed(self._backward_steps):
+            emit_backward()
+        self._emit_instruction(Opcode.PROJECT_DIFFERENCE, self._gradients[hidden])
+        first_minus_stage, self._has_backward = len(self._stages), False
+        if not uses_midpoint_gradient:
+            self._emit_forward(Opcode.LOAD_MINUS)
+
+        bytes_per_row = assign_memory(self._stages)
+        instructions = [instruction for stage in self._stages for instruction in stage]
+        self.saved_bytes_per_row = bytes_per_row[Region.SAVED]
+        self.vector_size = weights.vector_size
+        self.code = Code(
+            opcodes=np.array([instruction.opcode for instruction in instructions], np.int64),
+            operands=np.array([encode_operands(instruction) for instruction in instructions], OPERAND_DTYPE),
+            stage_starts=np.cumsum([0, *map(len, self._stages)]),
+            first_minus_stage=first_minus_stage,
+            scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
+            item_size=weights.item_size,
+            head_size=self.architecture.head_size,
+            activation_code=ACTIVATION_CODES[self.architecture.activation_kind],
+            norm_epsilon=float(self.architecture.norm_epsilon),
         )
-        hidden = self._emit_instruction(Opcode.AVERAGE_UPLOADS, first, second, Operand(width))
-        logits = run_back(self, hidden, weights.cut_layer)
-        logit_gradients = self._create_factor(logits.width) if has_backward else ABSENT
-        self._gradients[logits] = self._emit_instruction(Opcode.LOSS, logits, logit_gradients)
-        if has_backward:
-            for emit_backward in reversed(self._backward_steps):
-                emit_backward()
-            self._emit_instruction(Opcode.PROJECT_DIFFERENCE, self._gradients[hidden], plus, minus)
-        self.program = Program(self._stages)
 
     def apply_linear(self, name: str, inputs: Operand) -> Operand:
         weights, weight_name, bias_name = self._weights, f"{name}.weight", f"{name}.bias"
@@ -115,6 +126,15 @@ class Trace:
         self._backward_steps.insert(-1, lambda: self._add_gradient(hidden, self._gradients[branch]))
         self._backward_steps.append(lambda: self._limit_stage(_BACKWARD_STAGE_WEIGHT_COUNT))
         return branch
+
+    def _emit_forward(self, load_opcode: Opcode) -> Operand:
+        """Start a stage, emit a forward pass up to the losses, and return its input."""
+        self._limit_stage(0)
+        hidden = self._emit_instruction(load_opcode, Operand(self.architecture.hidden_size))
+        logits = run_back(self, hidden, self._weights.cut_layer)
+        logit_gradients = self._create_factor(logits.width) if self._has_backward else ABSENT
+        self._gradients[logits] = self._emit_instruction(Opcode.LOSS, logits, logit_gradients)
+        return hidden
 
     def _create_factor(self, width: int) -> Operand:
         """Return a new operand of the type that the linear layers' products read."""

@@ -142,3 +142,12 @@ def compute_exponential(value: Vector) -> Vector:
     for coefficient in (1 / 120, 1 / 24, 1 / 6, 0.5, 1.0, 1.0):
         series = multiply_add(series, remainder, coefficient)
     return series * _shift_into_exponent(power)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def extend_hashes(builder: Any, hashes: Vector, value: Vector) -> Vector:
+    """Apply the round function of XXH32 to each lane's bits. It is a bijection in either argument."""
+    scaled = builder.mul(builder.bitcast(value, INTEGERS), INTEGERS(0x85EBCA77))
+    total = builder.add(builder.bitcast(hashes, INTEGERS), scaled)
+    rotated = builder.or_(builder.shl(total, INTEGERS(13)), builder.lshr(total, INTEGERS(32 - 13)))
+    return builder.bitcast(builder.mul(rotated, INTEGERS(0x9E3779B1)), FLOATS)
