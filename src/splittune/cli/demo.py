@@ -16,13 +16,14 @@ _FULL_STEP_COUNT = 10_000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
+    # Rounds have a fixed cost, so devices shrink more slowly than steps, which keeps the rounds full.
     scale = min(1, count_usable_cores() / _FULL_SIZE_CORE_COUNT)
     add = parser.add_argument
     add("--servers", type=parse_count, default=3, help="number of server processes")
     add(
         "--devices",
         type=parse_count,
-        default=round(scale * _FULL_DEVICE_COUNT),
+        default=round(scale**0.5 * _FULL_DEVICE_COUNT),
         help="number of device processes",
     )
     add(

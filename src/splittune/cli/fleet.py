@@ -8,6 +8,7 @@ from pathlib import Path
 from splittune.cli._values import parse_count, parse_duration, parse_index, parse_positive_number
 from splittune.emulation.pick_notes import DEFAULT_SITE_COUNT
 from splittune.emulation.workload import LATENCY_TARGET_SECONDS, REFERENCE_INTERVAL_SECONDS, Workload
+from splittune.protocol.errors import InvalidInputError
 
 _CHECKPOINT_READ_INTERVAL_SECONDS = 120.0
 
@@ -74,7 +75,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.verification.read_recorder import ReadRecorder
 
     job = JobDirectory(arguments.job_directory)
-    job.load_settings()
+    job_id = job.load_settings().job_id
     settings = FleetSettings(
         job_directory=str(job.path),
         output_directory=str(arguments.output_directory),
@@ -94,10 +95,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         keep_payloads=arguments.keep_payloads,
     )
     interrupt_on_termination()
-    with contextlib.ExitStack() as stack:
+    credential = read_credential(SecretsDirectory(job.secrets_directory).operator_credential_path)
+    with OperatorClient(settings.urls, credential) as client, contextlib.ExitStack() as stack:
+        if (pool_job_id := client.get_version().job_id) != job_id:
+            raise InvalidInputError(f"the pool has job_id={pool_job_id}, but {job.path} has job_id={job_id}")
         if settings.shard_index == 0:  # Evidence for P4. Reads from every shard would load the pool.
-            credential = read_credential(SecretsDirectory(job.secrets_directory).operator_credential_path)
-            client = stack.enter_context(OperatorClient(settings.urls, credential))
             stack.enter_context(
                 ReadRecorder(
                     client,

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import logging
+import math
 import os
 import signal
 import subprocess
@@ -91,7 +92,7 @@ class LocalPool:
         """thread_count defaults to an equal share of the cores, and ports to unused ones."""
         self.job = job
         self.directory = directory
-        self.thread_count = thread_count or max(1, min(8, count_usable_cores() // server_count))
+        self.thread_count = thread_count or min(8, math.ceil(count_usable_cores() / server_count))
         self.secrets = SecretsDirectory(job.secrets_directory)
         self.operator_credential = read_credential(self.secrets.operator_credential_path)
         self.servers: list[LocalServer] = []
