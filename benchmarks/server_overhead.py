@@ -40,7 +40,7 @@ def main():
         goodput, _, statuses = target.run_load([fleet, extra], 6)
         figures = statuses[-1].servers[0].figures
         print(
-            f"extra uploads: {name:13} {goodput:4.0f} steps/s, compute {figures.compute_tokens_per_second:6.0f} "
+            f"{name:13} {goodput:4.0f} steps/s, compute {figures.compute_tokens_per_second:6.0f} "
             f"tokens/s, longest loop delay {figures.max_event_loop_lag_seconds:.3f} s",
             flush=True,
         )

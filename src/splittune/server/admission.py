@@ -9,6 +9,7 @@ Under overload only the highest priorities are admitted, so the pool serves devi
 The priority comes from the replicated ledger: frequent requests, to any server, do not raise it.
 """
 
+import statistics
 from collections import deque
 
 from splittune.server.load import CapacityEstimator
@@ -25,6 +26,7 @@ _SUSTAINED_ROUND_COUNT = 2
 # The part of a round in which the quota should be used; the rest is left for the uploads.
 _FILL_FRACTION = 0.7
 _MAX_INTERVAL = 1.5  # In target round times.
+_MAX_RETRY_ROUND_COUNT = 20
 _MAX_PRIORITY_SAMPLES = 16_384
 
 
@@ -36,6 +38,8 @@ class AdmissionController:
         self._grant_count = 0
         self._priorities: deque[int] = deque(maxlen=_MAX_PRIORITY_SAMPLES)
         self._previous_priorities: list[int] = []  # Descending.
+        self._admitted_priorities: list[int] = []
+        self._median_admitted_priority = 0.0
         self._interval_start = 0.0
         self._previous_interval_seconds = capacity.target_round_seconds
         self._has_refused = False
@@ -71,6 +75,7 @@ class AdmissionController:
             self._has_refused = True
             return False
         self.record_grant()
+        self._admitted_priorities.append(priority)
         return True
 
     def record_grant(self) -> None:
@@ -86,6 +91,8 @@ class AdmissionController:
         self._has_refused = False
         self._previous_priorities = sorted(self._priorities, reverse=True)
         self._priorities.clear()
+        self._median_admitted_priority = statistics.median(self._admitted_priorities or [0])
+        self._admitted_priorities.clear()
         max_seconds = _MAX_INTERVAL * self._capacity.target_round_seconds
         self._previous_interval_seconds = min(max(now - self._interval_start, 1e-3), max_seconds)
         self._interval_start = now
@@ -98,11 +105,18 @@ class AdmissionController:
         ):
             self.start_interval(now)
 
-    def get_retry_seconds(self) -> float:
-        """Return the mean retry-after. It grows with demand, which bounds the cost of refusals."""
-        request_count = max(len(self._previous_priorities), len(self._priorities))
-        demand_ratio = request_count / self._capacity.round_step_count
-        return self._capacity.target_round_seconds * min(max(demand_ratio / 2, 0.5), 15.0)
+    def get_retry_seconds(self, priority: int, server_count: int) -> float:
+        """Return the mean retry-after. Each refusal costs compute time, so the next request should succeed."""
+        target_seconds, round_step_count = (
+            self._capacity.target_round_seconds,
+            self._capacity.round_step_count,
+        )
+        # The rounds after which the device's priority reaches that of a typical admitted request.
+        waiting_round_count = (self._median_admitted_priority - priority) / (round_step_count * server_count)
+        # Devices without an acked step have equal priorities, so their retries slow down with demand instead.
+        demand_ratio = max(len(self._previous_priorities), len(self._priorities)) / round_step_count
+        round_count = max(0.5, min(waiting_round_count, _MAX_RETRY_ROUND_COUNT / 2), demand_ratio**2 / 2)
+        return target_seconds * min(round_count, _MAX_RETRY_ROUND_COUNT)
 
     def _count_queued_rounds(self) -> float:
         return self._queue.token_count / self._capacity.round_token_budget

@@ -22,7 +22,7 @@ _logger = logging.getLogger(__name__)
 _BACKLOG = 16_384
 _MAX_CONNECTION_COUNT = 16_384
 _RESERVED_DESCRIPTOR_COUNT = 512  # For log files, peers and the metadata store.
-_HANDSHAKES_PER_SECOND = 500.0
+_HANDSHAKES_PER_SECOND = 200.0
 _HANDSHAKE_BURST = 16
 _HANDSHAKE_TIMEOUT_SECONDS = 15.0
 _IDLE_TIMEOUT_SECONDS = 120.0
@@ -88,9 +88,10 @@ class HttpsListener:
                     if handler.transport is not None:
                         handler.transport.abort()
                 await asyncio.sleep(_HANDSHAKE_BURST / _HANDSHAKES_PER_SECOND)
-            await asyncio.sleep(handshakes.get_delay_seconds(loop.time()))
+            if delay_seconds := handshakes.get_delay_seconds(loop.time()):
+                await asyncio.sleep(delay_seconds)
             try:
-                connection, _ = await loop.sock_accept(self._socket)
+                connection = await self._accept_connection()
             except OSError as error:
                 _logger.warning("cannot accept a connection: %s", error)
                 await asyncio.sleep(0.1)
@@ -122,7 +123,15 @@ class HttpsListener:
             runner, self._runner = self._runner, None
             await runner.cleanup()
 
+    async def _accept_connection(self) -> socket.socket:
+        # uvloop's sock_accept takes two iterations of the loop per connection, which starves new devices
+        # when the loop is busy.
+        with contextlib.suppress(BlockingIOError):
+            return self._socket.accept()[0]
+        return (await asyncio.get_running_loop().sock_accept(self._socket))[0]
+
     async def _start_tls(self, connection: socket.socket, server: web.Server) -> None:
+        connection.setblocking(False)
         with contextlib.suppress(OSError):  # The event loop closes the connection of a failed handshake.
             await asyncio.get_running_loop().connect_accepted_socket(
                 server,

@@ -58,6 +58,9 @@ class StepScheduler:
         self._router.add_demand(now)
         return None if self.admission.admit_step(priority, now) else RefusalCause.OVERLOADED
 
+    def get_retry_seconds(self, priority: int) -> float:
+        return self.admission.get_retry_seconds(priority, len(self._peer_loads) + 1)
+
     def enqueue_step(self, step: QueuedStep, *, is_admitted_here: bool) -> None:
         self._upload_count += 1
         if not is_admitted_here:

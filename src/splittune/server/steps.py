@@ -221,7 +221,7 @@ class StepService:
         priority = ledger.step_count - (0 if record is None else int(record["step_number"]))
         route = scheduler.route_step(priority)
         if route is RefusalCause.OVERLOADED:
-            raise self._defer_device(session, self._build_refusal(route))
+            raise self._defer_device(session, build_refusal(route, scheduler.get_retry_seconds(priority)))
         if isinstance(route, RefusalCause):
             raise self._build_refusal(route)
         scheduler.sites.record_grant(session.site, now)
@@ -286,9 +286,7 @@ class StepService:
             session.next_begin_time = session.next_submit_time = now + penalty_seconds
 
     def _build_refusal(self, cause: RefusalCause) -> RequestError:
-        return build_refusal(
-            cause, _RETRY_SECONDS.get(cause) or self._scheduler.admission.get_retry_seconds()
-        )
+        return build_refusal(cause, _RETRY_SECONDS.get(cause, 2 * self._settings.pool.target_round_seconds))
 
     def _record_round(self, report: RoundReport) -> None:
         self._statistics.record_round(report)
