@@ -106,7 +106,7 @@ class AdmissionController:
             self.start_interval(now)
 
     def get_retry_seconds(self, priority: int, server_count: int) -> float:
-        """Return the mean retry-after. Each refusal costs compute time, so the next request should succeed."""
+        """Return the mean retry-after. Refusals cost compute time, so the retry should succeed."""
         target_seconds, round_step_count = (
             self._capacity.target_round_seconds,
             self._capacity.round_step_count,
@@ -115,7 +115,7 @@ class AdmissionController:
         waiting_round_count = (self._median_admitted_priority - priority) / (round_step_count * server_count)
         # Devices without an acked step have equal priorities, so their retries slow down with demand instead.
         demand_ratio = max(len(self._previous_priorities), len(self._priorities)) / round_step_count
-        round_count = max(0.5, min(waiting_round_count, _MAX_RETRY_ROUND_COUNT / 2), demand_ratio**2 / 2)
+        round_count = max(0.5, min(waiting_round_count, _MAX_RETRY_ROUND_COUNT / 2), demand_ratio / 2)
         return target_seconds * min(round_count, _MAX_RETRY_ROUND_COUNT)
 
     def _count_queued_rounds(self) -> float:

@@ -41,6 +41,7 @@ class CapacityEstimator:
         self.tokens_per_second = 0.0  # During the compute phase; 0 until measured.
         self.overhead_seconds = 0.0
         self.round_token_budget = _INITIAL_STEP_COUNT * mean_step_tokens
+        self._max_token_count = 0
         self._token_sum = 0.0
         self._compute_seconds_sum = 0.0
         self._overhead_samples: deque[float] = deque(maxlen=9)
@@ -62,8 +63,11 @@ class CapacityEstimator:
         if report.local_step_count == 0:
             return
         compute_seconds = max(report.phase_seconds["compute"], 1e-6)
-        self._token_sum = self._token_sum * _SPEED_DECAY_PER_ROUND + report.local_token_count
-        self._compute_seconds_sum = self._compute_seconds_sum * _SPEED_DECAY_PER_ROUND + compute_seconds
+        # Small batches understate the speed, so a much larger one replaces them.
+        decay = 0.0 if report.local_token_count > 1.2 * self._max_token_count else _SPEED_DECAY_PER_ROUND
+        self._max_token_count = max(self._max_token_count, report.local_token_count)
+        self._token_sum = self._token_sum * decay + report.local_token_count
+        self._compute_seconds_sum = self._compute_seconds_sum * decay + compute_seconds
         self.tokens_per_second = self._token_sum / self._compute_seconds_sum
         step_tokens = report.local_token_count / report.local_step_count
         weight = 1 - _STEP_SIZE_DECAY_PER_STEP**report.local_step_count

@@ -28,6 +28,8 @@ from splittune.server.shared_settings import check_shared_settings
 _logger = logging.getLogger(__name__)
 # Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.
 _SWITCH_INTERVAL_SECONDS = 0.0005
+# A full collection traverses every connection and takes about 100 ms; this makes it ten times rarer.
+_GC_THRESHOLDS = (700, 10, 100)
 
 
 def run_server_process(config: ServerConfig) -> None:
@@ -42,6 +44,7 @@ def run_server_process(config: ServerConfig) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     with contextlib.suppress(ValueError):  # macOS rejects an unlimited soft limit.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    gc.set_threshold(*_GC_THRESHOLDS)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     logging.getLogger("aiohttp.server").addFilter(_is_server_error)
     uvloop.run(run_until_signal())
@@ -71,6 +74,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
                 evaluator.extend_curve(services.heldout_curve, services.member, services.reader, executor)
             )
         # A full collection over PyTorch's and Numba's objects would pause heartbeats.
+        gc.collect()
         gc.freeze()
         _logger.info("member_id=%s listens at %s", config.member_id, services.info.url)
         try:

@@ -17,6 +17,10 @@ from splittune.server.step_queue import QueuedStep, StepQueue
 # In target round times.
 _MAX_LINGER = 0.2
 _MAX_DEFERRED_AGE = 0.2
+_MAX_REPLY_DELAY = 0.07
+
+_MIN_DELAYED_REPLY_COUNT = 32
+_COMPUTE_START_SECONDS = 0.01
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -41,6 +45,8 @@ class StepScheduler:
         self._upload_count = 0
         self._queued_seconds = 0.0
         self._linger_deadline = 0.0
+        self._propose_seconds = 0.0
+        self._proposed_step_count = 0  # In the open round.
         self._expected_step_count = 0
 
     def route_step(self, priority: int) -> str | RefusalCause | None:
@@ -106,6 +112,7 @@ class StepScheduler:
         )
         for step in steps:
             step.times.proposed = now
+        self._proposed_step_count = len(steps)
         return list(steps)
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
@@ -114,12 +121,21 @@ class StepScheduler:
     def record_round(self, report: RoundReport) -> None:
         now = self._get_time()
         self.capacity.record_round(report, self._peer_loads, now)
+        self._propose_seconds = report.phase_seconds.get("propose", 0.0)
+        self._proposed_step_count = 0
         # The steps that a size-limited round deferred already fill the next one.
         max_linger_seconds = 0 if report.is_size_limited else _MAX_LINGER * self.capacity.target_round_seconds
         self._linger_deadline = now + min(self.capacity.overhead_seconds, max_linger_seconds)
         self._expected_step_count = 0
         for observe_round in self.round_observers:
             observe_round(report)
+
+    def get_reply_delay_seconds(self) -> float:
+        """Return how long to hold a round's replies, so that writing them overlaps with the next compute."""
+        if len(self.queue) + self._proposed_step_count < _MIN_DELAYED_REPLY_COUNT:
+            return 0.0
+        max_seconds = _MAX_REPLY_DELAY * self.capacity.target_round_seconds
+        return min(self._propose_seconds + _COMPUTE_START_SECONDS, max_seconds)
 
     def expect_step(self) -> None:
         """Note that a device that was just acked usually sends its next step without a pause."""

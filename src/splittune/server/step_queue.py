@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from splittune.protocol.messages import RefusalCause
 from splittune.rounds.interface import PendingStep
@@ -23,6 +23,7 @@ class StepTimes:
 class QueuedStep(PendingStep):
     site: str
     times: StepTimes
+    is_released: asyncio.Event = field(default_factory=asyncio.Event)  # The outcome may be sent.
 
 
 class StepQueue:

@@ -5,7 +5,7 @@ or staleness check. Methods raise RequestError for a refusal or a rejection.
 """
 
 import asyncio
-import functools
+import contextlib
 import math
 import time
 
@@ -23,7 +23,7 @@ from splittune.protocol.messages import (
     StepPayload,
     SubmitRequest,
 )
-from splittune.rounds.interface import RoundReport, StepOutcome
+from splittune.rounds.interface import RoundReport
 from splittune.rounds.member import Member
 from splittune.security.signing import InvalidTicketError, Signer, Ticket
 from splittune.server.responses import RequestError, build_refusal, build_rejection
@@ -62,6 +62,7 @@ class StepService:
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
         self._pending_steps: dict[tuple[int, int], QueuedStep] = {}  # By (device key, sequence).
+        self._held_steps: list[tuple[DeviceSession, QueuedStep]] = []
         self._last_serving_time = -math.inf
         scheduler.round_observers.append(self._record_round)
 
@@ -112,7 +113,9 @@ class StepService:
         return step
 
     async def wait_for_ack(self, step: QueuedStep) -> Ack:
-        await asyncio.wait([step.outcome], timeout=self._settings.pool.get_request_timeout_seconds())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._settings.pool.get_request_timeout_seconds()):
+                await step.is_released.wait()
         outcome = step.outcome.result() if step.outcome.done() else RefusalCause.UNAVAILABLE
         if isinstance(outcome, Ack):
             return outcome
@@ -261,17 +264,26 @@ class StepService:
             times=StepTimes(granted=now - (time.time() - ticket.issued_at_seconds), received=now),
         )
         self._pending_steps[step.device_key, step.sequence] = step
-        step.outcome.add_done_callback(functools.partial(self._finish_step, session, step))
+        step.outcome.add_done_callback(lambda _: self._hold_step(session, step))
         is_admitted_here = session.granted_sequence == step.sequence and not session.is_redirected
         self._scheduler.enqueue_step(step, is_admitted_here=is_admitted_here)
         return step
 
-    def _finish_step(
-        self, session: DeviceSession, step: QueuedStep, future: asyncio.Future[StepOutcome]
-    ) -> None:
+    def _hold_step(self, session: DeviceSession, step: QueuedStep) -> None:
+        if not self._held_steps:
+            self._loop.call_later(self._scheduler.get_reply_delay_seconds(), self._release_steps)
+        self._held_steps.append((session, step))
+
+    def _release_steps(self) -> None:
+        held_steps, self._held_steps = self._held_steps, []
+        for session, step in held_steps:
+            step.is_released.set()
+            self._finish_step(session, step)
+
+    def _finish_step(self, session: DeviceSession, step: QueuedStep) -> None:
         if self._pending_steps.get((step.device_key, step.sequence)) is step:
             del self._pending_steps[step.device_key, step.sequence]
-        outcome, now = future.result(), self._loop.time()
+        outcome, now = step.outcome.result(), self._loop.time()
         if isinstance(outcome, Ack):
             record = self._member.ledger.get_last_record(step.device_key)
             if record is None or outcome.payload_hash != step.payload_hash:
