@@ -40,9 +40,10 @@ class Supervisor:
         """Delay the next request to join, exponentially longer after each recent eviction."""
         if get_time() > self._join_time + _MAX_JOIN_BACKOFF_SECONDS:
             self._join_backoff_seconds = 0.0
-        # A lagging member has stalled the pool for busy_seconds, and may do so again.
-        min_backoff_seconds = max(0.5, 2 * self._context.activity.busy_seconds)
-        backoff_seconds = max(2 * self._join_backoff_seconds, min_backoff_seconds)
+        # A lagging member has stalled the pool, and may do so again. busy_seconds also counts a pause,
+        # for most of which the pool did not wait.
+        stall_seconds = min(self._context.activity.busy_seconds, self._context.settings.lag_timeout_seconds)
+        backoff_seconds = max(2 * self._join_backoff_seconds, 2 * stall_seconds, 0.5)
         self._join_backoff_seconds = min(backoff_seconds, _MAX_JOIN_BACKOFF_SECONDS)
         self._join_time = get_time() + self._join_backoff_seconds * self._rng.uniform(0.75, 1.0)
         self.is_caught_up = False
