@@ -16,7 +16,6 @@ from splittune.protocol.ports import Buffer, RoundProgress
 from splittune.replay.front import Front
 from splittune.training.engine import Engine
 from splittune.training.engine_settings import EngineSettings
-from splittune.training.workers import Priority
 
 _FRONT_CACHE_BYTES = 2**30  # A front that does not fit is replayed for each of its steps.
 
@@ -121,7 +120,7 @@ class ServiceTraining:
             token_budget=self._settings.training.token_budget,
             update_count=self.round_count,
         )
-        payloads = self._engine.workers.map_items(Priority.COMPUTE, compute_payload, steps)
+        payloads = self._engine.workers.run_tasks(compute_payload, steps)
         scores = self._engine.train_round(payloads, self._optimizer_states, progress)
         for (index, step), score in zip(steps.items(), scores, strict=True):
             sign = self._sign_rng.choice((-1, 1)) if self._sign_rng else 1

@@ -23,13 +23,13 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     # The job ends after this many tokens; the learning rate decays over them.
     token_budget: int = 60_000_000
     # A round admits about token_budget / min_round_count tokens at most.
-    min_round_count: int = 250
+    min_round_count: int = 128
 
     # Peak root mean square of a block matrix's update in a round of reference_round_tokens tokens.
-    learning_rate: float = 2e-4
-    reference_round_tokens: int = 1024
+    learning_rate: float = 5e-4
+    reference_round_tokens: int = 4096
     head_learning_rate: float = 2e-4
-    vector_learning_rate: float = 1e-3
+    vector_learning_rate: float = 2e-3
     # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
     # saturates, which makes the loss jagged and the scalars noisy (journal/0012).
     key_learning_rate_fraction: float = 0.05
@@ -38,12 +38,14 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     matrix_optimizer: MatrixOptimizer = MatrixOptimizer.MUON
     momentum: float = 0.9
+    matrix_momentum: float = 0.85
     muon_iteration_count: int = 5
     # Muon orthogonalizes each group of this many rows of a tile separately; its cost is proportional.
     muon_block_rows: int = 128
 
+    gradient_encoding: TensorEncoding = TensorEncoding.BFLOAT16
     update_encoding: TensorEncoding = TensorEncoding.INT8
-    state_encoding: TensorEncoding = TensorEncoding.BFLOAT16
+    state_encoding: TensorEncoding = TensorEncoding.INT8
 
     def __post_init__(self) -> None:
         for name in (
@@ -65,6 +67,6 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
                 raise InvalidInputError(
                     f"training.{name}={getattr(self, name)} must be finite and at least 0"
                 )
-        for name in ("warmup_fraction", "final_learning_rate_fraction", "momentum"):
+        for name in ("warmup_fraction", "final_learning_rate_fraction", "momentum", "matrix_momentum"):
             if not 0 <= getattr(self, name) < 1:
                 raise InvalidInputError(f"training.{name}={getattr(self, name)} must be in [0, 1)")

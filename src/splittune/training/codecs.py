@@ -31,7 +31,7 @@ def allocate_matrices(shape: MatrixShape, matrix_count: int, encoding: TensorEnc
     rows = np.empty((matrix_count, _get_layout(shape, _ITEM_SIZES[encoding])[1]), np.uint8)
     rows[:, -3:] = 0  # Covers the padding.
     rows[:, : _HEADER.size] = list(_HEADER.pack(FORMAT_VERSION, _ENCODINGS.index(encoding)))
-    return rows.data.cast("B")
+    return rows.reshape(-1).data
 
 
 def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list[Matrix]:

@@ -55,4 +55,4 @@ class EngineSettings:
 
     @property
     def gradient_encoding(self) -> TensorEncoding:
-        return TensorEncoding.FLOAT32 if self.precision == "float32" else TensorEncoding.BFLOAT16
+        return TensorEncoding.FLOAT32 if self.precision == "float32" else self.training.gradient_encoding

@@ -40,24 +40,28 @@ def compute_update(
 ) -> tuple[Buffer, Buffer]:
     """Return (encoded update, new state) without changing gradients or state.
 
-    The sum of gradients is that over the round's tokens. An empty state is the initial one.
+    The sum of gradients is that over the round's tokens. An empty state is the initial one, and the
+    state of a tile without momentum stays empty.
     """
-    uses_muon = kind is TileKind.MATRIX and settings.matrix_optimizer is MatrixOptimizer.MUON
-    block_row_count = math.gcd(shape[0], settings.muon_block_rows)
-    factor = -compute_learning_rate_factor(progress, settings)
-    factor *= {
-        TileKind.MATRIX: settings.learning_rate,
-        TileKind.HEAD: settings.head_learning_rate,
-        TileKind.VECTOR: settings.vector_learning_rate,
+    uses_muon = kind is not TileKind.VECTOR and settings.matrix_optimizer is MatrixOptimizer.MUON
+    block_row_count = min(shape[0], settings.muon_block_rows)
+    learning_rate, momentum = {
+        TileKind.MATRIX: (
+            settings.learning_rate,
+            settings.matrix_momentum if uses_muon else settings.momentum,
+        ),
+        TileKind.HEAD: (settings.head_learning_rate, settings.momentum),
+        TileKind.VECTOR: (settings.vector_learning_rate, settings.momentum),
     }[kind]
+    factor = -learning_rate * compute_learning_rate_factor(progress, settings)
     if uses_muon:  # Gives the direction a root mean square of about 1.
         factor *= math.sqrt(max(block_row_count, shape[1]))
     else:
         count = progress.update_count + 1
-        factor *= math.sqrt(1 - _SECOND_MOMENT_DECAY**count) / (1 - settings.momentum**count)
+        factor *= math.sqrt(1 - _SECOND_MOMENT_DECAY**count) / (1 - momentum**count)
     hyperparameters = tile_update.Hyperparameters(
         gradient_norm=math.sqrt(progress.round_token_count),
-        first_moment_decay=float(settings.momentum),
+        first_moment_decay=float(momentum),
         second_moment_decay=_SECOND_MOMENT_DECAY,
         factor=factor,
         key_factor=float(settings.key_learning_rate_fraction),
@@ -68,7 +72,9 @@ def compute_update(
         item_size=gemm_dtype.itemsize,
     )
 
-    moment_count, state_encoding = (1, settings.state_encoding) if uses_muon else (2, TensorEncoding.BFLOAT16)
+    moment_count, state_encoding = (
+        (int(momentum > 0), settings.state_encoding) if uses_muon else (2, TensorEncoding.BFLOAT16)
+    )
     update = allocate_matrices(shape, 1, settings.update_encoding)
     new_state = allocate_matrices(shape, moment_count, state_encoding)
     [update_view] = view_matrices(update, shape, 1)

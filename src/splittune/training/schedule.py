@@ -16,5 +16,5 @@ def compute_decay_factor(trained_fraction: float, settings: TrainingSettings) ->
 def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSettings) -> float:
     """Return the multiplier of the configured learning rates for one round."""
     trained_fraction = (progress.trained_token_count + progress.round_token_count / 2) / progress.token_budget
-    size_factor = min(math.sqrt(progress.round_token_count / settings.reference_round_tokens), 1.5)
+    size_factor = min(math.sqrt(progress.round_token_count / settings.reference_round_tokens), 1.0)
     return compute_decay_factor(trained_fraction, settings) * size_factor

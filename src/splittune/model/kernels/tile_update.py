@@ -17,9 +17,10 @@ from splittune.model.kernels.matrices import (
     slice_rows,
     store_vector,
 )
-from splittune.model.kernels.vectors import LANE_COUNT, compute_square_root, multiply_add
+from splittune.model.kernels.vectors import LANE_COUNT, broadcast_scalar, compute_square_root, multiply_add
 
 _DIRECTION, _FIRST_MOMENT, _SECOND_MOMENT, _TEMPORARY_COUNT = range(4)
+_MIN_SQUARED_NORM = 1e-30
 
 
 class Hyperparameters(NamedTuple):
@@ -71,6 +72,22 @@ def _update_moments(
             store_vector(direction, row, column, value)
 
 
+@compile_kernel
+def _normalize_columns(matrix: Matrix, scales: Matrix) -> None:
+    """Scale each nonzero column to a norm of 1. The first row of scales is overwritten."""
+    for column in range(0, matrix.column_count, LANE_COUNT):
+        store_vector(scales, 0, column, broadcast_scalar(_MIN_SQUARED_NORM))
+    for row in range(matrix.row_count):
+        for column in range(0, matrix.column_count, LANE_COUNT):
+            value = load_vector(matrix, row, column)
+            store_vector(scales, 0, column, multiply_add(value, value, load_vector(scales, 0, column)))
+    for column in range(0, matrix.column_count, LANE_COUNT):
+        store_vector(scales, 0, column, 1.0 / compute_square_root(load_vector(scales, 0, column)))
+    for row in range(matrix.row_count):
+        for column in range(0, matrix.column_count, LANE_COUNT):
+            store_vector(matrix, row, column, load_vector(matrix, row, column) * load_vector(scales, 0, column))
+
+
 @compile_entry_point
 def compute_tile_update(
     gradients: npt.NDArray[np.int64],
@@ -80,7 +97,7 @@ def compute_tile_update(
     settings: Hyperparameters,
     workspace: int,
 ) -> None:
-    """Run Muon if new_moments has one row, and Adam if it has two.
+    """Run Adam if new_moments has two rows, and otherwise Muon, with momentum if it has one.
 
     A row of the arrays holds the fields of an encoded Matrix. Missing rows of old_moments count as zeros.
     """
@@ -92,12 +109,14 @@ def compute_tile_update(
     sum_encoded(gradients, 0, len(gradients), direction)
     for index in range(len(new_moments)):
         sum_encoded(old_moments, index, index + 1, second if index else first)
-    _update_moments(direction, first, second, uses_adam, settings)
+    if len(new_moments):
+        _update_moments(direction, first, second, uses_adam, settings)
     for index in range(len(new_moments)):
         encode_rows(second if index else first, read_matrix(new_moments, index, 0))
     if uses_adam:
         newton_schulz.scale_matrix(direction, direction, settings.factor)
     else:
+        _normalize_columns(direction, first)
         newton_schulz.orthogonalize_rows(
             direction,
             settings.block_row_count,
