@@ -23,7 +23,6 @@ from splittune.protocol.ports import Buffer, RoundProgress
 from splittune.protocol.step_records import StepRecords
 from splittune.training.engine import Engine
 from splittune.training.trainer import load_engine
-from splittune.training.workers import Priority
 from splittune.verification.device_evidence import DeviceEvidence
 from splittune.verification.pool_evidence import PoolEvidence
 from splittune.verification.read_recorder import ReadRecord, digest_weights
@@ -82,8 +81,8 @@ class Reference:
             return engine.reduce_tile(index, gradients, self._states[index], progress)
 
         engine = self._engine
-        results = engine.workers.map_items(Priority.TILE, reduce_tile, self._tile_indexes)
-        self._previous_tiles = engine.workers.map_items(Priority.TILE, engine.export_tile, self._tile_indexes)
+        results = engine.workers.run_tasks(reduce_tile, self._tile_indexes)
+        self._previous_tiles = engine.workers.run_tasks(engine.export_tile, self._tile_indexes)
         self._previous_states, self._states = self._states, [state for _, state in results]
         engine.apply_updates({index: update for index, (update, _) in enumerate(results)})
 
@@ -201,16 +200,13 @@ class RoundChecker:
         payloads = [payload for batch in suspect.batches for payload in batch]
         for step, candidate in zip(suspect.steps, payloads, strict=True):
             for copy_count in (0, 2):
-                repeat_round(
-                    [
-                        [
-                            payload
-                            for payload in batch
-                            for _ in range(copy_count if payload is candidate else 1)
-                        ]
-                        for batch in suspect.batches
-                    ]
-                )
+                batches = [
+                    [payload for payload in batch for _ in range(copy_count if payload is candidate else 1)]
+                    for batch in suspect.batches
+                ]
+                if not any(batches):
+                    continue
+                repeat_round([batch for batch in batches if batch])
                 scores = reference.score_batches(following.batches)
                 if np.array_equal(scores.losses, following.steps["loss"]):
                     message = (

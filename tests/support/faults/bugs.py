@@ -71,7 +71,12 @@ def double_gradient(injector: Injector) -> None:
 def lose_gradient(injector: Injector) -> None:
     @_replace_one_computation(injector)
     async def compute_steps(original, trainer, payloads, emit_gradient):
-        await original(trainer, payloads[1:], emit_gradient)
+        if len(payloads) > 1:
+            await original(trainer, payloads[1:], emit_gradient)
+        else:
+            await original(
+                trainer, payloads, lambda index, gradient: emit_gradient(index, bytes(len(gradient)))
+            )
         return await original(trainer, payloads, _discard_gradient)
 
 
