@@ -114,15 +114,25 @@ def test_wrong_sizes_are_rejected():
             compute_round(engine, [])
 
 
-@pytest.mark.parametrize(
-    "overrides", [{"thread_count": 1}, {"thread_count": 5}, {"max_activation_bytes": 1 << 20}]
-)
-def test_results_do_not_depend_on_thread_count_or_chunking(overrides):
+def test_results_do_not_depend_on_thread_count():
     payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
-    for settings in ({}, overrides):
-        with open_engine("opt", **settings) as engine:
+    for thread_count in (1, 2, 5):
+        with open_engine("opt", thread_count=thread_count) as engine:
             results.append((engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()))
-    assert results[0] == results[1]
+    assert results[0] == results[1] == results[2]
+
+
+@pytest.mark.parametrize("max_activation_bytes", [1, 1 << 20, 16 << 20])
+def test_round_in_chunks_equals_the_whole_round(max_activation_bytes):
+    payloads = generate_payloads(ARCHITECTURES["opt"], 40)
+    with open_engine("opt", precision="float32") as engine:
+        expected_scores, expected_gradients = compute_round(engine, payloads)
+    with open_engine("opt", precision="float32", max_activation_bytes=max_activation_bytes) as engine:
+        compute_round(engine, payloads[:9])  # Leaves values in the accumulators.
+        scores, gradients = compute_round(engine, payloads)
+    assert scores == expected_scores
+    for name, expected in expected_gradients.items():
+        assert (gradients[name] - expected).norm() <= 1e-5 * expected.norm(), name
 
 
 def test_score_does_not_depend_on_the_other_steps_of_its_round():

@@ -3,6 +3,7 @@
 import math
 import struct
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -51,23 +52,24 @@ def _check_sizes(payload: StepPayload, architecture: Architecture) -> None:
         raise InvalidInputError(f"payload fields of {sizes} bytes do not match note_lengths={lengths}")
 
 
-def split_microbatches(note_lengths: npt.NDArray[np.uint16]) -> tuple[Int64Array, Int64Array]:
-    """Split notes into groups of similar token counts, and return their boundaries in tokens and notes."""
+class Partition(NamedTuple):
+    """Each array holds the start of each part, and then the end of the last."""
+
+    token_starts: Int64Array  # Of the microbatches.
+    note_starts: Int64Array  # Of the microbatches.
+    microbatch_starts: Int64Array  # Of the chunks.
+
+
+def partition_notes(note_lengths: npt.NDArray[np.uint16], max_chunk_token_count: int) -> Partition:
+    """Split notes evenly into chunks of microbatches. A chunk exceeds its limit by at most one note."""
     token_starts = np.concatenate([[0], note_lengths.cumsum(dtype=np.int64)])
     token_count = int(token_starts[-1])
-    count = round_up(math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT), _PARALLEL_MICROBATCH_COUNT)
-    count = min(count, math.ceil(token_count / _MIN_MEAN_TOKEN_COUNT))
+    chunk_count = math.ceil(token_count / max_chunk_token_count)
+    count = round_up(math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT), _PARALLEL_MICROBATCH_COUNT * chunk_count)
+    count = min(count, round_up(math.ceil(token_count / _MIN_MEAN_TOKEN_COUNT), chunk_count))
     note_centers = token_starts[:-1] + note_lengths / 2
-    note_starts = np.unique(np.searchsorted(note_centers, np.linspace(0, token_count, count + 1)))
-    return token_starts[note_starts], note_starts
-
-
-def split_chunks(sizes_bytes: Sequence[int], max_size_bytes: int) -> list[range]:
-    """Group consecutive microbatches up to a total of max_size_bytes; a larger one is a group by itself."""
-    chunks, start, total_bytes = [], 0, 0
-    for index, size_bytes in enumerate(sizes_bytes):
-        if index > start and total_bytes + size_bytes > max_size_bytes:
-            chunks.append(range(start, index))
-            start, total_bytes = index, 0
-        total_bytes += size_bytes
-    return [*chunks, range(start, len(sizes_bytes))]
+    boundaries = np.searchsorted(note_centers, np.linspace(0, token_count, count + 1))
+    note_starts, microbatch_indexes = np.unique(boundaries, return_inverse=True)  # Drops empty microbatches.
+    return Partition(
+        token_starts[note_starts], note_starts, np.unique(microbatch_indexes[:: count // chunk_count])
+    )

@@ -1,6 +1,7 @@
 """Allocates a round's memory, starts the compute threads on its task graph, and emits their gradients."""
 
 import contextlib
+import itertools
 import os
 import select
 import sys
@@ -19,7 +20,7 @@ from splittune.model.kernels.task_graph import Chunk, Int64Array, Outputs, Token
 from splittune.model.kernels.tracing import Trace
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer
-from splittune.training.batches import concatenate_steps, split_chunks, split_microbatches
+from splittune.training.batches import concatenate_steps, partition_notes
 from splittune.training.codecs import allocate_matrices, view_matrices
 from splittune.training.engine_settings import EngineSettings
 from splittune.training.optimizer import TileKind
@@ -86,10 +87,11 @@ class RoundScheduler:
 
     def _allocate_chunks(self, tokens: Tokens) -> Iterator[Chunk]:
         """Yield the round's chunks. Each reuses the memory of the one before."""
-        token_starts, note_starts = split_microbatches(tokens.note_lengths)
+        max_token_count = max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
+        token_starts, note_starts, microbatch_starts = partition_notes(tokens.note_lengths, max_token_count)
         row_capacities = [round_up(count, BLOCK_HEIGHT) for count in np.diff(token_starts).tolist()]
         sizes_bytes = [capacity * self._trace.saved_bytes_per_row for capacity in row_capacities]
-        chunks = split_chunks(sizes_bytes, self._settings.max_activation_bytes)
+        chunks = list(itertools.starmap(range, itertools.pairwise(microbatch_starts.tolist())))
         offsets = np.cumsum([0, *sizes_bytes])
         saved_bytes = max(int(offsets[chunk.stop] - offsets[chunk.start]) for chunk in chunks)
         saved_address = self._saved_activations.reserve_bytes(saved_bytes)

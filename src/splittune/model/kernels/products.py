@@ -42,7 +42,7 @@ _WORD_BYTES = 4
 _PANEL_STRIDE = PANEL_WIDTH * _WORD_BYTES
 _BLOCK_WIDTH = PANEL_WIDTH if HAS_AVX512 else LANE_COUNT  # Totals fill three quarters of the registers.
 _GRADIENT_BLOCK_HEIGHT = 4  # Divides PANEL_WIDTH.
-_GRADIENT_STRIP_HEIGHT = 256
+_GRADIENT_STRIP_HEIGHT = 256  # Half of a tile's float32 total fits the L2 cache beside the operands.
 _STAGING_STRIDE = DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES
 PACKING_WORKSPACE_BYTES = 2 * PANEL_WIDTH * _STAGING_STRIDE
 
@@ -148,19 +148,6 @@ def accumulate_gradient(
             word_count = _count_words(operands[index, 2], item_size)
             panel_bytes = word_count * _PANEL_STRIDE
             left, right = operands[index, 0] + strip_start // PANEL_WIDTH * panel_bytes, operands[index, 1]
-
-            # Prefetch the next microbatch's left operand, and then its right one.
-            next_index = (index + 1) % len(operands)
-            column_bytes = _count_words(operands[next_index, 2], item_size) * _WORD_BYTES
-            prefetch = operands[next_index, 0] + strip_start * column_bytes
-            left_end = prefetch + strip.row_count * column_bytes
-            iteration_count = (
-                word_count * strip.row_count * strip.column_count // (_GRADIENT_BLOCK_HEIGHT * _BLOCK_WIDTH)
-            )
-            prefetch_stride = (strip.row_count + strip.column_count) * column_bytes // (
-                iteration_count + 1
-            ) + 1
-
             for column in range(0, strip.column_count, _BLOCK_WIDTH):
                 right_block = right + column // PANEL_WIDTH * panel_bytes + column % PANEL_WIDTH * _WORD_BYTES
                 for row in range(0, strip.row_count, _GRADIENT_BLOCK_HEIGHT):
@@ -174,9 +161,5 @@ def accumulate_gradient(
                         0,
                         (address if is_initialized or index else 0, strip.row_stride),
                         (address, strip.row_stride),
-                        (prefetch, prefetch_stride),
-                    )
-                    next_prefetch = prefetch + word_count * prefetch_stride
-                    prefetch = (
-                        operands[next_index, 1] if prefetch < left_end <= next_prefetch else next_prefetch
+                        (address, 0),
                     )
