@@ -32,7 +32,7 @@ def run_scenarios(target, duration_seconds):
     server_count = len(target.urls)
     for _ in range(2):
         target.measure_capacity(4)
-    capacity = target.measure_capacity(duration_seconds / 2)
+    capacity = target.measure_capacity(duration_seconds / 3)
     for name, (storm_count, bad_count, behavior) in SCENARIOS.items():
         fleet = DeviceGroup(
             storm_count * server_count or 2 * capacity * INTERVAL_SECONDS,
@@ -40,9 +40,9 @@ def run_scenarios(target, duration_seconds):
             (INTERVAL_SECONDS, STORM_SECONDS if storm_count else INTERVAL_SECONDS),
         )
         goodput, results, statuses = target.run_load(
-            [fleet, DeviceGroup(bad_count * server_count, behavior)], duration_seconds
+            [fleet, DeviceGroup(bad_count * server_count, behavior)], duration_seconds, warm_up_seconds=2
         )
-        previous_capacity, capacity = capacity, target.measure_capacity(duration_seconds / 2)
+        previous_capacity, capacity = capacity, target.measure_capacity(duration_seconds / 3)
         devices = [result for result in results if result.group_index == 0]
         ack_counts = np.array([len(device.ack_times) for device in devices])
         sites = np.array([device.site for device in devices])
@@ -73,7 +73,7 @@ def main():
     parser.add_argument("--url", action="append")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--server-cores", type=int, default=2)
-    parser.add_argument("--duration-seconds", type=float, default=24)
+    parser.add_argument("--duration-seconds", type=float, default=40)
     arguments = parser.parse_args()
     with (
         contextlib.nullcontext(Target(JobDirectory(arguments.job_directory), arguments.url))

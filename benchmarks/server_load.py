@@ -35,7 +35,7 @@ from splittune.security.secrets import SecretsDirectory
 from splittune.security.signing import Ticket
 from tests.support.raw_devices import Reply
 
-WARM_UP_SECONDS = 5.0
+WARM_UP_SECONDS = 8.0
 
 
 class DeviceGroup(NamedTuple):
@@ -61,11 +61,11 @@ class Target:
         with OperatorClient(self.urls, credential) as client:
             return client.get_status()
 
-    def run_load(self, groups, duration_seconds):
+    def run_load(self, groups, duration_seconds, warm_up_seconds=WARM_UP_SECONDS):
         """Return the first group's acked steps per second, each device's result, and sampled statuses."""
         build_payloads(self.job)  # The forked workers inherit the cached result.
         worker_count = len(os.sched_getaffinity(0))
-        start_time = time.monotonic() + WARM_UP_SECONDS
+        start_time = time.monotonic() + warm_up_seconds
         end_time, statuses = start_time + duration_seconds, []
         with ProcessPoolExecutor(worker_count) as executor:
             run_shard = functools.partial(run_worker, self, groups, end_time, worker_count)

@@ -10,7 +10,7 @@ from benchmarks.server_load import Device, DeviceGroup, start_pool
 # Name: (module, assignment that disables it, servers, cores of each, devices, step interval in seconds)
 CASES = {
     "linger": ("scheduler", "_MAX_LINGER = 0", 3, 2, 32, 0),
-    "pacing": ("listener", "_HANDSHAKES_PER_SECOND = 1e9", 1, 7, 2_500, 2.6),
+    "pacing": ("listener", "_HANDSHAKES_PER_SECOND = (1e9, 1e9)", 1, 7, 2_500, 2.6),
     "switch": ("process", "_SWITCH_INTERVAL_SECONDS = 0.005", 1, 7, 1_400, 2.6),
 }
 

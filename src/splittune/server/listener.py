@@ -1,7 +1,7 @@
 """The HTTPS listener. It paces TLS handshakes and bounds the number of connections.
 
-The event loop also carries heartbeats and gradients. Accepting a whole shift's connections at once
-would block it for seconds, so pending connections wait in the kernel's backlog instead.
+The event loop also runs the round protocol, which slows severalfold once the loop is saturated. The
+handshake rate therefore falls as the loop's CPU use rises.
 """
 
 import asyncio
@@ -9,8 +9,11 @@ import contextlib
 import logging
 import resource
 import socket
+import time
+from collections import deque
 from collections.abc import Callable
 
+import numpy as np
 from aiohttp import web
 
 from splittune.protocol.errors import InvalidInputError
@@ -22,8 +25,12 @@ _logger = logging.getLogger(__name__)
 _BACKLOG = 16_384
 _MAX_CONNECTION_COUNT = 16_384
 _RESERVED_DESCRIPTOR_COUNT = 512  # For log files, peers and the metadata store.
-_HANDSHAKES_PER_SECOND = 200.0
-_HANDSHAKE_BURST = 16
+_CONNECTION_BATCH_SIZE = 16
+# The handshake rate is interpolated between these two loads, in cores that the event loop uses.
+_LOOP_UTILIZATIONS = (0.4, 0.65)
+_HANDSHAKES_PER_SECOND = (500.0, 40.0)
+_UTILIZATION_SECONDS = 0.3
+_PACING_SECONDS = 0.02
 _HANDSHAKE_TIMEOUT_SECONDS = 15.0
 _IDLE_TIMEOUT_SECONDS = 120.0
 _SHUTDOWN_TIMEOUT_SECONDS = 0.5
@@ -46,6 +53,8 @@ class HttpsListener:
         self._certificate = secrets.server_certificate_path.read_bytes()
         self._context = secrets.create_server_context()
         self._runner: web.AppRunner | None = None
+        self._waiting_connections: deque[socket.socket] = deque()
+        self._has_waiting_connections = asyncio.Event()
         self._handshakes: set[asyncio.Task[None]] = set()
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._max_connection_count = min(
@@ -64,11 +73,11 @@ class HttpsListener:
 
     def count_connections(self) -> int:
         server = self._runner and self._runner.server
-        return len(self._handshakes) + (len(server.connections) if server else 0)
+        established_count = len(server.connections) if server else 0
+        return len(self._waiting_connections) + len(self._handshakes) + established_count
 
     async def serve_application(self, application: web.Application) -> None:
         """Accept connections until cancelled."""
-        loop = asyncio.get_running_loop()
         self._runner = web.AppRunner(
             application,
             access_log=None,
@@ -80,26 +89,9 @@ class HttpsListener:
         await self._runner.setup()
         assert self._runner.server is not None
         self._socket.listen(_BACKLOG)
-        handshakes = TokenBucket(_HANDSHAKES_PER_SECOND, _HANDSHAKE_BURST)
-        while True:
-            while self.count_connections() >= self._max_connection_count:
-                # Idle connections must not lock new devices out. Every request is safe to retry.
-                for handler in self._runner.server.connections[:_HANDSHAKE_BURST]:
-                    if handler.transport is not None:
-                        handler.transport.abort()
-                await asyncio.sleep(_HANDSHAKE_BURST / _HANDSHAKES_PER_SECOND)
-            if delay_seconds := handshakes.get_delay_seconds(loop.time()):
-                await asyncio.sleep(delay_seconds)
-            try:
-                connection = await self._accept_connection()
-            except OSError as error:
-                _logger.warning("cannot accept a connection: %s", error)
-                await asyncio.sleep(0.1)
-                continue
-            handshakes.consume(1, loop.time())
-            handshake = asyncio.create_task(self._start_tls(connection, self._runner.server))
-            self._handshakes.add(handshake)
-            handshake.add_done_callback(self._handshakes.discard)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._accept_connections(self._runner.server))
+            tasks.create_task(self._pace_handshakes(self._runner.server))
 
     async def watch_certificate(self, reload_peer_certificate: Callable[[], None]) -> None:
         """Forever: when the certificate file changes, present the new one on new connections."""
@@ -117,18 +109,64 @@ class HttpsListener:
 
     async def close(self) -> None:
         self._socket.close()
+        while self._waiting_connections:
+            self._waiting_connections.pop().close()
         for handshake in self._handshakes:
             handshake.cancel()
         if self._runner is not None:
             runner, self._runner = self._runner, None
             await runner.cleanup()
 
-    async def _accept_connection(self) -> socket.socket:
-        # uvloop's sock_accept takes two iterations of the loop per connection, which starves new devices
-        # when the loop is busy.
-        with contextlib.suppress(BlockingIOError):
-            return self._socket.accept()[0]
-        return (await asyncio.get_running_loop().sock_accept(self._socket))[0]
+    async def _accept_connections(self, server: web.Server) -> None:
+        while True:
+            while self.count_connections() >= self._max_connection_count:
+                self._evict_connections(server)
+                await asyncio.sleep(_PACING_SECONDS)
+            try:
+                connection, _ = await asyncio.get_running_loop().sock_accept(self._socket)
+                self._waiting_connections.append(connection)
+                self._has_waiting_connections.set()
+                # sock_accept takes two iterations of the loop per connection, too slow on a busy loop.
+                for _ in range(_CONNECTION_BATCH_SIZE):
+                    self._waiting_connections.append(self._socket.accept()[0])
+            except BlockingIOError:
+                continue
+            except OSError as error:
+                _logger.warning("cannot accept a connection: %s", error)
+                await asyncio.sleep(0.1)
+
+    def _evict_connections(self, server: web.Server) -> None:
+        """Close the oldest connections, so that idle ones cannot lock devices out. Retries are safe."""
+        for _ in range(min(len(self._waiting_connections) // 2, _CONNECTION_BATCH_SIZE)):
+            self._waiting_connections.popleft().close()
+        if self.count_connections() >= self._max_connection_count:
+            for handler in server.connections[:_CONNECTION_BATCH_SIZE]:
+                if handler.transport is not None:
+                    handler.transport.abort()
+
+    async def _pace_handshakes(self, server: web.Server) -> None:
+        utilization, sample_time, cpu_seconds = 0.0, time.monotonic(), time.thread_time()
+        bucket = TokenBucket(_HANDSHAKES_PER_SECOND[0], _HANDSHAKES_PER_SECOND[0] * _PACING_SECONDS)
+        while await self._has_waiting_connections.wait():
+            now = time.monotonic()
+            if now - sample_time >= _PACING_SECONDS:
+                weight = min(1.0, (now - sample_time) / _UTILIZATION_SECONDS)
+                utilization += weight * (
+                    (time.thread_time() - cpu_seconds) / (now - sample_time) - utilization
+                )
+                sample_time, cpu_seconds = now, time.thread_time()
+                bucket.rate_per_second = float(
+                    np.interp(utilization, _LOOP_UTILIZATIONS, _HANDSHAKES_PER_SECOND)
+                )
+            while self._waiting_connections and bucket.try_consume(now):
+                # Newest first: the client of a connection that has waited long has probably timed out.
+                handshake = asyncio.create_task(self._start_tls(self._waiting_connections.pop(), server))
+                self._handshakes.add(handshake)
+                handshake.add_done_callback(self._handshakes.discard)
+            if self._waiting_connections:
+                await asyncio.sleep(_PACING_SECONDS)
+            else:
+                self._has_waiting_connections.clear()
 
     async def _start_tls(self, connection: socket.socket, server: web.Server) -> None:
         connection.setblocking(False)

@@ -22,8 +22,9 @@ from splittune.server.curves import HeldoutEvaluator
 from splittune.server.device_api import DeviceApi
 from splittune.server.listener import HttpsListener
 from splittune.server.operator_api import OperatorApi
-from splittune.server.services import Services, create_inference_executor, open_services
+from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings
+from splittune.training.workers import WorkerPool
 
 _logger = logging.getLogger(__name__)
 # Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.
@@ -69,7 +70,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             _drain_server(services, stop),
         ]
         if evaluator is not None:
-            executor = stack.enter_context(create_inference_executor("heldout"))
+            executor = stack.enter_context(WorkerPool(1, "heldout"))
             coroutines.append(
                 evaluator.extend_curve(services.heldout_curve, services.member, services.reader, executor)
             )
@@ -81,7 +82,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             await _run_until_first_exit(coroutines)
         finally:
             services.scheduler.is_draining = True
-            services.steps.refuse_pending_steps()
+            services.steps.pending.refuse_steps()
 
 
 def build_application(services: Services) -> web.Application:
@@ -107,7 +108,7 @@ async def _run_member(services: Services) -> None:
 async def _drain_server(services: Services, stop: asyncio.Event) -> None:
     """Make the member leave once stop is set. Returns only if it has not left within the timeout."""
     await stop.wait()
-    _logger.info("draining %d steps", services.steps.pending_step_count)
+    _logger.info("draining %d steps", len(services.steps.pending))
     services.scheduler.is_draining = True
     timeout_seconds = services.settings.pool.get_request_timeout_seconds()
     with contextlib.suppress(TimeoutError):

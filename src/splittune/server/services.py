@@ -5,11 +5,8 @@ import contextlib
 import random
 import uuid
 from collections.abc import AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-
-import torch
 
 from splittune.metadata.etcd import EtcdMetadataStore
 from splittune.metadata.sqlite import SqliteMetadataStore
@@ -33,6 +30,7 @@ from splittune.server.status import StatusCollector
 from splittune.server.steps import StepService
 from splittune.storage.disk import DirectoryDisk
 from splittune.training.trainer import EngineTrainer, load_engine
+from splittune.training.workers import WorkerPool
 from splittune.transport.network import TcpNetwork
 
 CHECKPOINT_DIRECTORY_NAME = "checkpoints"
@@ -57,16 +55,6 @@ class Services:
     predictor: Predictor
     heldout_curve: HeldoutCurve
     status: StatusCollector
-
-
-def create_inference_executor(name: str) -> ThreadPoolExecutor:
-    """Return an executor whose PyTorch operations use one core in total."""
-
-    def limit_thread_count() -> None:
-        torch.get_num_threads()  # Runs the thread's lazy initialization, which would override the limit.
-        torch.set_num_threads(1)
-
-    return ThreadPoolExecutor(1, thread_name_prefix=name, initializer=limit_thread_count)
 
 
 @contextlib.asynccontextmanager
@@ -96,7 +84,7 @@ async def open_services(
         stack.callback(trainer.close)
         peers = PeerClient(secrets)
         stack.push_async_callback(peers.close)
-        executor = stack.enter_context(create_inference_executor("predict"))
+        executor = stack.enter_context(WorkerPool(1, "predict"))
 
         info = MemberInfo(
             member_id=config.member_id,

@@ -1,5 +1,6 @@
 """Authentication, and the volatile state that this server keeps for each recently seen device."""
 
+import functools
 from collections import OrderedDict
 from dataclasses import dataclass
 
@@ -13,6 +14,7 @@ from splittune.server.rate_limits import TokenBucket
 from splittune.server.responses import build_rejection
 
 _MAX_SESSION_COUNT = 100_000
+_MAX_CACHED_TOKEN_COUNT = 16_384
 _REQUEST_BURST = 100
 
 
@@ -32,13 +34,17 @@ class DeviceSession:
     is_closed_loop: bool = False  # Whether its last step began right after the preceding ack.
 
 
+# A device sends the same token with every request. Invalid tokens raise, so they are not cached.
+_verify_token = functools.lru_cache(_MAX_CACHED_TOKEN_COUNT)(Signer.verify_token)
+
+
 def authenticate_request(request: web.Request, signer: Signer, role: Role) -> Identity:
     """Return the identity in the request's bearer token. Raises RequestError unless it has role."""
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer":
         raise build_rejection(RejectionCause.UNAUTHORIZED, "the Authorization header has no bearer token")
     try:
-        identity = signer.verify_token(token)
+        identity = _verify_token(signer, token)
     except InvalidTokenError as error:
         raise build_rejection(RejectionCause.UNAUTHORIZED, str(error)) from error
     if identity.role is not role:

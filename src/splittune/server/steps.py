@@ -26,6 +26,7 @@ from splittune.protocol.messages import (
 from splittune.rounds.interface import RoundReport
 from splittune.rounds.member import Member
 from splittune.security.signing import InvalidTicketError, Signer, Ticket
+from splittune.server.pending_steps import PendingSteps
 from splittune.server.responses import RequestError, build_refusal, build_rejection
 from splittune.server.scheduler import StepScheduler
 from splittune.server.sessions import DeviceSession
@@ -35,8 +36,6 @@ from splittune.server.validation import PayloadValidator
 
 _MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
 _POLL_SECONDS = 0.05
-# A step with a non-finite gradient makes the whole round wait for its bisection.
-_NON_FINITE_PENALTY_ROUNDS = 10
 _RETRY_SECONDS = {
     RefusalCause.STALE: 0.1,
     RefusalCause.UNAVAILABLE: 0.3,
@@ -55,20 +54,15 @@ class StepService:
         statistics: ServerStatistics,
     ) -> None:
         self.validator = PayloadValidator(settings)
+        self.pending = PendingSteps(settings, member, scheduler, statistics)
         self._settings = settings
         self._member = member
         self._scheduler = scheduler
         self._signer = signer
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
-        self._pending_steps: dict[tuple[int, int], QueuedStep] = {}  # By (device key, sequence).
-        self._held_steps: list[tuple[DeviceSession, QueuedStep]] = []
         self._last_serving_time = -math.inf
         scheduler.round_observers.append(self._record_round)
-
-    @property
-    def pending_step_count(self) -> int:
-        return len(self._pending_steps)
 
     def check_job(self, job_id: str) -> None:
         if job_id != self._settings.job_id:
@@ -105,8 +99,8 @@ class StepService:
         ticket = self._verify_ticket(session, request.ticket)
         if ack := await self._check_step(session, ticket.sequence, ticket.chain_hash):
             return ack
-        step = self._pending_steps.get((session.device_key, ticket.sequence))
-        if step is None or step.outcome.done():
+        step = self.pending.find_step(session.device_key, ticket.sequence)
+        if step is None:
             step = self._enqueue_step(session, ticket, request.payload)
         else:
             self._statistics.counters.duplicate_count += 1
@@ -133,12 +127,6 @@ class StepService:
             self._scheduler.update_peers(self._member.get_peer_loads())
             await asyncio.sleep(_POLL_SECONDS)
             self._statistics.record_event_loop_lag(self._loop.time() - now - _POLL_SECONDS)
-
-    def refuse_pending_steps(self) -> None:
-        """Answer every waiting submit. Call only after the member has stopped."""
-        for step in self._pending_steps.values():
-            if not step.outcome.done():
-                step.outcome.set_result(RefusalCause.UNAVAILABLE)
 
     def _validate_begin(self, session: DeviceSession, request: BeginRequest) -> None:
         if request.device_id != session.device_id:
@@ -263,39 +251,10 @@ class StepService:
             site=session.site,
             times=StepTimes(granted=now - (time.time() - ticket.issued_at_seconds), received=now),
         )
-        self._pending_steps[step.device_key, step.sequence] = step
-        step.outcome.add_done_callback(lambda _: self._hold_step(session, step))
+        self.pending.add_step(session, step)
         is_admitted_here = session.granted_sequence == step.sequence and not session.is_redirected
         self._scheduler.enqueue_step(step, is_admitted_here=is_admitted_here)
         return step
-
-    def _hold_step(self, session: DeviceSession, step: QueuedStep) -> None:
-        if not self._held_steps:
-            self._loop.call_later(self._scheduler.get_reply_delay_seconds(), self._release_steps)
-        self._held_steps.append((session, step))
-
-    def _release_steps(self) -> None:
-        held_steps, self._held_steps = self._held_steps, []
-        for session, step in held_steps:
-            step.is_released.set()
-            self._finish_step(session, step)
-
-    def _finish_step(self, session: DeviceSession, step: QueuedStep) -> None:
-        if self._pending_steps.get((step.device_key, step.sequence)) is step:
-            del self._pending_steps[step.device_key, step.sequence]
-        outcome, now = step.outcome.result(), self._loop.time()
-        if isinstance(outcome, Ack):
-            record = self._member.ledger.get_last_record(step.device_key)
-            if record is None or outcome.payload_hash != step.payload_hash:
-                self._statistics.counters.duplicate_count += 1
-                return
-            self._statistics.record_ack(step, outcome, float(record["loss"]), now - step.times.received)
-            session.last_ack_time = now
-            if session.is_closed_loop:
-                self._scheduler.expect_step()
-        elif isinstance(outcome, Rejection) and outcome.cause is RejectionCause.INVALID_PAYLOAD:
-            penalty_seconds = _NON_FINITE_PENALTY_ROUNDS * self._settings.pool.target_round_seconds
-            session.next_begin_time = session.next_submit_time = now + penalty_seconds
 
     def _build_refusal(self, cause: RefusalCause) -> RequestError:
         return build_refusal(cause, _RETRY_SECONDS.get(cause, 2 * self._settings.pool.target_round_seconds))
