@@ -190,3 +190,14 @@ def test_device_imports_no_server_dependency():
     modules = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
     assert "splittune.device.device" in modules
     assert not modules & {"torch", "transformers", "aiohttp", "cryptography", "numba", "psutil", "onnx"}
+
+
+def test_runtime_starts_no_thread_and_imports_no_pytorch(pool, monkeypatch):
+    monkeypatch.delenv("ORT_DISABLE_TELEMETRY", raising=False)
+    script = (
+        "import sys, psutil, numpy; thread_count = psutil.Process().num_threads();"
+        "from splittune.device import FrontRuntime; runtime = FrontRuntime(sys.argv[1]);"
+        "print(psutil.Process().num_threads() - thread_count, 'torch' in sys.modules)"
+    )
+    output = subprocess.check_output([sys.executable, "-c", script, pool.job.bundle_directory], text=True)
+    assert output.split() == ["0", "False"]

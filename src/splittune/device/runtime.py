@@ -5,7 +5,6 @@ from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
-import onnxruntime  # type: ignore[import-untyped]
 
 from splittune.notes.packer import NoteTokenizer, PackedStep
 from splittune.protocol import bundle
@@ -24,6 +23,11 @@ class FrontRuntime:
     """
 
     def __init__(self, bundle_directory: str | os.PathLike[str], *, thread_count: int = 1) -> None:
+        # By default, importing ONNX Runtime starts a thread that uploads telemetry to Microsoft, and a forked
+        # child then hangs at exit. Only this variable, set before the import, prevents that.
+        os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
+        import onnxruntime  # type: ignore[import-untyped]
+
         directory = Path(bundle_directory)
         self.manifest = bundle.load_manifest(directory)
         self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME
