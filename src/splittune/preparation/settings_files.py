@@ -9,7 +9,7 @@ from splittune.protocol.job import JobDirectory, JobSettings
 _HEADER = """\
 # Created by `splittune prepare`. docs/configuration.md describes every setting.
 # [training] and [pool] may be edited before the pool first starts; every server needs the same values.
-# The top-level values, [device] and [architecture] must match the other files of this directory.
+# [device], [architecture] and the top-level values except max_activation must match the other files here.
 
 """
 
