@@ -52,3 +52,20 @@ devices. Devices therefore claim steps from a shared counter and stop at the job
   The reported rate is now limited to the offered one.
 - OpenMP's spinning looked harmless. With other load on the machine, evaluating 26,000 tokens had not finished after
   70 s; with `OMP_WAIT_POLICY=passive` it took 18 s. The stock comparison keeps the default policy.
+
+## Sizing
+
+Single runs on idle virtual machines with 8 AMD EPYC cores.
+
+One of 20 shards of the reference fleet (400 processes) was ready in 12 s and offered 150 steps/s to one server,
+all acked within 2 s. A device used 25.8 ms of CPU per step, against a target of 15 ms, and 45 MB of private memory.
+That job's steps averaged 35 tokens. The shard's report was 4 KB for 75 s, and its verification took 17 s.
+
+| `splittune demo`, without installation | `4fd40c1` | `7bdf8fb` |
+|---|---|---|
+| 8 cores, 10,000 steps, 32 devices | 271 s | 230 s |
+| 2 cores, 2,500 steps | 473 s with 8 devices | 323 s with 16 devices |
+
+Rounds have a fixed cost, so more devices shorten a run of a given number of steps. The second column also has
+other changes and cached kernels; the gain from the device count alone was not measured. Three compute threads for
+each server instead of two showed no gain: both 8-core runs acked 55.8 steps/s.
