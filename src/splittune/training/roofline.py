@@ -3,7 +3,9 @@
 import math
 import statistics
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import torch
 
@@ -47,10 +49,14 @@ def measure_gemm_rate(dtype: torch.dtype, thread_count: int, duration_seconds: f
             torch.rand(_ROW_COUNT, _DEPTH, dtype=dtype),
             torch.rand(_COLUMN_COUNT, _DEPTH, dtype=dtype),
         )
-        output = torch.mm(left, right.T)
+        multiply: Callable[[], torch.Tensor] = partial(torch.mm, left, right.T, out=left @ right.T)
+        if dtype == torch.float32 and torch.backends.mkldnn.is_available():  # type: ignore[no-untyped-call]
+            # The default float32 product, MKL's, is less than half as fast as oneDNN's on AMD CPUs.
+            multiply = partial(torch.nn.functional.linear, left.to_mkldnn(), right.to_mkldnn())
+        multiply()
         start_time, product_count = time.perf_counter(), 0
         while product_count == 0 or time.perf_counter() - start_time < duration_seconds / _TRIAL_COUNT:
-            torch.mm(left, right.T, out=output)
+            multiply()
             product_count += 1
         return 2 * _ROW_COUNT * _DEPTH * _COLUMN_COUNT * product_count / (time.perf_counter() - start_time)
 

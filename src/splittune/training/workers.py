@@ -2,18 +2,12 @@
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
-from enum import IntEnum
 from typing import TypeVar
 
 import torch
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-
-
-class Priority(IntEnum):
-    TILE = 0
-    COMPUTE = 1
 
 
 def _disable_intra_op_threads() -> None:
@@ -32,8 +26,3 @@ class WorkerPool(ThreadPoolExecutor):
         futures = [self.submit(function, item) for item in items]
         wait(futures)
         return [future.result() for future in futures]
-
-    def map_items(
-        self, _: Priority, function: Callable[[Item], Result], items: Iterable[Item]
-    ) -> list[Result]:
-        return self.run_tasks(function, items)
