@@ -112,9 +112,9 @@ class StepHistory:
                 if end_count - checked_count >= _CHUNK_RECORD_COUNT:
                     await asyncio.sleep(_BACKFILL_INTERVAL_SECONDS)
             await asyncio.sleep(_SCRUB_INTERVAL_SECONDS)
-            if scrubbed_count >= self._flushed_step_count:
-                scrubbed_count = 0
-            scrubbed_count = await self._repair_chunk(scrubbed_count)
+            # A partial chunk is the last one. Waiting to reach the end would follow new steps forever.
+            end_count = await self._repair_chunk(scrubbed_count)
+            scrubbed_count = end_count if end_count == scrubbed_count + _CHUNK_RECORD_COUNT else 0
             if abs(self._complete_count - saved_count) >= _CHUNK_RECORD_COUNT:
                 saved_count = self._complete_count
                 try:
