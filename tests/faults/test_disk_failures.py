@@ -123,10 +123,10 @@ def test_flipped_bits_are_repaired_from_another_copy(deployment: Deployment, kin
 def test_flipped_bit_in_the_step_history_is_repaired_in_the_background(deployment: Deployment) -> None:
     [path] = deployment.get_data_directory(1).glob("history-*")
     original_prefix = path.read_bytes()[:128]
-    with path.open("r+b") as file:
-        file.write(bytes([original_prefix[0] ^ 1]))
-
-    deployment.wait_until(lambda: path.read_bytes().startswith(original_prefix), "the repair")
+    for _ in range(2):  # The second repair needs a second pass over a history that keeps growing.
+        with path.open("r+b") as file:
+            file.write(bytes([original_prefix[0] ^ 1]))
+        deployment.wait_until(lambda: path.read_bytes().startswith(original_prefix), "the repair")
     deployment.assert_promises_hold()
 
 
