@@ -12,9 +12,6 @@ from splittune.protocol.messages import StepPayload
 from splittune.replay.directions import generate_signs
 from splittune.replay.front import Front
 
-# After a longer step, the arena returns its memory. Otherwise it keeps that of the longest step ever run.
-_MAX_RETAINED_TOKEN_COUNT = 64
-
 
 class FrontRuntime:
     """Runs forward passes of any `Front` of one bundle.
@@ -37,11 +34,10 @@ class FrontRuntime:
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = thread_count
         options.enable_mem_pattern = False  # It would cache one allocation plan per token count.
+        options.enable_cpu_mem_arena = False  # It would retain the longest step's memory (journal/0036).
         self._session = onnxruntime.InferenceSession(
             directory / bundle.GRAPH_FILE_NAME, options, providers=["CPUExecutionProvider"]
         )
-        self._shrink_options = onnxruntime.RunOptions()
-        self._shrink_options.add_run_config_entry("memory.enable_memory_arena_shrinkage", "cpu:0")
 
     def compute_payload(self, front: Front, step: PackedStep, seed: int) -> StepPayload:
         """Run step through front at +epsilon and -epsilon along the direction of seed."""
@@ -74,7 +70,6 @@ class FrontRuntime:
             bundle.EPSILON_INPUT_NAME: np.array([epsilon], np.float32),
             **front.weights,
         }
-        run_options = self._shrink_options if len(input_ids) > _MAX_RETAINED_TOKEN_COUNT else None
-        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs, run_options)
+        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs)
         with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
             return np.asarray(passes, "<f2")  # [2, token_count, hidden_size]
