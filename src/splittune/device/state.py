@@ -107,7 +107,12 @@ class JobState:
             prefix = records[: metadata.step_count]
             if _hash_records(EMPTY_CHAIN_HASH, prefix).hex() != metadata.chain_hash:
                 raise InvalidInputError(f"its {metadata.step_count} steps are not a prefix of the ack log")
-            front = Front(self._runtime.manifest, path, (record.scalar for record in prefix))
+            front = Front(
+                self._runtime.manifest,
+                self._runtime.base_weights_path,
+                snapshot_path=path,
+                applied_scalars=(record.scalar for record in prefix),
+            )
             if front.compute_digest() != metadata.digest:
                 raise InvalidInputError(f"its weights do not have digest={metadata.digest}")
         except (OSError, SafetensorError, msgspec.ValidationError, InvalidInputError) as error:

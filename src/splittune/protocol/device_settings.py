@@ -7,6 +7,7 @@ import msgspec
 from splittune.protocol.errors import InvalidInputError
 
 _MAX_NOTE_LENGTH = 2**16 - 1  # StepPayload.note_lengths is uint16.
+_MAX_STEP_COUNT = 2**52  # The step rule converts step counts to float64, which must be exact.
 
 
 class DeviceSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -14,8 +15,13 @@ class DeviceSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
     # Each pass perturbs every trainable weight by +epsilon or -epsilon.
     epsilon: float = 1e-3
-    # RMS of an update, as a fraction of epsilon. 0 freezes the fronts.
+    # RMS of a device's first updates, as a fraction of epsilon. 0 freezes the fronts.
     step_ratio: float = 0.1
+    # After this many steps, updates decay as 1 / sqrt(step count) and weights decay toward the base. Their
+    # RMS distance from the base stays near step_ratio * epsilon * sqrt(decay_start_steps) (journal/0032).
+    decay_start_steps: int = 2560
+    # After this many steps, the update size and the weight decay stay constant, so a front keeps adapting.
+    decay_end_steps: int = 32768
     # Number of recent steps over which the scalar's mean square is averaged.
     scalar_window_steps: int = 100
     # Token counts of steps are log-normal with this mean and sigma, and at most max_step_tokens.
@@ -29,6 +35,8 @@ class DeviceSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         limits = {
             "epsilon": (1e-8, 1),
             "step_ratio": (0, 10),
+            "decay_start_steps": (1, _MAX_STEP_COUNT),
+            "decay_end_steps": (self.decay_start_steps, _MAX_STEP_COUNT),
             "scalar_window_steps": (1, math.inf),
             "max_step_tokens": (1, _MAX_NOTE_LENGTH),
             "mean_step_tokens": (1, self.max_step_tokens),

@@ -6,6 +6,7 @@ Training, recovery, export and verification all update weights through `Front.ap
 import hashlib
 import math
 from collections.abc import Iterable
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -14,20 +15,27 @@ from safetensors import SafetensorError, safe_open
 from splittune.protocol.bundle import WEIGHTS_FILE_NAME, BundleManifest, load_manifest
 from splittune.protocol.errors import InvalidInputError
 from splittune.replay.directions import Float32Array, generate_signs
-from splittune.replay.step_rule import StepRule
-from splittune.replay.updates import add_updates
-
-_REPLAY_BATCH_STEPS = 512  # The signs of one batch take 210 MB for a front of 100M weights.
+from splittune.replay.step_rule import DECAY_INTERVAL_STEPS, StepRule
+from splittune.replay.updates import add_updates, decay_weights
 
 
 class Front:
     """Holds `weights`, which are views of one float32 array, `flat_weights`, in manifest order."""
 
     def __init__(
-        self, manifest: BundleManifest, weights_path: Path, applied_scalars: Iterable[float] = ()
+        self,
+        manifest: BundleManifest,
+        base_weights_path: Path,
+        *,
+        snapshot_path: Path | None = None,
+        applied_scalars: Iterable[float] = (),
     ) -> None:
-        """Load a safetensors file: the base weights, or a snapshot that includes applied_scalars."""
+        """Load a safetensors file: the base weights, or a snapshot that includes applied_scalars.
+
+        Weight decay reads base_weights_path again, so the file must outlive this object.
+        """
         self.manifest = manifest
+        self._base_weights_path = base_weights_path.absolute()
         sizes = [math.prod(tensor.shape) for tensor in manifest.tensors]
         self.flat_weights: Float32Array = np.empty(sum(sizes), "<f4")
         views = np.split(self.flat_weights, np.cumsum(sizes)[:-1])
@@ -36,7 +44,7 @@ class Front:
             for tensor, view in zip(manifest.tensors, views, strict=True)
         }
         for name, weight in self.weights.items():
-            _read_tensor(weights_path, name, weight)
+            weight[...] = _read_tensor(snapshot_path or base_weights_path, name, weight.shape)
         self._sign_count = manifest.sign_count
         self._step_rule = StepRule(manifest.device)
         for scalar in applied_scalars:
@@ -51,11 +59,18 @@ class Front:
 
     def apply_steps(self, steps: Iterable[tuple[int, float]]) -> None:
         """Apply (seed, scalar) pairs in order. The result does not depend on how they are batched."""
-        updates = [(seed, self._step_rule.compute_next_coefficient(float(scalar))) for seed, scalar in steps]
-        # A zero coefficient is no update: adding it could turn a weight of -0.0 into +0.0.
-        updates = [(seed, coefficient) for seed, coefficient in updates if coefficient != 0]
-        for start in range(0, len(updates), _REPLAY_BATCH_STEPS):
-            self._add_directions(updates[start : start + _REPLAY_BATCH_STEPS])
+        rule, steps = self._step_rule, iter(steps)
+        # A batch ends at the next weight decay. Its signs take 210 MB for a front of 100M weights.
+        while batch := list(islice(steps, DECAY_INTERVAL_STEPS - rule.step_count % DECAY_INTERVAL_STEPS)):
+            updates = [(seed, rule.compute_next_coefficient(float(scalar))) for seed, scalar in batch]
+            # A zero coefficient is no update: adding it could turn a weight of -0.0 into +0.0.
+            if updates := [(seed, coefficient) for seed, coefficient in updates if coefficient != 0]:
+                self._add_directions(updates)
+            if decay_fraction := rule.compute_decay_fraction():
+                for name, weight in self.weights.items():
+                    base_weight = _read_tensor(self._base_weights_path, name, weight.shape)
+                    decay_weights(weight, base_weight, decay_fraction)
+                    del base_weight  # Otherwise it is still allocated while the next tensor is read.
 
     def compute_digest(self) -> str:
         """Return the hexadecimal SHA-256 of the weights as little-endian float32, in manifest order."""
@@ -85,15 +100,15 @@ def replay_front(bundle_directory: Path, steps: Iterable[tuple[int, float]] = ()
     return front
 
 
-def _read_tensor(path: Path, name: str, destination: Float32Array) -> None:
+def _read_tensor(path: Path, name: str, shape: tuple[int, ...]) -> Float32Array:
     # Mapping the file once per tensor keeps its pages from doubling the peak resident memory.
     try:
         with safe_open(path, framework="numpy") as file:
-            tensor = file.get_tensor(name)
+            tensor: Float32Array = file.get_tensor(name)
     except SafetensorError as error:
         raise InvalidInputError(f"{path}: cannot read tensor {name}: {error}") from error
-    if tensor.shape != destination.shape or tensor.dtype != np.float32:
+    if tensor.shape != shape or tensor.dtype != np.float32:
         raise InvalidInputError(
-            f"{path}: tensor {name} is {tensor.dtype} {tensor.shape}; expected float32 {destination.shape}"
+            f"{path}: tensor {name} is {tensor.dtype} {tensor.shape}; expected float32 {shape}"
         )
-    destination[...] = tensor
+    return tensor

@@ -1,4 +1,4 @@
-"""Adds rank-one updates to a float32 matrix. `add_update` defines the result; `add_updates` equals it."""
+"""Float32 arithmetic on weights. `add_update` defines a rank-one update; `add_updates` equals it."""
 
 import numpy as np
 
@@ -37,6 +37,15 @@ def add_updates(
     for start in range(0, len(matrix), block_rows):
         rows = slice(start, start + block_rows)
         _add_block_updates(matrix[rows], coefficients, row_signs[:, rows], column_signs)
+
+
+def decay_weights(weights: Float32Array, base_weights: Float32Array, fraction: float) -> None:
+    """Subtract `fraction * (weights - base_weights)`, rounded to a multiple of COEFFICIENT_QUANTUM."""
+    block_rows = max(1, _UPDATE_BLOCK_ELEMENTS * len(weights) // weights.size)
+    for start in range(0, len(weights), block_rows):
+        rows = slice(start, start + block_rows)
+        quantum_counts = (weights[rows] - base_weights[rows]) * np.float32(fraction / COEFFICIENT_QUANTUM)
+        weights[rows] -= np.rint(quantum_counts) * np.float32(COEFFICIENT_QUANTUM)
 
 
 def _add_block_updates(

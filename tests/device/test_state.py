@@ -1,0 +1,26 @@
+from splittune.device import DeviceOptions
+from splittune.device.ack_log import AckRecord
+from splittune.device.runtime import FrontRuntime
+from splittune.device.state import JobState
+from splittune.replay.front import replay_front
+from tests.support.jobs import copy_tiny_job
+
+
+def test_front_loaded_from_snapshot_decays_toward_base_weights(tmp_path, caplog):
+    job = copy_tiny_job(tmp_path / "job", device={"decay_start_steps": 100})
+    runtime, options = FrontRuntime(job.bundle_directory), DeviceOptions(snapshot_interval_steps=600)
+    steps = [(seed, seed % 7 - 3.0) for seed in range(1100)]
+    records = [
+        AckRecord(step_number=step_number, seed=seed, scalar=scalar, segment_keys=())
+        for step_number, (seed, scalar) in enumerate(steps, 1)
+    ]
+    state = JobState(tmp_path / "state", runtime, "device", options)
+    state.commit_records(records[:600])
+    assert state.save_snapshot_if_due()
+    state.commit_records(records[600:])
+
+    restarted_state = JobState(tmp_path / "state", runtime, "device", options)
+
+    assert "Ignoring" not in caplog.text
+    expected_digest = replay_front(job.bundle_directory, steps).compute_digest()
+    assert state.front.compute_digest() == restarted_state.front.compute_digest() == expected_digest
