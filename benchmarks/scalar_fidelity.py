@@ -105,9 +105,9 @@ def main() -> None:
     }
     sample = StepSample(job, texts[::2], arguments.steps, thread_count)
     for step_count in arguments.training_steps:
-        weights = train_back(
-            settings, load_base_weights(job), StepSample(job, texts[1::2], step_count, thread_count)
-        )
+        weights: Weights = load_base_weights(job)
+        if step_count:
+            weights = train_back(settings, weights, StepSample(job, texts[1::2], step_count, thread_count))
         derivatives = sample.compute_derivatives(settings, weights)
         correlations = {
             name: round(np.corrcoef(sample.compute_scalars(variant, weights), derivatives)[0, 1], 3)
