@@ -17,11 +17,14 @@ from benchmarks.server_load import Device, DeviceGroup, Target, start_pool
 from splittune.protocol.job import JobDirectory
 
 INTERVAL_SECONDS = 2.6
-STORM_SECONDS = 10.0
+# All devices connect within one interval. Storms are measured meanwhile, and other scenarios afterwards.
+STORM_WARM_UP_SECONDS = 2.0
+CONNECT_SECONDS = 20.0
 # Name: (devices per server that connect in a storm, misbehaving devices per server, their behavior)
 SCENARIOS = {
     "twice capacity": (0, 0, None),
-    "storm": (2_500, 0, None),
+    "storm of 1,000 per server": (1_000, 0, None),
+    "storm of 2,500 per server": (2_500, 0, None),
     "flooders": (0, 1, Device.flood_requests),
     "unused grants": (0, 100, Device.discard_grants),
     "stalled uploads": (0, 400, Device.stall_uploads),
@@ -37,10 +40,12 @@ def run_scenarios(target, duration_seconds):
         fleet = DeviceGroup(
             storm_count * server_count or 2 * capacity * INTERVAL_SECONDS,
             Device.follow_protocol,
-            (INTERVAL_SECONDS, STORM_SECONDS if storm_count else INTERVAL_SECONDS),
+            (INTERVAL_SECONDS, INTERVAL_SECONDS),
         )
         goodput, results, statuses = target.run_load(
-            [fleet, DeviceGroup(bad_count * server_count, behavior)], duration_seconds, warm_up_seconds=2
+            [fleet, DeviceGroup(bad_count * server_count, behavior)],
+            duration_seconds,
+            warm_up_seconds=STORM_WARM_UP_SECONDS if storm_count else CONNECT_SECONDS,
         )
         previous_capacity, capacity = capacity, target.measure_capacity(duration_seconds / 3)
         devices = [result for result in results if result.group_index == 0]
@@ -73,7 +78,7 @@ def main():
     parser.add_argument("--url", action="append")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--server-cores", type=int, default=2)
-    parser.add_argument("--duration-seconds", type=float, default=40)
+    parser.add_argument("--duration-seconds", type=float, default=30)
     arguments = parser.parse_args()
     with (
         contextlib.nullcontext(Target(JobDirectory(arguments.job_directory), arguments.url))

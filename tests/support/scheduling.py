@@ -92,9 +92,8 @@ class SchedulingSimulation:
 
     def _retry_step(self, device_index: int) -> None:
         self.measurements.refusal_count += 1
-        retry_seconds = self._get_scheduler(device_index).get_retry_seconds(
-            self._step_count - self._last_step_numbers[device_index]
-        )
+        priority = self._step_count - self._last_step_numbers[device_index]
+        retry_seconds = self._get_scheduler(device_index).admission.schedule_retry(priority, self.now)
         self._schedule_call(retry_seconds * self._rng.uniform(0.5, 1.5), self._begin_step, device_index)
 
     def _begin_step(self, device_index: int) -> None:

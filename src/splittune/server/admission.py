@@ -9,7 +9,6 @@ Under overload only the highest priorities are admitted, so the pool serves devi
 The priority comes from the replicated ledger: frequent requests, to any server, do not raise it.
 """
 
-import statistics
 from collections import deque
 
 from splittune.server.load import CapacityEstimator
@@ -25,9 +24,13 @@ _QUOTA_GAIN = 0.15
 _SUSTAINED_ROUND_COUNT = 2
 # The part of a round in which the quota should be used; the rest is left for the uploads.
 _FILL_FRACTION = 0.7
-_MAX_INTERVAL = 1.5  # In target round times.
-_MAX_RETRY_ROUND_COUNT = 20
+_RETRIES_PER_STEP = 1.2
 _MAX_PRIORITY_SAMPLES = 16_384
+
+# In target round times.
+_MAX_INTERVAL = 2.5
+_MIN_RETRY = 0.5
+_MAX_RETRY = 12.0
 
 
 class AdmissionController:
@@ -36,10 +39,11 @@ class AdmissionController:
         self._queue = queue
         self._quota = _BURST_QUOTA
         self._grant_count = 0
+        self._early_retry_count = 0
         self._priorities: deque[int] = deque(maxlen=_MAX_PRIORITY_SAMPLES)
         self._previous_priorities: list[int] = []  # Descending.
-        self._admitted_priorities: list[int] = []
-        self._median_admitted_priority = 0.0
+        self._last_retry_time = 0.0
+        self._last_normal_time = 0.0  # Start of the last round that followed no recent refusal.
         self._interval_start = 0.0
         self._previous_interval_seconds = capacity.target_round_seconds
         self._has_refused = False
@@ -75,7 +79,6 @@ class AdmissionController:
             self._has_refused = True
             return False
         self.record_grant()
-        self._admitted_priorities.append(priority)
         return True
 
     def record_grant(self) -> None:
@@ -85,14 +88,16 @@ class AdmissionController:
         """Renew the quota. Call at the start of each round, before its steps leave the queue."""
         level = self._overload_level + (1 if self._has_refused else -1)
         self._overload_level = min(max(level, 0), 2 * _SUSTAINED_ROUND_COUNT)
+        if self._overload_level == 0:
+            self._last_normal_time = now
+        self._capacity.is_overloaded = self.is_overloaded
         correction = _QUOTA_GAIN * (_OVERLOAD_QUEUE_SETPOINT - self._count_queued_rounds())
-        self._quota = 1 + correction if self.is_overloaded else _BURST_QUOTA
         self._grant_count = 0
+        self._early_retry_count = 0
+        self._quota = 1 + correction if self.is_overloaded else _BURST_QUOTA
         self._has_refused = False
         self._previous_priorities = sorted(self._priorities, reverse=True)
         self._priorities.clear()
-        self._median_admitted_priority = statistics.median(self._admitted_priorities or [0])
-        self._admitted_priorities.clear()
         max_seconds = _MAX_INTERVAL * self._capacity.target_round_seconds
         self._previous_interval_seconds = min(max(now - self._interval_start, 1e-3), max_seconds)
         self._interval_start = now
@@ -105,18 +110,26 @@ class AdmissionController:
         ):
             self.start_interval(now)
 
-    def get_retry_seconds(self, priority: int, server_count: int) -> float:
-        """Return the mean retry-after. Refusals cost compute time, so the retry should succeed."""
-        target_seconds, round_step_count = (
-            self._capacity.target_round_seconds,
-            self._capacity.round_step_count,
-        )
-        # The rounds after which the device's priority reaches that of a typical admitted request.
-        waiting_round_count = (self._median_admitted_priority - priority) / (round_step_count * server_count)
-        # Devices without an acked step have equal priorities, so their retries slow down with demand instead.
-        demand_ratio = max(len(self._previous_priorities), len(self._priorities)) / round_step_count
-        round_count = max(0.5, min(waiting_round_count, _MAX_RETRY_ROUND_COUNT / 2), demand_ratio / 2)
-        return target_seconds * min(round_count, _MAX_RETRY_ROUND_COUNT)
+    def schedule_retry(self, priority: int, now: float) -> float:
+        """Return the mean retry-after of a refused request.
+
+        Refusals cost CPU time, so retries are spaced to arrive just faster than steps commit.
+        """
+        target_seconds = self._capacity.target_round_seconds
+        index = int(self._capacity.round_step_count)
+        has_priority = index < len(self._previous_priorities) and priority > self._previous_priorities[index]
+        # Such a request only arrived after the quota was used. In a storm of new devices all of them tie.
+        if has_priority and self._early_retry_count < index / 2:
+            self._early_retry_count += 1
+            return target_seconds
+        round_seconds = max(self._previous_interval_seconds, target_seconds)
+        gap_seconds = round_seconds / (_RETRIES_PER_STEP * self._capacity.round_step_count)
+        delay_seconds = self._last_retry_time + gap_seconds - now
+        # An overload that has just begun, as after a failure or a start, probably ends soon.
+        delay_seconds = min(delay_seconds, now - self._last_normal_time, _MAX_RETRY * target_seconds)
+        delay_seconds = max(delay_seconds, _MIN_RETRY * target_seconds)
+        self._last_retry_time = now + delay_seconds
+        return delay_seconds
 
     def _count_queued_rounds(self) -> float:
         return self._queue.token_count / self._capacity.round_token_budget

@@ -12,6 +12,8 @@ _INITIAL_STEP_COUNT = 16
 _MIN_STEP_COUNT = 8
 # Rounds at full load may exceed their compute time by this factor, which absorbs random arrivals.
 _ROUND_HEADROOM = 1.25
+# Refused steps miss the latency target anyway, so overloaded rounds are longer and amortize the fixed cost.
+_OVERLOAD_HEADROOM = 2.0
 _SPEED_DECAY_PER_ROUND = 0.85
 _STEP_SIZE_DECAY_PER_STEP = 0.999
 _BALANCE_MARGIN = 1.1
@@ -22,6 +24,7 @@ class LoadReport(msgspec.Struct, kw_only=True, array_like=True, tag=1):
 
     report_time: float  # On the sender's clock; only distinguishes an idle server's reports.
     is_draining: bool = False
+    is_overloaded: bool = False
     compute_steps_per_second: float = 0.0  # 0 until measured.
     overhead_seconds: float = 0.0  # Part of a round outside this server's compute phase.
     queued_seconds: float = 0.0  # Compute time of the queue at the start of the last round.
@@ -41,6 +44,7 @@ class CapacityEstimator:
         self.tokens_per_second = 0.0  # During the compute phase; 0 until measured.
         self.overhead_seconds = 0.0
         self.round_token_budget = _INITIAL_STEP_COUNT * mean_step_tokens
+        self.is_overloaded = False
         self._max_token_count = 0
         self._token_sum = 0.0
         self._compute_seconds_sum = 0.0
@@ -97,4 +101,9 @@ class CapacityEstimator:
             times, token_counts = zip(*self._size_limited_rounds, strict=True)
             committed_tokens_per_second = sum(token_counts[1:]) / max(times[-1] - times[0], 1e-3)
             token_count = min(token_count, committed_tokens_per_second * self.target_round_seconds)
-        return max(_ROUND_HEADROOM * token_count, _MIN_STEP_COUNT * self.mean_step_tokens)
+        # One overloaded member must not lengthen everybody's rounds; routing relieves it instead.
+        is_pool_overloaded = (
+            2 * (self.is_overloaded + sum(peer.is_overloaded for peer in peers)) > len(peers) + 1
+        )
+        headroom = _OVERLOAD_HEADROOM if is_pool_overloaded else _ROUND_HEADROOM
+        return max(headroom * token_count, _MIN_STEP_COUNT * self.mean_step_tokens)

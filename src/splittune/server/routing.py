@@ -13,6 +13,7 @@ from splittune.server.load import CapacityEstimator, LoadReport
 
 # Durations in target round times.
 _DEMAND_TIME_CONSTANT = 6
+_MIN_EXCESS_DURATION = 2
 _UPLOAD_TIMEOUT = 3
 _PROBE_INTERVAL = 15
 _MARGIN_STANDARD_DEVIATIONS = 1.5
@@ -36,6 +37,7 @@ class Router:
         self._demand = 0.0
         self._demand_time = 0.0
         self._demand_limit = math.inf
+        self._last_balanced_time = 0.0
 
     def get_demand(self, now: float) -> float:
         time_constant = _DEMAND_TIME_CONSTANT * self._capacity.target_round_seconds
@@ -45,7 +47,9 @@ class Router:
         self._demand, self._demand_time = self.get_demand(now) + 1, now
 
     def has_excess_demand(self, now: float) -> bool:
-        return self.get_demand(now) > self._demand_limit
+        # The burst of requests after each commit looks like an excess until the peers report theirs.
+        min_seconds = _MIN_EXCESS_DURATION * self._capacity.target_round_seconds
+        return now - self._last_balanced_time > min_seconds and self.get_demand(now) > self._demand_limit
 
     def update_peers(self, loads: dict[str, LoadReport], now: float) -> None:
         """Recompute every server's share from the reports of the serving peers, keyed by URL."""
@@ -69,6 +73,8 @@ class Router:
         # device to correct a smaller excess would only move the excess.
         margin = max(_MARGIN_STANDARD_DEVIATIONS * math.sqrt(share), 7 * _DEMAND_TIME_CONSTANT)
         self._demand_limit = share + margin if peers else math.inf
+        if self.get_demand(now) <= share:
+            self._last_balanced_time = now
 
     def select_peer(self, priority: int, now: float, *, requires_deficit: bool) -> str | None:
         """Return the URL of a peer that would admit a request with priority, or None."""

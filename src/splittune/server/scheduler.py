@@ -64,9 +64,6 @@ class StepScheduler:
         self._router.add_demand(now)
         return None if self.admission.admit_step(priority, now) else RefusalCause.OVERLOADED
 
-    def get_retry_seconds(self, priority: int) -> float:
-        return self.admission.get_retry_seconds(priority, len(self._peer_loads) + 1)
-
     def enqueue_step(self, step: QueuedStep, *, is_admitted_here: bool) -> None:
         self._upload_count += 1
         if not is_admitted_here:
@@ -146,6 +143,7 @@ class StepScheduler:
         report = LoadReport(
             report_time=now,
             is_draining=self.is_draining,
+            is_overloaded=self.admission.is_overloaded,
             compute_steps_per_second=self.capacity.steps_per_second,
             overhead_seconds=self.capacity.overhead_seconds,
             queued_seconds=self._queued_seconds,

@@ -212,7 +212,9 @@ class StepService:
         priority = ledger.step_count - (0 if record is None else int(record["step_number"]))
         route = scheduler.route_step(priority)
         if route is RefusalCause.OVERLOADED:
-            raise self._defer_device(session, build_refusal(route, scheduler.get_retry_seconds(priority)))
+            raise self._defer_device(
+                session, build_refusal(route, scheduler.admission.schedule_retry(priority, now))
+            )
         if isinstance(route, RefusalCause):
             raise self._build_refusal(route)
         scheduler.sites.record_grant(session.site, now)
