@@ -5,7 +5,7 @@ Training, recovery, export and verification all update weights through `Front.ap
 
 import hashlib
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import islice
 from pathlib import Path
 
@@ -16,7 +16,7 @@ from splittune.protocol.bundle import WEIGHTS_FILE_NAME, BundleManifest, load_ma
 from splittune.protocol.errors import InvalidInputError
 from splittune.replay.directions import Float32Array, generate_signs
 from splittune.replay.step_rule import DECAY_INTERVAL_STEPS, StepRule
-from splittune.replay.updates import add_updates, decay_weights
+from splittune.replay.updates import CACHE_BLOCK_ELEMENTS, add_updates, decay_weights
 
 
 class Front:
@@ -43,8 +43,8 @@ class Front:
             tensor.name: view.reshape(tensor.shape)
             for tensor, view in zip(manifest.tensors, views, strict=True)
         }
-        for name, weight in self.weights.items():
-            weight[...] = _read_tensor(snapshot_path or base_weights_path, name, weight.shape)
+        for block, stored_block in _read_blocks(snapshot_path or base_weights_path, self.weights):
+            block[...] = stored_block
         self._sign_count = manifest.sign_count
         self._step_rule = StepRule(manifest.device)
         for scalar in applied_scalars:
@@ -67,10 +67,8 @@ class Front:
             if updates := [(seed, coefficient) for seed, coefficient in updates if coefficient != 0]:
                 self._add_directions(updates)
             if decay_fraction := rule.compute_decay_fraction():
-                for name, weight in self.weights.items():
-                    base_weight = _read_tensor(self._base_weights_path, name, weight.shape)
-                    decay_weights(weight, base_weight, decay_fraction)
-                    del base_weight  # Otherwise it is still allocated while the next tensor is read.
+                for block, base_block in _read_blocks(self._base_weights_path, self.weights):
+                    decay_weights(block, base_block, decay_fraction)
 
     def compute_digest(self) -> str:
         """Return the hexadecimal SHA-256 of the weights as little-endian float32, in manifest order."""
@@ -100,15 +98,21 @@ def replay_front(bundle_directory: Path, steps: Iterable[tuple[int, float]] = ()
     return front
 
 
-def _read_tensor(path: Path, name: str, shape: tuple[int, ...]) -> Float32Array:
-    # Mapping the file once per tensor keeps its pages from doubling the peak resident memory.
-    try:
-        with safe_open(path, framework="numpy") as file:
-            tensor: Float32Array = file.get_tensor(name)
-    except SafetensorError as error:
-        raise InvalidInputError(f"{path}: cannot read tensor {name}: {error}") from error
-    if tensor.shape != shape or tensor.dtype != np.float32:
-        raise InvalidInputError(
-            f"{path}: tensor {name} is {tensor.dtype} {tensor.shape}; expected float32 {shape}"
-        )
-    return tensor
+def _read_blocks(path: Path, weights: dict[str, Float32Array]) -> Iterator[tuple[Float32Array, Float32Array]]:
+    """Yield (a view of some rows of a weight, those rows in the safetensors file), covering all weights."""
+    for name, weight in weights.items():
+        try:
+            # Mapping the file once per tensor keeps its pages from doubling the peak resident memory.
+            with safe_open(path, framework="numpy") as file:
+                tensor = file.get_slice(name)
+                dtype, shape = tensor.get_dtype(), tuple(tensor.get_shape())
+                if (dtype, shape) != ("F32", weight.shape):
+                    raise InvalidInputError(
+                        f"{path}: tensor {name} is {dtype} {shape}; expected F32 {weight.shape}"
+                    )
+                block_rows = max(1, CACHE_BLOCK_ELEMENTS // weight[0].size)
+                for start in range(0, len(weight), block_rows):
+                    rows = slice(start, min(start + block_rows, len(weight)))
+                    yield weight[rows], tensor[rows]
+        except SafetensorError as error:
+            raise InvalidInputError(f"{path}: cannot read tensor {name}: {error}") from error

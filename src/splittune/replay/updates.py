@@ -5,7 +5,7 @@ import numpy as np
 from splittune.replay.directions import Float32Array
 from splittune.replay.step_rule import COEFFICIENT_QUANTUM
 
-_UPDATE_BLOCK_ELEMENTS = 2**16
+CACHE_BLOCK_ELEMENTS = 2**16
 _GEMM_BLOCK_ELEMENTS = 2**21
 # Every multiple of the quantum up to this magnitude is a float32 value.
 _EXACT_LIMIT = 2**24 * COEFFICIENT_QUANTUM
@@ -19,7 +19,7 @@ def add_update(
     """Add `coefficient * outer(row_signs, column_signs)` in place: one float32 addition per element."""
     signed_rows = np.stack([coefficient * column_signs, -coefficient * column_signs])
     row_selectors = (row_signs < 0).astype(np.intp)
-    block_rows = max(1, _UPDATE_BLOCK_ELEMENTS // len(column_signs))  # The temporary stays in the L2 cache.
+    block_rows = max(1, CACHE_BLOCK_ELEMENTS // len(column_signs))  # The temporary stays in the L2 cache.
     for start in range(0, len(matrix), block_rows):
         block = matrix[start : start + block_rows]
         block += signed_rows.take(row_selectors[start : start + block_rows], axis=0)
@@ -41,11 +41,8 @@ def add_updates(
 
 def decay_weights(weights: Float32Array, base_weights: Float32Array, fraction: float) -> None:
     """Subtract `fraction * (weights - base_weights)`, rounded to a multiple of COEFFICIENT_QUANTUM."""
-    block_rows = max(1, _UPDATE_BLOCK_ELEMENTS * len(weights) // weights.size)
-    for start in range(0, len(weights), block_rows):
-        rows = slice(start, start + block_rows)
-        quantum_counts = (weights[rows] - base_weights[rows]) * np.float32(fraction / COEFFICIENT_QUANTUM)
-        weights[rows] -= np.rint(quantum_counts) * np.float32(COEFFICIENT_QUANTUM)
+    quantum_counts = (weights - base_weights) * np.float32(fraction / COEFFICIENT_QUANTUM)
+    weights -= np.rint(quantum_counts) * np.float32(COEFFICIENT_QUANTUM)
 
 
 def _add_block_updates(
