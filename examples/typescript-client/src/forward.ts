@@ -1,0 +1,81 @@
+/** "Notes" and "ONNX graph": from text to the payload of a step. */
+
+import { Tokenizer } from "@huggingface/tokenizers";
+import { setFloat16 } from "@petamoriken/float16";
+import type { InferenceSession, Tensor } from "onnxruntime-node";
+import type { Bundle } from "./bundle.js";
+import type { Front, Payload } from "./replay.js";
+
+// The variable must be set before the native library loads.
+process.env.ORT_DISABLE_TELEMETRY = "1";
+const { default: runtime } = await import("onnxruntime-node");
+
+/** A note, or a piece of a long one. */
+interface Note {
+  inputs: number[];
+  labels: number[];
+}
+
+export type Batch = Note[];
+
+/** Tokenizes `texts` and packs them, in order, into batches with a mean of `mean_step_tokens`. */
+export function packBatches(bundle: Bundle, texts: string[]): Batch[] {
+  const { device, end_of_text_id: endOfTextId } = bundle.manifest;
+  // Without the special entries of added_tokens, text that spells a special token is plain text.
+  const addedTokens = bundle.tokenizerJson.added_tokens.filter((token) => !token.special);
+  const tokenizer = new Tokenizer({ ...bundle.tokenizerJson, added_tokens: addedTokens }, {});
+  const batches: Batch[] = [];
+  let batchTokenCount = Infinity;
+  let totalTokenCount = 0;
+  for (const text of texts) {
+    const tokens = [endOfTextId, ...tokenizer.encode(text, { add_special_tokens: false }).ids, endOfTextId];
+    for (let start = 0; start < tokens.length - 1; start += device.max_step_tokens) {
+      const piece = tokens.slice(start, start + device.max_step_tokens + 1);
+      const tokenCount = piece.length - 1;
+      const exceedsMean = totalTokenCount + tokenCount / 2 > batches.length * device.mean_step_tokens;
+      if (exceedsMean || batchTokenCount + tokenCount > device.max_step_tokens) {
+        batches.push([]);
+        batchTokenCount = 0;
+      }
+      batches[batches.length - 1].push({ inputs: piece.slice(0, -1), labels: piece.slice(1) });
+      batchTokenCount += tokenCount;
+      totalTokenCount += tokenCount;
+    }
+  }
+  return batches;
+}
+
+export function createSession(bundle: Bundle): Promise<InferenceSession> {
+  return runtime.InferenceSession.create(bundle.graph, { intraOpNumThreads: 1 });
+}
+
+/** Runs both perturbed forward passes on `batch`. */
+export async function computePayload(
+  session: InferenceSession,
+  bundle: Bundle,
+  front: Front,
+  batch: Batch,
+  seed: number,
+): Promise<Payload> {
+  const inputs = batch.flatMap((note) => note.inputs);
+  const positions = batch.flatMap((note) => note.inputs.map((_, position) => BigInt(position)));
+  const embeddedShape = [inputs.length, bundle.manifest.hidden_size];
+  const feeds: Record<string, Tensor> = {
+    embedded: new runtime.Tensor("float32", inputs.flatMap(bundle.getEmbeddingRow), embeddedShape),
+    positions: new runtime.Tensor(BigInt64Array.from(positions)),
+    signs: new runtime.Tensor(front.generateSigns(seed)),
+    epsilon: new runtime.Tensor(Float32Array.of(front.settings.epsilon)),
+  };
+  for (const { name, weights, shape } of front.tensors) feeds[name] = new runtime.Tensor(weights, shape);
+  const activations = (await session.run(feeds)).activations.data as Float32Array;
+
+  const halves = new DataView(new ArrayBuffer(2 * activations.length));
+  activations.forEach((value, index) => setFloat16(halves, 2 * index, value, true));
+  const passBytes = halves.byteLength / 2;
+  return {
+    note_lengths: new Uint8Array(Uint16Array.from(batch, (note) => note.inputs.length).buffer),
+    labels: new Uint8Array(Int32Array.from(batch.flatMap((note) => note.labels)).buffer),
+    plus: new Uint8Array(halves.buffer, 0, passBytes),
+    minus: new Uint8Array(halves.buffer, passBytes),
+  };
+}

@@ -1,0 +1,87 @@
+/** The step loop, with the responses of "Failures and retries". */
+
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { AckLog } from "./ack-log.js";
+import { loadBundle } from "./bundle.js";
+import { computePayload, createSession, packBatches } from "./forward.js";
+import { createResponseError, type Job, type Pool } from "./pool.js";
+import { type Ack, computePayloadHash, Front } from "./replay.js";
+
+/** Takes up to `stepCount` steps. Stops early if the token budget or the notes' passes are exhausted. */
+export async function trainFront(pool: Pool, dataDirectory: string, texts: string[], stepCount: number): Promise<Front> {
+  const job = await fetchJob(pool);
+  const jobDirectory = join(dataDirectory, `job-${encodeURIComponent(job.job_id)}`);
+  mkdirSync(jobDirectory, { recursive: true });
+  const bundle = await loadBundle(pool, job, jobDirectory);
+  const { job_id, base_digest, device: settings } = bundle.manifest;
+  const session = await createSession(bundle);
+  const batches = packBatches(bundle, texts);
+  const front = new Front(settings, bundle.tensors);
+  const log = new AckLog(join(jobDirectory, "acks.log"));
+  for (const ack of log.recoverAcks()) front.applyAck(ack);
+
+  function commitAcks(acks: Ack[]): void {
+    log.appendAcks(acks);
+    for (const ack of acks) front.applyAck(ack);
+  }
+
+  for (;;) {
+    const step = { device_id: pool.credential.id, sequence: front.sequence + 1, chain_hash: front.chainHash };
+    let response = await pool.sendMessage("begin", { job_id, base_digest, ...step });
+    if (response.type === "grant") {
+      // A grant confirms that the log is complete, so the exit condition is tested here.
+      if (stepCount === 0 || front.sequence >= batches.length * settings.max_passes_per_note) return front;
+      if (response.upload_url) pool.switchServer(response.upload_url);
+      const batch = batches[front.sequence % batches.length];
+      const payload = await computePayload(session, bundle, front, batch, response.seed);
+      response = await pool.sendMessage("submit", { ticket: response.ticket, payload });
+      if (response.type === "ack") {
+        stepCount--;
+        if (!computePayloadHash(payload).equals(response.payload_hash)) {
+          console.error(`sequence=${step.sequence} committed with the payload of an earlier attempt`);
+        }
+      }
+    }
+
+    if (response.type === "ack") {
+      commitAcks([response]);
+    } else if (response.type === "refusal") {
+      if (response.cause === "finished") return front;
+    } else if (response.type === "rejection" && response.cause === "behind") {
+      commitAcks(await fetchHistory(pool, job_id, front.sequence));
+    } else if (response.type === "rejection" && response.cause === "wrong_job") {
+      return trainFront(pool, dataDirectory, texts, stepCount);
+    } else if (response.type === "rejection" && response.cause === "invalid_payload") {
+      console.error(`dropping the notes of sequence=${step.sequence}: ${response.message}`);
+      batches.splice(front.sequence % batches.length, 1);
+      if (batches.length === 0) throw createResponseError(response);
+    } else if (response.type !== "rejection" || response.cause !== "invalid_ticket") {
+      throw createResponseError(response);
+    }
+  }
+}
+
+async function fetchJob(pool: Pool): Promise<Job> {
+  for (;;) {
+    const response = await pool.sendMessage("job");
+    if (response.type === "refusal") continue;
+    if (response.type !== "job") throw createResponseError(response);
+    if (response.protocol_version !== 1) throw new Error(`protocol_version=${response.protocol_version} is not 1`);
+    pool.addUrls(response.server_urls);
+    return response;
+  }
+}
+
+async function fetchHistory(pool: Pool, jobId: string, afterSequence: number): Promise<Ack[]> {
+  let acks: Ack[] = [];
+  let cursor: number | null = null;
+  for (;;) {
+    const response = await pool.sendMessage("history", { job_id: jobId, after_sequence: afterSequence, cursor });
+    if (response.type === "refusal") continue;
+    if (response.type !== "history") throw createResponseError(response);
+    acks = response.acks.concat(acks);
+    cursor = response.next_cursor ?? null;
+    if (cursor === null) return acks;
+  }
+}
