@@ -7,7 +7,7 @@ import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Ack } from "./replay.js";
 
-const MAX_ATTEMPT_COUNT = 20;
+const MAX_ATTEMPT_COUNT = 100;
 
 export interface Credential {
   format_version: number;

@@ -21,9 +21,12 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   const log = new AckLog(join(jobDirectory, "acks.log"));
   for (const ack of log.recoverAcks()) front.applyAck(ack);
 
+  let submittedSequence = 0;
   function commitAcks(acks: Ack[]): void {
     log.appendAcks(acks);
     for (const ack of acks) front.applyAck(ack);
+    // A refused submit may have committed; its ack then comes from `begin` or `history`.
+    if (acks.some((ack) => ack.sequence === submittedSequence)) stepCount--;
   }
 
   for (;;) {
@@ -36,11 +39,9 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
       const batch = batches[front.sequence % batches.length];
       const payload = await computePayload(session, bundle, front, batch, response.seed);
       response = await pool.sendMessage("submit", { ticket: response.ticket, payload });
-      if (response.type === "ack") {
-        stepCount--;
-        if (!computePayloadHash(payload).equals(response.payload_hash)) {
-          console.error(`sequence=${step.sequence} committed with the payload of an earlier attempt`);
-        }
+      submittedSequence = step.sequence;
+      if (response.type === "ack" && !computePayloadHash(payload).equals(response.payload_hash)) {
+        console.error(`sequence=${step.sequence} committed with the payload of an earlier attempt`);
       }
     }
 

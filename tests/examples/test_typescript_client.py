@@ -1,0 +1,123 @@
+"""Runs the TypeScript client, which shares no code with the package, against real servers."""
+
+import fcntl
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from splittune.administration.client import OperatorClient
+from splittune.emulation.local_pool import LocalPool
+from splittune.emulation.processes import ProcessGroup
+from splittune.protocol.control import SetPaused, SetRevoked
+from splittune.protocol.credentials import write_credential
+from tests.support.commands import run_json_command
+from tests.support.jobs import copy_tiny_job
+from tests.support.programs import find_program, run_program
+from tests.support.raw_devices import TIMEOUT_SECONDS
+
+CLIENT_DIRECTORY = Path(__file__).parents[2] / "examples" / "typescript-client"
+MAIN_PATH = CLIENT_DIRECTORY / "build" / "main.js"
+DEVICE_ID = "handheld-1"
+
+
+@pytest.fixture(autouse=True)
+def build_client(tmp_path_factory, worker_id):
+    """Build once per test run: `npm ci` would delete the modules of another worker's running client."""
+    base_directory = tmp_path_factory.getbasetemp()
+    run_directory = base_directory if worker_id == "master" else base_directory.parent
+    with (run_directory / "typescript-client.lock").open("a+") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        lock_file.seek(0)
+        if not lock_file.read():
+            run_program("npm", "ci", "--prefer-offline", cwd=CLIENT_DIRECTORY)
+            run_program("npm", "run", "build", cwd=CLIENT_DIRECTORY)
+            lock_file.write("built")
+
+
+def enroll_device(pool: LocalPool) -> list[str]:
+    """Return the connection arguments that both clients accept."""
+    path = pool.directory / "device.json"
+    write_credential(path, pool.secrets.issue_credential(DEVICE_ID))
+    return [f"--credential={path}", *(f"--url={url}" for url in pool.urls)]
+
+
+def run_client(*arguments: object) -> dict:
+    return json.loads(run_program("node", MAIN_PATH, *arguments))
+
+
+def test_golden_vectors():
+    output = run_program("node", "--test", "--test-reporter=tap", MAIN_PATH.with_name("golden.test.js"))
+    assert "# pass 2" in output
+
+
+def test_front_matches_python_replay_after_refusals_crashes_and_lost_log(tmp_path):
+    step_count = 60
+    notes_path = tmp_path / "notes.txt"
+    notes = [f"pallet {index} in aisle {index % 7} is damaged" for index in range(1000)]
+    notes_path.write_text("\n".join(["a note that needs several steps " * 200, *notes]))
+    job = copy_tiny_job(tmp_path / "job", pool={"min_round_seconds": 0.05, "peer_timeout_seconds": 5.0})
+    with (
+        LocalPool(job, tmp_path / "pool", thread_count=1) as pool,
+        OperatorClient(pool.urls, pool.operator_credential, TIMEOUT_SECONDS) as operator,
+        ProcessGroup() as group,
+    ):
+        pool.start_servers()
+        connection = enroll_device(pool)
+        arguments = [*connection, f"--notes={notes_path}", f"--data-directory={tmp_path / 'typescript'}"]
+        operator.execute_command(SetPaused(True))
+        command = [find_program("node"), str(MAIN_PATH), *arguments, f"--steps={step_count}"]
+        process = group.start_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        assert any(b"refused: paused" in line for line in process.stderr)
+        operator.execute_command(SetPaused(False))
+        while operator.get_version().step_count < 5:
+            assert process.poll() is None, process.stderr.read()
+            time.sleep(0.01)
+        for index in range(len(pool.servers)):
+            pool.kill_server(index)
+        pool.start_servers()
+        stdout, stderr = process.communicate()
+        assert process.returncode == 0 and b"failed on https://" in stderr, stderr
+
+        replay = run_json_command(
+            "device", *connection, "--data-directory", tmp_path / "python", "--steps", 0
+        )
+        expected = {"sequence": step_count, "front_digest": replay["front_digest"]}
+        assert json.loads(stdout) == expected
+        assert operator.get_version().step_count == step_count
+
+        (log_path,) = tmp_path.glob("typescript/*/acks.log")
+        complete_log = log_path.read_bytes()
+        for size_bytes in (len(complete_log), len(complete_log) - 17, 0):
+            log_path.write_bytes(complete_log[:size_bytes])
+            log_path.with_name("front.safetensors").write_bytes(b"corrupt")
+            assert run_client(*arguments, "--steps=0") == expected
+            assert log_path.read_bytes() == complete_log
+
+        operator.execute_command(SetRevoked([DEVICE_ID]))
+        result = subprocess.run(command, capture_output=True, text=True)
+        assert result.returncode == 1 and "error: revoked" in result.stderr
+
+
+def test_first_step_scores_like_the_python_client(tmp_path):
+    """Equal digests do not depend on the uploads, so this compares what two identical pools measure."""
+    notes_path = tmp_path / "notes.txt"
+    notes_path.write_text("Bin 4 is empty, größe 箱 <|endoftext|> recount\n")
+    job = copy_tiny_job(tmp_path / "job", pool={"precision": "float32"}, device={"max_passes_per_note": 1})
+    records = []
+    for run_device in (run_client, lambda *arguments: run_json_command("device", *arguments)):
+        with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
+            pool.start_servers()
+            data_argument = f"--data-directory={pool.directory / 'device'}"
+            run_device(*enroll_device(pool), f"--notes={notes_path}", data_argument, "--steps=1")
+            with pool.create_client() as operator:
+                records.extend(operator.read_steps(1, 1))
+        shutil.rmtree(pool.directory)
+    actual, expected = records
+    assert actual["token_count"] == expected["token_count"]
+    assert actual["loss"] == pytest.approx(expected["loss"], rel=1e-4)
+    assert actual["scalar"] == pytest.approx(expected["scalar"], rel=0.05)
+    assert actual["scalar"] != 0

@@ -1,0 +1,20 @@
+"""Finds the external programs that scripts/install-test-programs.sh installs."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+
+def find_program(name: str) -> str:
+    """Return the path of the program, or skip the test."""
+    return shutil.which(name) or pytest.skip(f"{name} is not on PATH; run `make test-programs`")
+
+
+def run_program(name: str, *arguments: object, cwd: Path | None = None, stdin: str = "") -> str:
+    """Run a program that must succeed, and return its stdout."""
+    command = [find_program(name), *map(str, arguments)]
+    result = subprocess.run(command, cwd=cwd, input=stdin, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
