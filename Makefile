@@ -3,12 +3,12 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: demo test lint install etcd
+.PHONY: demo test lint install test-programs
 
 demo: $(INSTALLED)
 	$(BIN)/splittune demo $(DEMO_ARGUMENTS)
 
-test: lint etcd
+test: lint test-programs
 	$(BIN)/pytest --numprocesses auto --dist worksteal $(PYTEST_ARGUMENTS)
 
 lint: $(INSTALLED)
@@ -23,5 +23,5 @@ $(INSTALLED): pyproject.toml
 	$(BIN)/pip install --quiet --editable '.[server,dev]'
 	touch $@
 
-etcd: $(INSTALLED)
-	@command -v etcd >/dev/null && command -v etcdctl >/dev/null || scripts/install-etcd.sh
+test-programs: $(INSTALLED)
+	scripts/install-test-programs.sh

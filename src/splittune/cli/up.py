@@ -61,7 +61,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         pool.start_servers()
         for server in pool.servers:
             print(f"{server.member_id}  {server.url}  pid {server.get_process().pid}  {server.log_path}")
-        print(f"Operator credential: {pool.secrets.operator_credential_path}")
+        print(pool.describe_dashboard())
         print("The pool is serving. Press Ctrl-C to stop it.", flush=True)
         while True:
             time.sleep(0.5)

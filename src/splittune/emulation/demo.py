@@ -70,6 +70,7 @@ def run_demo(options: DemoOptions) -> DemoResult:
             pool.create_client() as client,
         ):
             pool.start_servers()
+            _logger.info("%s", pool.describe_dashboard())
             if (step_count := client.get_version().step_count) > options.step_count:
                 raise InvalidInputError(
                     f"{directory.path} already has {step_count} acked steps, "

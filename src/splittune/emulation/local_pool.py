@@ -114,6 +114,13 @@ class LocalPool:
     def create_client(self) -> OperatorClient:
         return OperatorClient(self.urls, self.operator_credential)
 
+    def describe_dashboard(self) -> str:
+        """Return instructions for opening the dashboard. They contain no secret."""
+        return (
+            f"Dashboard: {self.urls[0]}/ (the browser warns until it trusts the pool's private CA)\n"
+            f"Sign in with the operator credential: {self.secrets.operator_credential_path.absolute()}"
+        )
+
     def add_server(self) -> int:
         """Allocate the ports and directory of a new server and return its index, without starting it."""
         index = len(self.servers)

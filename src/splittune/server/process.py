@@ -19,8 +19,10 @@ from splittune.protocol.errors import InvalidInputError
 from splittune.security.secrets import SecretsDirectory
 from splittune.server.config import ServerConfig
 from splittune.server.curves import HeldoutEvaluator
+from splittune.server.dashboard import build_dashboard_routes
 from splittune.server.device_api import DeviceApi
 from splittune.server.listener import HttpsListener
+from splittune.server.metrics import build_metrics_route
 from splittune.server.operator_api import OperatorApi
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings
@@ -89,6 +91,7 @@ def build_application(services: Services) -> web.Application:
     application = web.Application()
     application.add_routes(DeviceApi(services).build_routes())
     application.add_routes(OperatorApi(services).build_routes())
+    application.add_routes([*build_dashboard_routes(), build_metrics_route(services)])
     return application
 
 

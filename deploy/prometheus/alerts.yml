@@ -1,0 +1,82 @@
+# Every target reports the whole pool, so each rule merges the targets with `max by`.
+groups:
+  - name: splittune
+    rules:
+      - alert: SplittuneUnavailable
+        expr: max by (job) (up{job="splittune"}) unless max by (job) (splittune_serving_servers) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No target reports a serving server."
+
+      - alert: SplittuneStalled
+        expr: max by (job) (splittune_warnings{kind="stall"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Devices request steps, but none commits."
+
+      - alert: SplittuneDiverging
+        expr: max by (job) (splittune_warnings{kind="divergence"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The training or held-out loss rose well above its minimum."
+
+      - alert: SplittuneLowCopyCount
+        expr: max by (job) (splittune_copies) < 3 and max by (job) (splittune_steps_per_second) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Rounds commit with {{ $value }} copies instead of 3."
+
+      # A dead server leaves the status when its registration expires, so compare with the last hour.
+      - alert: SplittuneServerDown
+        expr: >-
+          max by (job, server) (max_over_time(splittune_server_info[1h]))
+          unless max by (job, server) (splittune_server_serving) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} is not serving."
+
+      - alert: SplittuneNoisyScalars
+        expr: max by (job) (splittune_warnings{kind="noisy_scalars"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scalars are zero or disagree with the gradient; check device.epsilon and pool.precision."
+
+      # 2 s suits the reference model. Raise it for a model with longer rounds.
+      - alert: SplittuneSlowAcks
+        expr: max by (job) (splittune_ack_seconds{statistic="p99"}) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 time from upload to ack is {{ $value | humanizeDuration }}."
+
+      - alert: SplittuneStalenessNearBound
+        expr: >-
+          max by (job) (splittune_staleness_versions{statistic="p99"})
+          > 0.8 * max by (job) (splittune_max_staleness_versions)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 staleness is {{ $value }} versions, over 80% of the bound."
+
+      - alert: SplittuneManyRefusals
+        expr: >-
+          sum by (job, cause) (max by (job, server, cause) (
+          rate(splittune_server_refusals_total{cause=~"overloaded|stale|unavailable"}[5m])))
+          > on (job) group_left 0.1 * max by (job) (splittune_steps_per_second)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "There is more than one {{ $labels.cause }} refusal per 10 acked steps."
+
+      - alert: SplittuneJobFinished
+        expr: max by (job) (splittune_job_state{state="finished"}) == 1
+        for: 1m
+        labels: {severity: info}
+        annotations:
+          summary: "The token budget is spent; export the model or extend the job."

@@ -1,0 +1,18 @@
+# Paths are relative to this file. docs/monitoring.md shows how to create ca.crt and operator.token.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: splittune
+    scheme: https
+    tls_config:
+      ca_file: ca.crt
+      server_name: pool.splittune.internal
+    authorization:
+      credentials_file: operator.token
+    static_configs:
+      # Every server reports the whole pool. One target per zone is enough.
+      - targets: ["server-0.example:8470", "server-1.example:8470", "server-2.example:8470"]

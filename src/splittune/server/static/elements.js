@@ -1,0 +1,59 @@
+/** Formats values and builds DOM elements. Strings always become text nodes. */
+
+export function formatNumber(value, fractionDigits = 0) {
+  if (value == null) return "–";
+  return value.toLocaleString("en-US", { minimumFractionDigits: fractionDigits, maximumFractionDigits: fractionDigits });
+}
+
+export function formatCompact(value) {
+  return value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+}
+
+export function formatSeconds(seconds) {
+  if (seconds < 1) return `${formatNumber(1000 * seconds)} ms`;
+  return `${Number(seconds.toPrecision(3))} s`;
+}
+
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+export function createPlaceholder(text) {
+  return createElement("p", "placeholder", text);
+}
+
+/** `figures` maps each label to a string or an element. */
+export function createFigureList(figures) {
+  const items = Object.entries(figures).map(([label, value]) =>
+    createElement("div", "", createElement("dt", "", label), createElement("dd", "", value)),
+  );
+  return createElement("dl", "", ...items);
+}
+
+/** `columns` maps each heading to a function that returns a row's cell. */
+export function createTable(rows, columns) {
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  const head = createElement("thead", "", createRow("th", Object.keys(columns)));
+  const body = createElement("tbody");
+  for (const row of rows) body.append(createRow("td", Object.values(columns).map((getCell) => getCell(row))));
+  return createElement("table", "", head, body);
+}
+
+export function createBar(fraction) {
+  const fill = createElement("div");
+  fill.style.width = `${100 * fraction}%`;
+  return createElement("div", "bar", fill);
+}
+
+export function createBarList(values, formatValue) {
+  const maximum = Math.max(...Object.values(values)) || 1;
+  const cells = Object.entries(values).flatMap(([label, value]) => [
+    createElement("span", "", label),
+    createBar(value / maximum),
+    createElement("span", "", formatValue(value)),
+  ]);
+  return createElement("div", "bars", ...cells);
+}

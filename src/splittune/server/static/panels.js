@@ -1,0 +1,183 @@
+/** Builds the content of each panel from a `PoolStatus` or a `DeviceStatus`. */
+
+import { createBoundedHistogram, createLineChart, createLogHistogram } from "./charts.js";
+import {
+  createBar,
+  createBarList,
+  createElement,
+  createFigureList,
+  createPlaceholder,
+  createTable,
+  formatCompact,
+  formatNumber,
+  formatSeconds,
+} from "./elements.js";
+
+const STATE_CLASSES = {
+  training: "healthy",
+  serving: "healthy",
+  finished: "primary",
+  unavailable: "critical",
+  unreachable: "critical",
+  revoked: "critical",
+};
+const ZERO_REFUSAL_COUNTS = { overloaded: 0, rate_limited: 0, stale: 0, unavailable: 0, paused: 0, finished: 0 };
+
+/** Maps an element id to a function of the status and the element's width that returns its children. */
+export const PANEL_BUILDERS = {
+  job: (status) => [createElement("code", "", status.job_id), createBadge(status.state)],
+  warnings: (status) => status.warnings.map(({ message }) => createElement("p", "banner warning", message)),
+  summary: buildSummary,
+  loss: buildLoss,
+  scalars: buildScalars,
+  latency: buildLatency,
+  staleness: buildStaleness,
+  requests: buildRequests,
+  servers: buildServers,
+  phases: buildPhases,
+  sites: buildSites,
+};
+
+export function buildDevice(device) {
+  const figures = createFigureList({
+    Device: device.device_id,
+    "Acked steps": formatNumber(device.acked_step_count),
+    "Recent loss": formatNumber(device.recent_loss, 3),
+    ...(device.is_revoked && { Credential: createBadge("revoked") }),
+  });
+  if (device.recent_acks.length === 0) return [figures, createPlaceholder("No acked steps have this device id")];
+  const table = createTable(device.recent_acks.toReversed(), {
+    Sequence: (ack) => formatNumber(ack.sequence),
+    "Step number": (ack) => formatNumber(ack.step_number),
+    Seed: (ack) => ack.seed,
+    Scalar: (ack) => ack.scalar.toPrecision(6),
+    "Scored version": (ack) => formatNumber(ack.scored_version),
+    Staleness: (ack) => ack.staleness,
+  });
+  return [figures, table];
+}
+
+function buildSummary(status) {
+  const createTile = (label, value, caption, ...extras) => {
+    const heading = [createElement("small", "", label), createElement("strong", "", value)];
+    return createElement("section", "", ...heading, ...extras, createElement("p", "caption", caption));
+  };
+  const progress = status.token_count / status.token_budget;
+  const pinned = status.pinned_checkpoint ? `, pinned ${formatNumber(status.pinned_checkpoint.version)}` : "";
+  const tokens = `${formatCompact(status.token_count)} of ${formatCompact(status.token_budget)} tokens`;
+  const rates = `${formatNumber(status.tokens_per_second)} tokens/s, ${formatCompact(status.rounds_per_second)} rounds/s`;
+  const copies = `${status.copy_count} ${status.copy_count === 1 ? "copy" : "copies"} of the last round`;
+  return [
+    createTile("Token budget", `${formatNumber(100 * progress, 1)}%`, tokens, createBar(progress)),
+    createTile("Steps/s", formatNumber(status.recent.steps_per_second, 1), rates),
+    createTile("Committed steps", formatNumber(status.step_count), `version ${formatNumber(status.version)}${pinned}`),
+    createTile("Devices", formatNumber(status.device_count), `${formatNumber(status.revoked_device_count)} revoked`),
+    createTile("Servers serving", `${status.serving_server_count} of ${status.servers.length}`, copies),
+  ];
+}
+
+function buildLoss({ health }, width) {
+  const getPoints = (curve) => curve.map((point) => [point.step_number, point.loss]);
+  return [
+    createFigureList({
+      Training: createElement("span", "primary", formatNumber(health.loss, 3)),
+      "Held-out": createElement("span", "warning", formatNumber(health.heldout_loss, 3)),
+    }),
+    createLineChart(width, [
+      { className: "primary", points: getPoints(health.loss_curve) },
+      { className: "warning", points: getPoints(health.heldout_curve) },
+    ]),
+  ];
+}
+
+function buildScalars({ health, warnings }, width) {
+  const className = warnings.some(({ kind }) => kind === "noisy_scalars") ? "critical" : "primary";
+  const points = health.loss_curve.map((point) => [point.step_number, point.scalar_rms]);
+  return [
+    createFigureList({
+      RMS: createElement("span", className, formatNumber(health.scalar_rms, 3)),
+      "Agreement with the gradient (1 is exact)": formatNumber(health.scalar_agreement, 3),
+    }),
+    createLineChart(width, [{ className, points }]),
+  ];
+}
+
+function buildLatency({ recent }, width) {
+  return [
+    createQuantileList(recent.ack_seconds, formatSeconds),
+    createLogHistogram(width, recent.ack_seconds, formatSeconds),
+  ];
+}
+
+function buildStaleness({ recent, max_staleness_versions: bound }, width) {
+  const steps = formatStatistic(recent.staleness_steps, "p99");
+  const duration = formatStatistic(recent.staleness_seconds, "p99", formatSeconds);
+  return [
+    createQuantileList(recent.staleness_versions, formatNumber, { bound }),
+    createBoundedHistogram(width, recent.staleness_versions, bound),
+    createElement("p", "caption", `p99 in steps: ${steps}; p99 in time: ${duration}`),
+  ];
+}
+
+function buildRequests({ counters }) {
+  const formatSum = (counts) => formatNumber(Object.values(counts).reduce((sum, count) => sum + count, 0));
+  const rejections = Object.entries(counters.rejection_counts).map(([cause, count]) => `${cause} ${formatNumber(count)}`);
+  return [
+    createFigureList({
+      Refusals: formatSum(counters.refusal_counts),
+      "Duplicates absorbed": formatNumber(counters.duplicate_count),
+    }),
+    createBarList({ ...ZERO_REFUSAL_COUNTS, ...counters.refusal_counts }, formatNumber),
+    createElement("p", "caption", `Rejections: ${rejections.join(", ") || "none"}`),
+  ];
+}
+
+function buildServers({ servers }) {
+  const table = createTable(servers, {
+    Server: ({ member_id, is_coordinator }) =>
+      createElement("span", "", member_id, createElement("small", "", is_coordinator ? " coordinator" : "")),
+    Zone: ({ zone }) => zone || "–",
+    State: ({ state }) => createBadge(state),
+    Version: ({ figures }) => formatNumber(figures?.version),
+    Copies: ({ figures }) => formatNumber(figures?.copy_count),
+    "Steps/s": ({ figures }) => formatNumber(figures?.steps_per_second, 1),
+    Queue: ({ figures }) => formatNumber(figures?.queued_step_count),
+    Connections: ({ figures }) => formatNumber(figures?.connection_count),
+    "Memory (MB)": ({ figures }) => formatNumber(figures && figures.resident_bytes / 1e6),
+  });
+  return [table];
+}
+
+function buildPhases({ phase_seconds: phases }) {
+  return [Object.keys(phases).length ? createBarList(phases, formatSeconds) : createPlaceholder("No recent rounds")];
+}
+
+function buildSites({ sites }) {
+  if (sites.length === 0) return [createPlaceholder("No steps since the servers started")];
+  const table = createTable(sites, {
+    Site: ({ site }) => site || "(no site)",
+    "Limit (steps/s)": ({ limit_steps_per_second: limit }) => (limit === 0 ? createBadge("paused") : (limit ?? "–")),
+    "Steps/s": ({ recent }) => formatNumber(recent.steps_per_second, 1),
+    Acked: (site) => formatNumber(site.acked_step_count),
+    Refused: (site) => formatNumber(site.refusal_count),
+    Loss: (site) => formatNumber(site.recent_loss, 3),
+    "Ack p50": ({ recent }) => formatStatistic(recent.ack_seconds, "p50", formatSeconds),
+    "Ack p99": ({ recent }) => formatStatistic(recent.ack_seconds, "p99", formatSeconds),
+    "Staleness p99": ({ recent }) => formatStatistic(recent.staleness_versions, "p99"),
+    "Staleness max": ({ recent }) => formatStatistic(recent.staleness_versions, "max"),
+  });
+  return [table];
+}
+
+function createBadge(state) {
+  return createElement("span", `badge ${STATE_CLASSES[state] ?? "warning"}`, state);
+}
+
+function createQuantileList(distribution, formatValue, otherFigures = {}) {
+  const entries = ["p50", "p90", "p99", "max"].map((name) => [name, formatStatistic(distribution, name, formatValue)]);
+  return createFigureList({ ...Object.fromEntries(entries), ...otherFigures });
+}
+
+function formatStatistic(distribution, name, formatValue = formatNumber) {
+  return distribution.count ? formatValue(distribution[name]) : "–";
+}
