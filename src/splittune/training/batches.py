@@ -19,6 +19,9 @@ from splittune.protocol.messages import StepPayload
 _MIN_MEAN_TOKEN_COUNT = 48  # Below this, reading the weights takes longer than multiplying by them.
 _MAX_MEAN_TOKEN_COUNT = 192  # Above this, a product's operands no longer fit the L2 cache.
 _PARALLEL_MICROBATCH_COUNT = 8
+# A stage's gradients wait for its slowest microbatch, so a round with few microbatches uses shorter ones.
+_SHORT_TOKEN_COUNT = 96
+_MAX_SHORT_MICROBATCH_COUNT = 48
 
 
 def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture) -> Tokens:
@@ -65,7 +68,9 @@ def partition_notes(note_lengths: npt.NDArray[np.uint16], max_chunk_token_count:
     token_starts = np.concatenate([[0], note_lengths.cumsum(dtype=np.int64)])
     token_count = int(token_starts[-1])
     chunk_count = math.ceil(token_count / max_chunk_token_count)
-    count = round_up(math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT), _PARALLEL_MICROBATCH_COUNT * chunk_count)
+    count = min(math.ceil(token_count / _SHORT_TOKEN_COUNT), _MAX_SHORT_MICROBATCH_COUNT)
+    count = max(count, math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT))
+    count = round_up(count, _PARALLEL_MICROBATCH_COUNT * chunk_count)
     count = min(count, round_up(math.ceil(token_count / _MIN_MEAN_TOKEN_COUNT), chunk_count))
     note_centers = token_starts[:-1] + note_lengths / 2
     boundaries = np.searchsorted(note_centers, np.linspace(0, token_count, count + 1))
