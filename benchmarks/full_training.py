@@ -1,9 +1,10 @@
 """Measure full training's accuracy on a token budget too large for `splittune compare` on one machine.
 
-Start it with torchrun, one process per machine. Rank 0 prints the held-out score as JSON.
+Start it with torchrun, one process per two cores. Rank 0 prints the held-out score as JSON.
 """
 
 import argparse
+import os
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -25,7 +26,9 @@ class DataParallelTraining(FullTraining):
     """Every rank draws the same batch and computes a share of its gradient."""
 
     def compute_gradients(self, segments: Sequence[TokenIds], loss_scale: float) -> None:
-        super().compute_gradients(segments[distributed.get_rank() :: distributed.get_world_size()], loss_scale)
+        super().compute_gradients(
+            segments[distributed.get_rank() :: distributed.get_world_size()], loss_scale
+        )
         weights = list(self.weights.values())
         gradients = [torch.zeros_like(weight) if weight.grad is None else weight.grad for weight in weights]
         total = torch.cat([gradient.flatten().bfloat16() for gradient in gradients])
@@ -42,7 +45,7 @@ def main() -> None:
     parser.add_argument("--full-settings", type=parse_full_settings, required=True)
     arguments = parser.parse_args()
 
-    torch.set_num_threads(count_usable_cores())
+    torch.set_num_threads(max(1, count_usable_cores() // int(os.environ["LOCAL_WORLD_SIZE"])))
     job, token_budget = JobDirectory(arguments.job_directory), arguments.token_budget
     scorer = NoteScorer.from_job(job, [note.text for note in read_corpus(arguments.heldout)])
     texts = [note.text for note in read_corpus(arguments.train)]

@@ -109,3 +109,22 @@ def test_adam_matches_pytorch(shape, kind):
     assert compute_relative_error(update, weight.numpy()) < 1e-5
     assert compute_relative_error(state, moments["exp_avg"]) < 1 / 256
     assert compute_relative_error(state[len(state) // 2 :], moments["exp_avg_sq"]) < 1 / 256
+
+
+@pytest.mark.parametrize("flushes_denormals", [False, True])
+def test_update_is_bounded_when_the_squares_of_one_block_underflow(flushes_denormals):
+    """The head's rows of tokens that never occur have vanishing gradients late in a job."""
+    shape = (2 * SETTINGS.muon_block_rows, 512)
+    torch.set_flush_denormal(flushes_denormals)
+    try:
+        for exponent in np.arange(-25, -8, 0.25):
+            gradient = np.ones(shape, np.float32)
+            gradient[: SETTINGS.muon_block_rows] = 10**exponent
+
+            update, _ = compute_update(
+                TileKind.HEAD, shape, [encode_values(gradient, FLOAT32)], b"", PROGRESS, SETTINGS
+            )
+
+            assert np.abs(decode_values(update, shape)).max() < 0.01, exponent
+    finally:
+        torch.set_flush_denormal(False)

@@ -1,6 +1,9 @@
 """The read-only part of a device: a bundle's graph, embedding and tokenizer."""
 
+import json
+import mmap
 import os
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -9,8 +12,10 @@ import numpy.typing as npt
 from splittune.notes.packer import NoteTokenizer, PackedStep
 from splittune.protocol import bundle
 from splittune.protocol.messages import StepPayload
-from splittune.replay.directions import generate_signs
+from splittune.replay.directions import Float32Array, generate_signs
 from splittune.replay.front import Front
+
+_SEED_COUNT = 2**53
 
 
 class FrontRuntime:
@@ -40,9 +45,15 @@ class FrontRuntime:
         )
 
     def compute_payload(self, front: Front, step: PackedStep, seed: int) -> StepPayload:
-        """Run step through front at +epsilon and -epsilon along the direction of seed."""
+        """Run step through front at +epsilon and -epsilon along the direction of seed.
+
+        Some seeds select the base front instead; see `DeviceSettings.base_front_fraction`.
+        """
+        settings = self.manifest.device
+        uses_base_front = front.step_count > 0 and seed >= (1 - settings.base_front_fraction) * _SEED_COUNT
+        weights = _map_weights(self.base_weights_path) if uses_base_front else front.weights
         positions = np.concatenate([np.arange(length) for length in step.note_lengths.tolist()])
-        plus, minus = self._run_graph(front, step.input_ids, positions, seed, self.manifest.device.epsilon)
+        plus, minus = self._run_graph(weights, step.input_ids, positions, seed, settings.epsilon)
         return StepPayload(
             note_lengths=step.note_lengths.astype("<u2").tobytes(),
             labels=step.labels.astype("<i4").tobytes(),
@@ -52,12 +63,14 @@ class FrontRuntime:
 
     def compute_activations(self, front: Front, input_ids: list[int]) -> npt.NDArray[np.float16]:
         """Return the unperturbed activations [token_count, hidden_size] of one note."""
-        passes = self._run_graph(front, np.array(input_ids), np.arange(len(input_ids)), seed=0, epsilon=0.0)
+        passes = self._run_graph(
+            front.weights, np.array(input_ids), np.arange(len(input_ids)), seed=0, epsilon=0.0
+        )
         return passes[0, ...]
 
     def _run_graph(
         self,
-        front: Front,
+        weights: Mapping[str, Float32Array],
         input_ids: npt.NDArray[np.integer],
         positions: npt.NDArray[np.integer],
         seed: int,
@@ -68,8 +81,24 @@ class FrontRuntime:
             bundle.POSITIONS_INPUT_NAME: positions.astype(np.int64),
             bundle.SIGNS_INPUT_NAME: generate_signs(seed, self._sign_count),
             bundle.EPSILON_INPUT_NAME: np.array([epsilon], np.float32),
-            **front.weights,
+            **weights,
         }
         (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs)
         with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
             return np.asarray(passes, "<f2")  # [2, token_count, hidden_size]
+
+
+def _map_weights(path: Path) -> dict[str, Float32Array]:
+    """Return views of a float32 safetensors file that a `Front` has loaded, and thereby validated.
+
+    The safetensors library would copy them. Mapped pages are evictable, and shared between processes.
+    """
+    with path.open("rb") as file:
+        content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    data_offset = 8 + int.from_bytes(content[:8], "little")
+    data = content[data_offset:]
+    return {
+        name: np.frombuffer(data[slice(*entry["data_offsets"])], "<f4").reshape(entry["shape"])
+        for name, entry in json.loads(bytes(content[8:data_offset])).items()
+        if name != "__metadata__"
+    }

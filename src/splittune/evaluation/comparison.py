@@ -65,7 +65,7 @@ def list_full_candidates(token_budget: int) -> tuple[FullTrainingSettings, ...]:
     return tuple(
         FullTrainingSettings(optimizer, learning_rate, max(32, round(batch_tokens * scale)))
         for optimizer, batch_tokens, learning_rates in (
-            (MatrixOptimizer.MUON, 1024, (2.5e-4, 5e-4, 1e-3)),
+            (MatrixOptimizer.MUON, 1024, (3.5e-4, 7e-4, 1.4e-3)),
             (MatrixOptimizer.MUON, 2048, (5e-4, 1e-3, 2e-3)),
             (MatrixOptimizer.ADAMW, 512, (1.5e-4, 3e-4)),
         )

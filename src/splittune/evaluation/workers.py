@@ -18,6 +18,12 @@ _logger = logging.getLogger(__name__)
 
 _WORKER_BASE_BYTES = 2 * 2**30
 _WORKER_WEIGHT_COPY_COUNT = 8  # Weights, gradients and optimizer state, in units of the back's size.
+# NumPy uses one thread, and glibc reuses freed tensors instead of faulting in new pages.
+_WORKER_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(2**25),
+    "MALLOC_TRIM_THRESHOLD_": str(2**30),
+}
 
 
 def execute_runs(runs: Sequence[Run], core_count: int) -> list[RunResult]:
@@ -28,7 +34,7 @@ def execute_runs(runs: Sequence[Run], core_count: int) -> list[RunResult]:
         _WORKER_BASE_BYTES + _WORKER_WEIGHT_COPY_COUNT * runs[0].job.back_weights_path.stat().st_size
     )
     worker_count = max(1, min(len(runs), core_count, psutil.virtual_memory().available // worker_bytes))
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Workers read it when they import NumPy.
+    os.environ.update(_WORKER_ENVIRONMENT)
     context = multiprocessing.get_context("spawn")
     exit_receiver, exit_sender = context.Pipe(duplex=False)
     with ProcessPoolExecutor(worker_count, context, _initialize_worker, (exit_receiver,)) as executor:

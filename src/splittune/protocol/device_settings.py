@@ -22,6 +22,9 @@ class DeviceSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     decay_start_steps: int = 2560
     # After this many steps, the update size and the weight decay stay constant, so a front keeps adapting.
     decay_end_steps: int = 32768
+    # Fraction of steps that run on the base front. Without them the back learns to identify each device by
+    # its front, and serves a newly enrolled device badly (journal/0028).
+    base_front_fraction: float = 0.125
     # Number of recent steps over which the scalar's mean square is averaged.
     scalar_window_steps: int = 100
     # Token counts of steps are log-normal with this mean and sigma, and at most max_step_tokens.
@@ -37,6 +40,7 @@ class DeviceSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
             "step_ratio": (0, 10),
             "decay_start_steps": (1, _MAX_STEP_COUNT),
             "decay_end_steps": (self.decay_start_steps, _MAX_STEP_COUNT),
+            "base_front_fraction": (0, 1),
             "scalar_window_steps": (1, math.inf),
             "max_step_tokens": (1, _MAX_NOTE_LENGTH),
             "mean_step_tokens": (1, self.max_step_tokens),

@@ -25,25 +25,31 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     # A round admits about token_budget / min_round_count tokens at most.
     min_round_count: int = 128
 
-    # Peak root mean square of a block matrix's update in a round of reference_round_tokens tokens.
-    learning_rate: float = 5e-4
-    reference_round_tokens: int = 4096
-    head_learning_rate: float = 2e-4
+    # Peak learning rates. For block matrices and the head, each is about the root mean square of an update.
+    learning_rate: float = 6e-4
+    head_learning_rate: float = 3e-4
     vector_learning_rate: float = 2e-3
+    # The smallest round that gets the peak rates at a budget of 1M tokens; see `training.schedule`.
+    reference_round_tokens: int = 8192
     # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
     # saturates, which makes the loss jagged and the scalars noisy (journal/0012).
     key_learning_rate_fraction: float = 0.05
     warmup_fraction: float = 0.05
     final_learning_rate_fraction: float = 0.02
 
+    # For block matrices and the head. AdamW takes less CPU time but loses 1 point or more; use it only to
+    # reproduce that comparison (journal/0025).
     matrix_optimizer: MatrixOptimizer = MatrixOptimizer.MUON
-    momentum: float = 0.9
+    momentum: float = 0.9  # Of the head, and of every tile that uses AdamW.
+    # Of Muon on block matrices. 0 leaves them without state, which saves 43% of the log's bytes. It loses up
+    # to 2.5 points in small rounds; use it if disks limit a pool whose rounds are always large (journal/0025).
     matrix_momentum: float = 0.85
     muon_iteration_count: int = 5
     # Muon orthogonalizes each group of this many rows of a tile separately; its cost is proportional.
     muon_block_rows: int = 128
 
-    gradient_encoding: TensorEncoding = TensorEncoding.BFLOAT16
+    # int8 halves the bytes of bfloat16 at no measured cost in accuracy (journal/0026).
+    gradient_encoding: TensorEncoding = TensorEncoding.INT8
     update_encoding: TensorEncoding = TensorEncoding.INT8
     state_encoding: TensorEncoding = TensorEncoding.INT8
 

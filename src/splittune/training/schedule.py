@@ -16,5 +16,8 @@ def compute_decay_factor(trained_fraction: float, settings: TrainingSettings) ->
 def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSettings) -> float:
     """Return the multiplier of the configured learning rates for one round."""
     trained_fraction = (progress.trained_token_count + progress.round_token_count / 2) / progress.token_budget
-    size_factor = min(math.sqrt(progress.round_token_count / settings.reference_round_tokens), 1.0)
+    # The useful round size grows with the square root of the budget. Muon's update has the same size for
+    # any gradient, so a smaller round, whose gradient is noisier, needs a lower rate (journal/0027).
+    reference_tokens = settings.reference_round_tokens * math.sqrt(progress.token_budget / 1_000_000)
+    size_factor = math.sqrt(min(progress.round_token_count / reference_tokens, 1))
     return compute_decay_factor(trained_fraction, settings) * size_factor

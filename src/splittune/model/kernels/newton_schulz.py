@@ -34,11 +34,13 @@ from splittune.model.kernels.vectors import (
 
 # Indexes of the temporary matrices in the workspace.
 _ITERATE, _TRANSPOSED, _GRAM, _POLYNOMIAL, _LEFT, _RIGHT, _TEMPORARY_COUNT = range(7)
+# Exceeds the norm of any block whose squares underflow. The iteration diverges if a norm is underestimated.
+_MIN_NORM = 1e-12
 
 
 @compile_inline
 def compute_inverse_norm(matrix: Matrix) -> float:
-    return 1 / (math.sqrt(compute_squared_norm(matrix)) + 1e-20)
+    return 1 / (math.sqrt(compute_squared_norm(matrix)) + _MIN_NORM)
 
 
 @compile_inline

@@ -1,0 +1,43 @@
+import pytest
+
+from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.ports import RoundProgress
+from splittune.protocol.training_settings import TrainingSettings
+from splittune.training.schedule import compute_learning_rate_factor
+
+SETTINGS = TrainingSettings(
+    reference_round_tokens=400, warmup_fraction=0.1, final_learning_rate_fraction=0.02
+)
+
+
+@pytest.mark.parametrize(
+    ("round_token_count", "trained_fraction", "token_budget", "expected"),
+    [
+        (400, 0.05, 10**6, 0.5),
+        (400, 0.1, 10**6, 1),
+        (400, 0.55, 10**6, 0.5),
+        (400, 1.01, 10**6, 0.02),
+        (100, 0.1, 10**6, 0.5),
+        (4000, 0.1, 10**6, 1),
+        (400, 0.1, 16 * 10**6, 0.5),
+    ],
+)
+def test_factor_follows_progress_round_size_and_budget(
+    round_token_count, trained_fraction, token_budget, expected
+):
+    progress = RoundProgress(
+        round_token_count=round_token_count,
+        trained_token_count=round(trained_fraction * token_budget) - round_token_count // 2,
+        token_budget=token_budget,
+        update_count=1,
+    )
+
+    assert compute_learning_rate_factor(progress, SETTINGS) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("token_budget", 0), ("learning_rate", float("nan")), ("matrix_momentum", 1)]
+)
+def test_invalid_setting_is_named(name, value):
+    with pytest.raises(InvalidInputError, match=f"training.{name}={value}"):
+        TrainingSettings(**{name: value})
