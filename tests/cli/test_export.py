@@ -10,9 +10,12 @@ import transformers
 from splittune.administration.client import OperatorClient
 from splittune.cli.main import main
 from splittune.device import Device
+from splittune.device.client import RejectedError
 from splittune.emulation.local_pool import LocalPool
 from splittune.model.families import convert_to_canonical
 from splittune.model.job_weights import load_base_weights
+from splittune.protocol.access import read_access_rules
+from splittune.protocol.control import SetRevoked, SetSiteLimit
 from splittune.protocol.job import JobDirectory
 from splittune.replay.front import replay_front
 from tests.support.jobs import copy_tiny_job
@@ -102,6 +105,8 @@ def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
     client.pin_checkpoint()
     pinned_back = safetensors.torch.load(client.download_checkpoint().safetensors)
     assert device.train(4) == 4  # The training to undo.
+    client.execute_command(SetRevoked(["stolen"]))
+    client.execute_command(SetSiteLimit("north", 0.0))
 
     assert run_export(previous_job, pool, tmp_path / "model", "--pinned") == 0
     command = ["prepare", f"--model={tmp_path / 'model'}", f"--job-directory={job.path}"]
@@ -114,8 +119,25 @@ def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
     assert checkpoint.step_count == 0
     pinned_back["head.weight"] -= pinned_back["head.weight"].mean(0)
     torch.testing.assert_close(safetensors.torch.load(checkpoint.safetensors), pinned_back, atol=0, rtol=0)
+    assert client.get_access_rules().site_steps_per_second == {"north": 0.0}
+    stolen = Device(pool.urls, pool.secrets.issue_credential("stolen"), tmp_path / "stolen", SAMPLE_NOTES)
+    with stolen, pytest.raises(RejectedError, match="revoked"):
+        stolen.train(1)
     assert device.train(2) == 2
     assert (device.job_id, device.step_count) == (job.load_settings().job_id, 2)
     assert device.compute_digest() == replay_acks(job, client.read_device_acks(DEVICE_ID)).compute_digest()
     assert run_export(previous_job, pool, tmp_path / "mismatch") != 0
     assert f"the pool runs job_id={device.job_id}" in capsys.readouterr().err
+
+
+def test_successor_job_from_another_model_needs_the_revocations_of_the_pool(tmp_path, pool, client, capsys):
+    assert run_export(pool.job, pool, tmp_path / "model") == 0
+    (tmp_path / "model" / "access.json").unlink()
+    client.execute_command(SetRevoked(["stolen"]))
+    command = ["prepare", f"--model={tmp_path / 'model'}", f"--job-directory={tmp_path / 'successor'}"]
+    command.append(f"--previous-job-directory={pool.job.path}")
+
+    assert main(command) == 1
+    assert "does not have the revocations" in capsys.readouterr().err
+    assert main([*command, f"--previous-url={pool.urls[0]}"]) == 0
+    assert read_access_rules(tmp_path / "successor").revoked_device_ids == {"stolen"}

@@ -14,6 +14,7 @@ from splittune.preparation import prepare
 from splittune.preparation.device_cost import estimate_device_cost
 from splittune.preparation.export import write_model
 from splittune.preparation.prepare import PrepareOptions, prepare_job
+from splittune.protocol.access import AccessRules
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.job import JobDirectory
 from splittune.replay.front import replay_front
@@ -115,7 +116,10 @@ def test_successor_inherits_settings_and_credentials_under_a_new_id(tmp_path, mo
     )
     credential = SecretsDirectory(first.secrets_directory).issue_credential("device-1")
     options = PrepareOptions(
-        model=model_directory, previous_job=first, overrides={"training": {"token_budget": 9}}
+        model=model_directory,
+        previous_job=first,
+        access_rules=AccessRules(source_job_id=first.load_settings().job_id),
+        overrides={"training": {"token_budget": 9}},
     )
 
     second = prepare_job(options, tmp_path / "b")

@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 import msgspec
 import numpy as np
 
+from splittune.protocol.access import AccessRules
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection, UntrustedServerError
 from splittune.protocol.control import Command, PinnedCheckpoint
 from splittune.protocol.credentials import Credential
@@ -126,6 +127,9 @@ class OperatorClient:
 
     def get_device_status(self, device_id: str) -> DeviceStatus:
         return self._request_json("GET", f"/device?{urlencode({'device_id': device_id})}", DeviceStatus)
+
+    def get_access_rules(self) -> AccessRules:
+        return self._request_json("GET", "/access-rules", AccessRules)
 
     def execute_command(self, command: Command) -> PoolVersion:
         """Commit command and return a version in which it is in effect."""

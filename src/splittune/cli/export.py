@@ -1,6 +1,7 @@
 """Save a running pool's model as a directory that Transformers loads."""
 
 import argparse
+import tempfile
 from pathlib import Path
 
 from splittune.cli._operator import print_result
@@ -18,37 +19,48 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from safetensors.numpy import load
+    from safetensors import safe_open
+    from safetensors.torch import load_file
 
     from splittune.administration.client import OperatorClient
+    from splittune.administration.downloads import download_file
     from splittune.preparation.export import write_model
-    from splittune.preparation.staging import check_directory_is_empty
+    from splittune.preparation.staging import STAGING_PREFIX, check_directory_is_empty
     from splittune.protocol.credentials import read_credential
     from splittune.protocol.job import JobDirectory
+    from splittune.protocol.operator import decode_checkpoint_metadata
     from splittune.replay.front import replay_front
     from splittune.security.secrets import SecretsDirectory
 
     job = JobDirectory(arguments.job_directory)
     settings = job.load_settings()
     # Writing a checkpoint takes longer on a larger model, as does a round.
-    job_id, timeout_seconds = settings.job_id, 3 * settings.pool.get_request_timeout_seconds()
+    timeout_seconds = 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", arguments.output_directory)
     credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
-    with OperatorClient(arguments.url, read_credential(credential_path), timeout_seconds) as client:
-        checkpoint = client.download_checkpoint(is_pinned=arguments.pinned)
+    credential = read_credential(credential_path)
+    # The system's temporary directory may be in memory, and the checkpoint is as large as the model.
+    output_directory = arguments.output_directory.resolve()
+    existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
+    with (
+        OperatorClient(arguments.url, credential, timeout_seconds) as client,
+        tempfile.NamedTemporaryFile(prefix=STAGING_PREFIX, dir=existing_directory) as file,
+    ):
+        access_rules = client.get_access_rules()
+        request_path = "/checkpoint/pinned" if arguments.pinned else "/checkpoint"
+        download_file(arguments.url, credential, request_path, Path(file.name), timeout_seconds)
+        with safe_open(file.name, framework="pt") as tensors:
+            checkpoint = decode_checkpoint_metadata(tensors.metadata())
+        back_weights = load_file(file.name)  # The memory mapping outlives the file's name.
         acks = [] if arguments.device_id is None else client.read_device_acks(arguments.device_id)
-    # A successor job accepts the same credential and has tensors of the same shapes.
-    if checkpoint.job_id != job_id:
-        raise InvalidInputError(
-            f"the pool runs job_id={checkpoint.job_id}, but {job.path} has job_id={job_id}"
-        )
+    job.check_job_id(checkpoint.job_id)
     if arguments.device_id is not None and not acks:
         raise InvalidInputError(f"device_id={arguments.device_id!r} has no acked step in this job")
 
     # Later steps are excluded, so that the front and the back are from the same version.
     steps = [(ack.seed, ack.scalar) for ack in acks if ack.step_number <= checkpoint.step_count]
     front = replay_front(job.bundle_directory, steps)
-    write_model(job, load(checkpoint.safetensors), arguments.output_directory, front.weights)
+    write_model(job, back_weights, output_directory, front.weights, access_rules)
 
     summary = {
         "version": checkpoint.version,

@@ -11,6 +11,7 @@ from splittune.cli._values import parse_count
 from splittune.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from splittune.protocol.access import AccessRules
     from splittune.protocol.job import JobDirectory
 
 _SIZE_UNITS = {"mb": 10**6, "gb": 10**9, "mib": 2**20, "gib": 2**30}
@@ -55,7 +56,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--previous-job-directory",
         type=Path,
-        help="reuse this job's settings and secrets, so that its devices need not enroll again",
+        help="reuse this job's settings, secrets, revocations and site limits; devices need not enroll again",
+    )
+    parser.add_argument(
+        "--previous-url",
+        action="append",
+        metavar="URL",
+        help="read the revocations and site limits from this server, not from the exported --model",
     )
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
 
@@ -68,6 +75,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise InvalidInputError("--text has no effect without --vocabulary-size")
     texts = [note.text for path in arguments.text or () for note in read_notes(path)]
     overrides = _collect_overrides(arguments)
+    access_rules = _download_access_rules(arguments) if arguments.previous_url else None
 
     from splittune.preparation.prepare import PrepareOptions, prepare_job
 
@@ -77,11 +85,25 @@ def run_command(arguments: argparse.Namespace) -> int:
         vocabulary_size=arguments.vocabulary_size,
         texts=texts,
         overrides=overrides,
+        access_rules=access_rules,
         device_memory_bytes=arguments.device_memory,
         previous_job=arguments.previous_job_directory and JobDirectory(arguments.previous_job_directory),
     )
     _print_summary(prepare_job(options, arguments.job_directory), as_json=arguments.json)
     return 0
+
+
+def _download_access_rules(arguments: argparse.Namespace) -> "AccessRules":
+    from splittune.administration.client import OperatorClient
+    from splittune.protocol.credentials import read_credential
+    from splittune.protocol.job import JobDirectory
+    from splittune.security.secrets import SecretsDirectory
+
+    if arguments.previous_job_directory is None:
+        raise InvalidInputError("--previous-url has no effect without --previous-job-directory")
+    secrets = SecretsDirectory(JobDirectory(arguments.previous_job_directory).secrets_directory)
+    with OperatorClient(arguments.previous_url, read_credential(secrets.operator_credential_path)) as client:
+        return client.get_access_rules()
 
 
 def _parse_size_bytes(text: str) -> int:

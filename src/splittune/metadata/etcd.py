@@ -56,7 +56,7 @@ def _is_valid_url(text: str, schemes: tuple[str, ...]) -> bool:
         return False
 
 
-def _create_tls_context(settings: EtcdSettings) -> ssl.SSLContext:
+def create_tls_context(settings: EtcdSettings) -> ssl.SSLContext:
     path = settings.ca_certificate_path
     try:
         context = ssl.create_default_context(cafile=path)
@@ -100,7 +100,7 @@ class EtcdMetadataStore:
         # In order of preference: a failure moves an endpoint to the end, a success to the start.
         self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
         self._revision = 0
-        connector = aiohttp.TCPConnector(ssl=_create_tls_context(settings))
+        connector = aiohttp.TCPConnector(ssl=create_tls_context(settings))
         timeout = aiohttp.ClientTimeout(connect=settings.timeout_seconds / len(self._endpoints))
         self._session = aiohttp.ClientSession(connector=connector, timeout=timeout, headers=_REQUEST_HEADERS)
         self._compaction_task = asyncio.create_task(self._compact_periodically())

@@ -14,6 +14,7 @@ from splittune.model.families import convert_from_canonical
 from splittune.model.job_weights import load_front_weights
 from splittune.preparation.source_model import load_config
 from splittune.preparation.staging import stage_directory
+from splittune.protocol.access import AccessRules, write_access_rules
 from splittune.protocol.architecture import WeightShapes
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.job import JobDirectory
@@ -26,10 +27,12 @@ def write_model(
     back_weights: NamedArrays,
     output_directory: Path,
     front_weights: NamedArrays | None = None,
+    access_rules: AccessRules | None = None,
 ) -> None:
     """Write the unsplit model and its tokenizer, replacing files of the same names in output_directory.
 
-    front_weights holds the blocks of one device's front; None selects the base front.
+    front_weights holds the blocks of one device's front; None selects the base front. A successor job
+    that is prepared from the model inherits access_rules.
     """
     settings = job.load_settings()
     architecture = settings.architecture
@@ -47,6 +50,8 @@ def write_model(
     with stage_directory(output_directory, transformers.CONFIG_NAME) as staging_directory:
         shutil.copytree(job.huggingface_directory, staging_directory, dirs_exist_ok=True)
         model.save_pretrained(staging_directory)
+        if access_rules is not None:
+            write_access_rules(staging_directory, access_rules)
 
 
 def _convert_arrays(parameter: str, arrays: NamedArrays, expected_shapes: WeightShapes) -> dict[str, Tensor]:

@@ -17,7 +17,9 @@ from splittune.preparation.front_graph import export_front_graph
 from splittune.preparation.settings_files import write_settings
 from splittune.preparation.staging import check_directory_is_empty, stage_directory
 from splittune.protocol import bundle
+from splittune.protocol.access import AccessRules, read_access_rules, write_access_rules
 from splittune.protocol.architecture import Architecture
+from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.job import JobDirectory, JobSettings, TunableSettings, apply_overrides, validate_split
 from splittune.protocol.pool_settings import PoolSettings
 from splittune.replay.step_rule import COEFFICIENT_QUANTUM
@@ -37,12 +39,15 @@ class PrepareOptions:
     device_memory_bytes: int | None = None
     # The new job starts from this job's settings and copies its secrets, so credentials stay valid.
     previous_job: JobDirectory | None = None
+    # The revocations and site limits of previous_job. None selects those that `export` saved with model.
+    access_rules: AccessRules | None = None
 
 
 def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     """Create a job in job_directory, which must be absent or empty. A failure leaves no file in it."""
     check_directory_is_empty("job_directory", job_directory)
     previous = None if options.previous_job is None else options.previous_job.load_settings()
+    access_rules = AccessRules() if previous is None else _select_access_rules(options, previous.job_id)
     default_cut_layer = DEFAULT_CUT_LAYER if previous is None else previous.cut_layer
     cut_layer = default_cut_layer if options.cut_layer is None else options.cut_layer
 
@@ -70,6 +75,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             create_secrets(staged.secrets_directory)
         else:
             shutil.copytree(options.previous_job.secrets_directory, staged.secrets_directory)
+        write_access_rules(staging_directory, access_rules)
         config.save_pretrained(staged.huggingface_directory)
         source.save_pretrained(staged.huggingface_directory)
         staged.bundle_directory.mkdir()
@@ -89,6 +95,18 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
         )
         write_settings(staged, settings)
     return job
+
+
+def _select_access_rules(options: PrepareOptions, previous_job_id: str) -> AccessRules:
+    """Reusing a job's secrets without its revocations would make revoked credentials valid again."""
+    rules = options.access_rules or read_access_rules(Path(options.model))
+    if rules.source_job_id != previous_job_id:
+        source = "the pool" if options.access_rules else f"model={options.model}"
+        raise InvalidInputError(
+            f"{source} does not have the revocations of job_id={previous_job_id}; use a model exported "
+            "from that job, or pass --previous-url with a server that runs it"
+        )
+    return rules
 
 
 def _get_default_sections(

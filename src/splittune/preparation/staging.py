@@ -9,12 +9,14 @@ from pathlib import Path
 from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import InvalidInputError
 
-_STAGING_PREFIX = ".staging-"
+STAGING_PREFIX = ".staging-"
 
 
 def check_directory_is_empty(parameter: str, directory: Path) -> None:
     """Raise InvalidInputError if directory holds anything but the remains of an interrupted run."""
-    if directory.exists() and any(not path.name.startswith(_STAGING_PREFIX) for path in directory.iterdir()):
+    if directory.exists() and any(
+        not path.name.startswith((STAGING_PREFIX, "lost+found")) for path in directory.iterdir()
+    ):
         raise InvalidInputError(f"{parameter}={directory} is not empty; choose a new directory")
 
 
@@ -26,7 +28,7 @@ def stage_directory(directory: Path, marker_name: str) -> Iterator[Path]:
     so the slower of two concurrent writers fails before it replaces a file.
     """
     directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=directory) as staging_name:
+    with tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=directory) as staging_name:
         staging_directory = Path(staging_name)
         yield staging_directory
         for path in staging_directory.rglob("*"):

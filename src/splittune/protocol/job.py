@@ -125,6 +125,13 @@ class JobDirectory:
     def secrets_directory(self) -> Path:
         return self.path / "secrets"
 
+    def check_job_id(self, pool_job_id: str) -> None:
+        """A successor job accepts the same credentials and has tensors of the same shapes."""
+        if (job_id := self.load_settings().job_id) != pool_job_id:
+            raise InvalidInputError(
+                f"the pool runs job_id={pool_job_id}, but {self.path} has job_id={job_id}"
+            )
+
     def load_settings(self) -> JobSettings:
         """Read and validate job.toml, and check that it agrees with the bundle that devices download."""
         if not self.settings_path.is_file():

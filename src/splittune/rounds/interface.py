@@ -8,6 +8,7 @@ from typing import Protocol
 
 import msgspec
 
+from splittune.protocol.access import AccessRules
 from splittune.protocol.errors import SplittuneError
 from splittune.protocol.messages import Ack, RefusalCause, Rejection, StepPayload
 from splittune.protocol.step_records import StepRecords
@@ -38,6 +39,7 @@ class MemberSettings:
     min_round_count: int  # A round admits about token_budget / min_round_count tokens at most.
     max_staleness_versions: int
     min_round_seconds: float  # Minimum period between the starts of two rounds.
+    access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
     min_member_count: int = 2  # 1 only for a pool started as one server.
     snapshot_interval_versions: int = 32
     peer_timeout_seconds: float = 0.8  # Silence after which a peer counts as failed.

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from splittune.protocol.access import AccessRules
 from splittune.protocol.control import Command, JobControl, apply_command
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
@@ -35,9 +36,14 @@ class _Summary(msgspec.Struct, kw_only=True):
 
 
 class Ledger:
-    def __init__(self, job_id: str, token_budget: int) -> None:
+    def __init__(self, job_id: str, token_budget: int, access_rules: AccessRules | None = None) -> None:
         self.job_id = job_id
-        self.control = JobControl(token_budget=token_budget)
+        rules = access_rules or AccessRules()
+        self.control = JobControl(
+            token_budget=token_budget,
+            revoked_device_ids=rules.revoked_device_ids,
+            site_steps_per_second=rules.site_steps_per_second,
+        )
         # The steps of the last round that had any. The history files may not hold them yet.
         self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)
         self._summary = _Summary(encoded_control=self._encode_control(), budget_changes=[(0, token_budget)])

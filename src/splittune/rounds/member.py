@@ -31,9 +31,10 @@ from splittune.rounds.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.rounds.records import PoolRecord
 from splittune.rounds.replica import Replica
 from splittune.rounds.startup import check_member_id_unused, open_pool
+from splittune.rounds.state_export import ExportedState, StateHeader
 from splittune.rounds.supervisor import Supervisor
 from splittune.rounds.transaction import RoundAbortedError, StateDigestError
-from splittune.rounds.waiting import ChangeSignal, cancel_tasks, get_time, run_until_first
+from splittune.rounds.waiting import ChangeSignal, cancel_tasks, get_time, run_all, run_until_first
 from splittune.storage.history_files import HistoryFiles
 from splittune.storage.round_log import RoundLog
 
@@ -61,7 +62,7 @@ class Member:
             network=network, info=info, settings=settings, view=view, activity=activity, signal=signal
         )
         self._history_files = HistoryFiles(disk)
-        self.ledger = Ledger(settings.job_id, settings.token_budget)
+        self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
         self.history = StepHistory(self._history_files, self.ledger, peers)
         self._context = MemberContext(
             settings=settings,
@@ -166,6 +167,36 @@ class Member:
             if version is None or not self._supervisor.is_caught_up:
                 raise PoolUnavailableError("this server is copying the committed state")
             yield version
+
+    async def export_state(self) -> ExportedState:
+        """Return one version that includes every step acked before the call.
+
+        Rounds wait only while the weights are copied in memory. Raises PoolUnavailableError, also if a
+        commit or a log truncation coincides with the call; a retry then selects a later version.
+        """
+        replica = self._context.replica
+        tile_count = len(replica.trainer.tile_sizes)
+        await self.wait_until_current()
+        async with self.hold_version() as version:
+            record = self._context.view.record
+            if record.version != version:
+                raise PoolUnavailableError(f"this server has not applied version={record.version}")
+            header = StateHeader(
+                job_id=record.job_id,
+                base_digest=record.base_digest,
+                version=version,
+                step_count=record.step_count,
+                state_digest=await replica.compute_digest(),
+                tile_count=tile_count,
+                pinned_checkpoint=self.ledger.control.pinned_checkpoint,
+            )
+            contents = await run_all(map(replica.export_part, replica.part_versions))
+            state = ExportedState(header, dict(zip(replica.part_versions, contents, strict=True)), {})
+        # A separate transfer, because a failure of the member's own would make it refuse steps.
+        transfer = StateTransfer(self._context, self._committed_log)
+        if not await transfer.fetch_optimizer_states(record, range(tile_count), state.optimizer_states):
+            raise PoolUnavailableError(f"cannot read the optimizer state of version={version}")
+        return state
 
     async def execute_command(self, command: Command) -> int:
         """Commit command and return the version that contains it."""

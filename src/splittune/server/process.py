@@ -17,10 +17,12 @@ from aiohttp.http import HttpProcessingError
 from splittune.notes.reader import read_notes
 from splittune.protocol.errors import InvalidInputError
 from splittune.security.secrets import SecretsDirectory
+from splittune.server.backup_api import BackupApi
 from splittune.server.config import ServerConfig
 from splittune.server.curves import HeldoutEvaluator
 from splittune.server.dashboard import build_dashboard_routes
 from splittune.server.device_api import DeviceApi
+from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.listener import HttpsListener
 from splittune.server.metrics import build_metrics_route
 from splittune.server.operator_api import OperatorApi
@@ -92,6 +94,7 @@ def build_application(services: Services) -> web.Application:
     application.add_routes(DeviceApi(services).build_routes())
     application.add_routes(OperatorApi(services).build_routes())
     application.add_routes([*build_dashboard_routes(), build_metrics_route(services)])
+    application.add_routes(BackupApi(services).build_routes())
     return application
 
 
@@ -111,6 +114,7 @@ async def _run_member(services: Services) -> None:
 async def _drain_server(services: Services, stop: asyncio.Event) -> None:
     """Make the member leave once stop is set. Returns only if it has not left within the timeout."""
     await stop.wait()
+    await wait_for_history_copies(services)
     _logger.info("draining %d steps", len(services.steps.pending))
     services.scheduler.is_draining = True
     timeout_seconds = services.settings.pool.get_request_timeout_seconds()

@@ -6,10 +6,9 @@ import random
 import uuid
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
-from pathlib import Path
 
-from splittune.metadata.etcd import EtcdMetadataStore
-from splittune.metadata.sqlite import SqliteMetadataStore
+from splittune.metadata.stores import open_metadata_store
+from splittune.protocol.access import read_access_rules
 from splittune.protocol.connection import normalize_url
 from splittune.protocol.job import JobDirectory, JobSettings
 from splittune.protocol.ports import MetadataStore
@@ -65,11 +64,7 @@ async def open_services(
     async with contextlib.AsyncExitStack() as stack:
         disk = DirectoryDisk(config.data_directory)
         stack.callback(disk.close)
-        metadata = (
-            SqliteMetadataStore(config.metadata)
-            if isinstance(config.metadata, Path)
-            else EtcdMetadataStore(config.metadata)
-        )
+        metadata = open_metadata_store(config.metadata)
         stack.push_async_callback(metadata.close)
         network = TcpNetwork(
             listen_address=config.peer_listen_address,
@@ -157,6 +152,7 @@ def _build_member_settings(config: ServerConfig, settings: JobSettings) -> Membe
         min_round_count=settings.training.min_round_count,
         max_staleness_versions=settings.pool.get_max_staleness_versions(),
         min_round_seconds=settings.pool.get_min_round_seconds(),
+        access_rules=read_access_rules(config.job.path),
         min_member_count=1 if config.is_single_server else 2,
         snapshot_interval_versions=settings.pool.snapshot_interval_versions,
         peer_timeout_seconds=settings.pool.peer_timeout_seconds,

@@ -1,0 +1,28 @@
+"""Check that the rest of the pool holds all data of stopped servers, before their disks are discarded."""
+
+import argparse
+
+from splittune.cli._operator import add_operator_arguments, open_client, print_result
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("member_ids", nargs="+", metavar="MEMBER_ID", help="a server to remove")
+    add_operator_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.administration.removal import list_removal_blockers
+
+    with open_client(arguments) as client:
+        status = client.get_status()
+    blockers = list_removal_blockers(status, arguments.member_ids)
+    names = ", ".join(arguments.member_ids)
+    running_ids = [server.member_id for server in status.servers if server.figures]
+    text = (
+        f"Keep the data of {names}: {'; '.join(blockers)}."
+        if blockers
+        else f"The data of {names} may be deleted. Keep that of {', '.join(running_ids)}."
+    )
+    result = {"is_removable": not blockers, "blockers": blockers, "running_member_ids": running_ids}
+    print_result(arguments, result, text)
+    return int(bool(blockers))

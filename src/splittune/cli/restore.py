@@ -1,0 +1,44 @@
+"""Create a new pool from a backup. Run it on one server, before any server of that pool starts."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+from splittune.cli._operator import print_result
+from splittune.cli._server_arguments import (
+    add_member_arguments,
+    add_metadata_arguments,
+    build_metadata_settings,
+)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.epilog = "If only etcd's data is lost, `splittune recover-metadata` keeps every acked step."
+    parser.add_argument("--backup-directory", type=Path, required=True, help="output of `splittune backup`")
+    add_member_arguments(parser)
+    parser.add_argument("--json", action="store_true", help="print the backup's manifest as JSON")
+    add_metadata_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.metadata.stores import open_metadata_store
+    from splittune.recovery.backup import BackupManifest, read_backup_manifest
+
+    settings = build_metadata_settings(arguments, read_backup_manifest(arguments.backup_directory).job_id)
+
+    from splittune.recovery.restore import restore_backup  # Imports PyTorch, so it follows validation.
+
+    async def restore_pool() -> BackupManifest:
+        async with open_metadata_store(settings) as metadata:
+            return await restore_backup(
+                arguments.backup_directory, arguments.data_directory, arguments.member_id, metadata
+            )
+
+    manifest = asyncio.run(restore_pool())
+    text = (
+        f"Restored version {manifest.version} ({manifest.step_count:,} steps).\n"
+        "Start this server, and the others with empty data directories. Then repeat the revocations and "
+        f"site limits made after {manifest.created_at:%Y-%m-%d %H:%M} UTC."
+    )
+    print_result(arguments, manifest, text)
+    return 0

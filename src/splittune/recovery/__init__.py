@@ -1,0 +1,1 @@
+"""Backup and restore of a pool, and reconstruction of its commit record from the servers' logs."""

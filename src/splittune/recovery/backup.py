@@ -1,0 +1,118 @@
+"""A backup directory, and its creation from a running pool.
+
+| Path                 | Content                                                     |
+|----------------------|-------------------------------------------------------------|
+| `backup.json`        | `BackupManifest`; written last                              |
+| `job/`               | The job directory, including its secrets                    |
+| `state.bin`          | Weights, optimizer state and ledger (`rounds.state_export`) |
+| `history.bin`        | Steps 1 to step_count, as `STEP_RECORD_DTYPE` rows          |
+| `pinned.safetensors` | The pinned checkpoint, if there is one                      |
+"""
+
+import hashlib
+import shutil
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from splittune.administration.client import OperatorClient
+from splittune.administration.downloads import download_file
+from splittune.preparation.staging import check_directory_is_empty, stage_directory
+from splittune.protocol.credentials import Credential
+from splittune.protocol.errors import InvalidInputError, SplittuneError
+from splittune.protocol.job import JobDirectory
+from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
+from splittune.rounds.state_export import verify_state
+
+MANIFEST_NAME = "backup.json"
+JOB_NAME = "job"
+STATE_NAME = "state.bin"
+HISTORY_NAME = "history.bin"
+PINNED_NAME = "pinned.safetensors"
+
+
+class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    job_id: str
+    version: int
+    step_count: int
+    created_at: datetime
+    sha256_by_path: dict[str, str]
+
+
+def create_backup(
+    job: JobDirectory, urls: Sequence[str], credential: Credential, output_directory: Path
+) -> BackupManifest:
+    """Save one version that contains every step acked before the call. A failure leaves no backup."""
+    settings = job.load_settings()
+    timeout_seconds = 3 * settings.pool.get_request_timeout_seconds()
+    check_directory_is_empty("output_directory", output_directory)
+    if output_directory.resolve().is_relative_to(job.path.resolve()):
+        raise InvalidInputError(f"output_directory={output_directory} must be outside {job.path}")
+    with OperatorClient(urls, credential, timeout_seconds) as client:
+        job.check_job_id(client.get_version().job_id)
+        with stage_directory(output_directory, MANIFEST_NAME) as directory:
+            output_directory.chmod(0o700)
+            created_at = datetime.now(UTC)
+            download_file(urls, credential, "/state", directory / STATE_NAME, timeout_seconds)
+            with (directory / STATE_NAME).open("rb") as file:
+                header = verify_state(file)
+            if pinned := header.pinned_checkpoint:
+                path = directory / PINNED_NAME
+                download_file(urls, credential, "/checkpoint/pinned", path, timeout_seconds)
+            _download_history(client, header.step_count, directory / HISTORY_NAME)
+            shutil.copytree(job.path, directory / JOB_NAME)
+            manifest = BackupManifest(
+                job_id=header.job_id,
+                version=header.version,
+                step_count=header.step_count,
+                created_at=created_at,
+                sha256_by_path=_hash_files(directory),
+            )
+            if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:
+                raise SplittuneError(f"version={pinned.version} was unpinned during the backup; run it again")
+            (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
+    return manifest
+
+
+def read_backup_manifest(directory: Path) -> BackupManifest:
+    path = directory / MANIFEST_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=BackupManifest)
+    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InvalidInputError(
+            f"{path} is not a backup manifest that this release reads: {error}"
+        ) from error
+
+
+def verify_backup(directory: Path) -> BackupManifest:
+    """Return the manifest. Raises InvalidInputError if a file is missing or damaged."""
+    manifest = read_backup_manifest(directory)
+    sha256_by_path = _hash_files(directory)
+    for name, sha256 in manifest.sha256_by_path.items():
+        if sha256_by_path.get(name) != sha256:
+            raise InvalidInputError(f"{directory / name} is missing or damaged; expected sha256={sha256}")
+    return manifest
+
+
+def _download_history(client: OperatorClient, step_count: int, path: Path) -> None:
+    with path.open("wb") as file:
+        for first_step_number in range(1, step_count + 1, MAX_STEP_RECORDS_PER_REQUEST):
+            count = min(MAX_STEP_RECORDS_PER_REQUEST, step_count + 1 - first_step_number)
+            records = client.read_steps(first_step_number, count)
+            if not np.array_equal(records["step_number"], first_step_number + np.arange(count)):
+                raise SplittuneError(f"the pool did not send {count=} steps from {first_step_number=}")
+            file.write(records.tobytes())
+
+
+def _hash_files(directory: Path) -> dict[str, str]:
+    sha256_by_path = {}
+    for path in sorted(filter(Path.is_file, directory.rglob("*"))):
+        with path.open("rb") as file:
+            name = path.relative_to(directory).as_posix()
+            sha256_by_path[name] = hashlib.file_digest(file, "sha256").hexdigest()
+    return sha256_by_path

@@ -1,0 +1,110 @@
+"""Creates a new pool from a backup.
+
+The backup becomes one server's data directory: a snapshot, followed by one committed round without
+steps. The other servers start empty and copy it, as after any restart of a whole pool.
+"""
+
+import contextlib
+import secrets
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from splittune.preparation.staging import check_directory_is_empty, stage_directory
+from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.ports import Buffer, MetadataStore
+from splittune.protocol.step_records import STEP_RECORD_DTYPE
+from splittune.recovery.backup import HISTORY_NAME, PINNED_NAME, STATE_NAME, BackupManifest, verify_backup
+from splittune.rounds.ledger import LedgerUpdate
+from splittune.rounds.records import (
+    LEDGER_PART,
+    MANIFEST_BLOB,
+    POOL_KEY,
+    Holder,
+    Manifest,
+    PoolRecord,
+    decode_record,
+    encode_record,
+    get_optimizer_blob_name,
+    get_part_blob_name,
+)
+from splittune.rounds.state_export import ExportedState, read_state
+from splittune.server.services import CHECKPOINT_DIRECTORY_NAME
+from splittune.storage.blob_file import compute_checksum
+from splittune.storage.disk import DirectoryDisk
+from splittune.storage.history_files import SEGMENT_RECORD_COUNT, HistoryFiles
+from splittune.storage.round_log import EntryKind, LogEntry, RoundLog
+
+_EPOCH = 1
+
+
+async def restore_backup(
+    backup_directory: Path, data_directory: Path, member_id: str, metadata: MetadataStore
+) -> BackupManifest:
+    """Fill data_directory and store the new pool's record. Never replaces an existing pool or its data."""
+    check_directory_is_empty("data_directory", data_directory)
+    await _check_store_is_empty(metadata)
+    backup = verify_backup(backup_directory)
+    with (backup_directory / STATE_NAME).open("rb") as file:
+        state = read_state(file)
+    header = state.header
+    record = PoolRecord(
+        pool_id=secrets.token_hex(8), job_id=header.job_id, base_digest=header.base_digest, epoch=_EPOCH
+    )
+    entry = LogEntry(EntryKind.ROUND, _EPOCH, header.version + 1)
+    with (
+        contextlib.closing(DirectoryDisk(data_directory)),  # Excludes a server.
+        stage_directory(data_directory, entry.file_name) as directory,
+        contextlib.closing(DirectoryDisk(directory)) as disk,
+    ):
+        await RoundLog(disk).write_pool_id(record.pool_id)
+        manifest = await _write_entries(RoundLog(disk), entry, state, member_id)
+        await _write_history(HistoryFiles(disk), backup_directory / HISTORY_NAME, header.step_count)
+        if pinned := header.pinned_checkpoint:
+            path = directory / CHECKPOINT_DIRECTORY_NAME / f"{pinned.sha256}.safetensors"
+            path.parent.mkdir()
+            shutil.copyfile(backup_directory / PINNED_NAME, path)
+    while not await metadata.compare_and_swap(POOL_KEY, None, encode_record(record.commit_round(manifest))):
+        await _check_store_is_empty(metadata)
+    return backup
+
+
+async def _check_store_is_empty(metadata: MetadataStore) -> None:
+    if (value := await metadata.get(POOL_KEY)) is not None:
+        record = decode_record(value)
+        raise InvalidInputError(
+            f"the metadata store already holds pool_id={record.pool_id} with step_count={record.step_count}; "
+            "restore with a new --etcd-prefix or --metadata-file before starting any server with it"
+        )
+
+
+async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, member_id: str) -> Manifest:
+    snapshot_blobs = {get_part_blob_name(part): content for part, content in state.parts.items()}
+    await log.write_entry(entry._replace(kind=EntryKind.SNAPSHOT), snapshot_blobs)
+    blobs: dict[str, Buffer] = {}
+    for index, optimizer_state in state.optimizer_states.items():
+        blobs |= {get_part_blob_name(index): b"", get_optimizer_blob_name(index): optimizer_state}
+    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", []))
+    manifest = Manifest(
+        parent_hash=b"",
+        epoch=entry.epoch,
+        version=entry.version,
+        snapshot_version=entry.version,
+        step_count=state.header.step_count,
+        parent_state_digest=state.header.state_digest,
+        holders=(Holder(member_id, ""),),
+        ledger_checksum=compute_checksum(ledger_update),
+        tiles_checksum=compute_checksum(b"".join(map(compute_checksum, blobs.values()))),
+    )
+    blobs |= {MANIFEST_BLOB: msgspec.msgpack.encode(manifest), get_part_blob_name(LEDGER_PART): ledger_update}
+    await log.write_entry(entry, blobs)
+    return manifest
+
+
+async def _write_history(files: HistoryFiles, path: Path, step_count: int) -> None:
+    with path.open("rb") as file:
+        while chunk := file.read(SEGMENT_RECORD_COUNT * STEP_RECORD_DTYPE.itemsize):
+            await files.write_records(np.frombuffer(chunk, STEP_RECORD_DTYPE))
+    await files.write_complete_count(step_count)
