@@ -53,7 +53,8 @@ def main() -> None:
     distributed.init_process_group("gloo")
     for percent in range(5, 101, 5):
         training.train_until(token_budget * percent // 100)
-        print(f"{training.token_count:,} of {token_budget:,} tokens", file=sys.stderr)
+        if distributed.get_rank() == 0:
+            print(f"{training.token_count:,} of {token_budget:,} tokens", file=sys.stderr)
     if distributed.get_rank() == 0:
         print(msgspec.json.encode(scorer.compute_score(training.weights)).decode())
     distributed.destroy_process_group()

@@ -1,4 +1,4 @@
-"""Train the back behind a frozen front with one variant of the tile optimizer, and score the validation split.
+"""Train the back behind a frozen front with a variant of the optimizer, and score the validation split.
 
 Usage: optimizer_variants.py CORPUS_DIRECTORY [NAME=VALUE ...]
 CORPUS_DIRECTORY holds train.jsonl and a prepared job in job/. OPTIONS lists the names.
@@ -26,18 +26,48 @@ from splittune.protocol.job import JobDirectory
 from splittune.protocol.training_settings import MatrixOptimizer
 
 OPTIONS = {
-    "full": "", "head_ratio": 0.1, "seed": 0, "threads": 1, "budget": 280_000, "round": 1024,
-    "warmup": 0.05, "hold": 0.0, "decay_power": 1.0,
-    "rate": 2e-4, "head_rate": 1e-4, "vector_rate": 1e-3, "scale": 1.0,
-    "key_scale": 0.05, "query_scale": 1.0, "output_scale": 1.0, "depth_scale": 1.0,
-    "momentum": 0.9, "head_momentum": 0.9, "vector_momentum": 0.9, "nesterov": 1, "beta2": 0.95, "normalize": 1,
-    "block": 128, "iterations": 5, "polar": 0, "row_power": 1.0, "update": "float32", "state": "float32", "gradient": "float32",
+    "full": "",
+    "head_ratio": 0.1,
+    "seed": 0,
+    "threads": 1,
+    "budget": 280_000,
+    "round": 1024,
+    "warmup": 0.05,
+    "hold": 0.0,
+    "decay_power": 1.0,
+    "rate": 2e-4,
+    "head_rate": 1e-4,
+    "vector_rate": 1e-3,
+    "scale": 1.0,
+    "key_scale": 0.05,
+    "query_scale": 1.0,
+    "output_scale": 1.0,
+    "depth_scale": 1.0,
+    "momentum": 0.9,
+    "head_momentum": 0.9,
+    "vector_momentum": 0.9,
+    "nesterov": 1,
+    "beta2": 0.95,
+    "normalize": 1,
+    "block": 128,
+    "iterations": 5,
+    "polar": 0,
+    "row_power": 1.0,
+    "update": "float32",
+    "state": "float32",
+    "gradient": "float32",
     # Letters name the stages that transform the momentum; see transform_tiles.
-    "matrix": "o", "head": "a",
-}  # fmt: skip
+    "matrix": "o",
+    "head": "a",
+}
 
 # Steeper polynomials for the first iterations; each maps [0, m] into the next one's domain.
-STEEP = [(7.2086, -15.5131, 9.0178), (3.9623, -2.5813, 0.4542), (3.9466, -2.5765, 0.4544), (3.8991, -2.5671, 0.4566)]
+STEEP = [
+    (7.2086, -15.5131, 9.0178),
+    (3.9623, -2.5813, 0.4542),
+    (3.9466, -2.5765, 0.4544),
+    (3.8991, -2.5671, 0.4566),
+]
 SCHEDULES = {count: STEEP[:count] for count in (2, 3, 4)}
 
 
@@ -49,9 +79,13 @@ def normalize(values, dimensions):
 def orthogonalize(tiles, block_rows):
     blocks = tiles.reshape(-1, block_rows, 512)
     blocks = (blocks / (blocks.norm(dim=(1, 2), keepdim=True) + 1e-20)).bfloat16()
-    for linear, cubic, quintic in SCHEDULES[options.iterations] if options.polar else [(3.4445, -4.775, 2.0315)] * options.iterations:
+    for linear, cubic, quintic in (
+        SCHEDULES[options.iterations] if options.polar else [(3.4445, -4.775, 2.0315)] * options.iterations
+    ):
         gram = blocks @ blocks.mT
-        blocks = torch.baddbmm(blocks, torch.baddbmm(gram, gram, gram, beta=cubic, alpha=quintic), blocks, beta=linear)
+        blocks = torch.baddbmm(
+            blocks, torch.baddbmm(gram, gram, gram, beta=cubic, alpha=quintic), blocks, beta=linear
+        )
     return blocks.float().view(tiles.shape).mul_(512**0.5)
 
 
@@ -90,14 +124,18 @@ def transform_tiles(stages, direction, gradient, state, count):
 
 
 def split_tiles(values):
-    return [values] if values.ndim == 1 else [tile for rows in values.split(512) for tile in rows.split(512, 1)]
+    return (
+        [values] if values.ndim == 1 else [tile for rows in values.split(512) for tile in rows.split(512, 1)]
+    )
 
 
 def train_back(texts):
     settings, weights, tokenizer = job.load_settings(), load_base_weights(job), load_tokenizer(job)
     architecture, cut_layer = settings.architecture, settings.cut_layer
     names = list(architecture.get_back_shapes(cut_layer))
-    leaves = {n: w.bfloat16() if w.ndim == 2 and "embedding" not in n else w.clone() for n, w in weights.items()}
+    leaves = {
+        n: w.bfloat16() if w.ndim == 2 and "embedding" not in n else w.clone() for n, w in weights.items()
+    }
     for name in names:
         leaves[name].requires_grad_()
     segments = [segment for text in texts for segment in tokenizer.encode_segments(text, 256)]
@@ -107,9 +145,14 @@ def train_back(texts):
         gradients = {}
         for part in group_segments(batch, 1024 * options.threads):
             operations = _GroupedOperations(architecture, leaves, part, torch.bfloat16)
-            inputs, labels = (torch.from_numpy(np.concatenate([s[r] for s in part])).long() for r in (slice(-1), slice(1, None)))
+            inputs, labels = (
+                torch.from_numpy(np.concatenate([s[r] for s in part])).long()
+                for r in (slice(-1), slice(1, None))
+            )
             hidden = run_blocks(operations, operations.embed_tokens(inputs), range(cut_layer))
-            functional.cross_entropy(run_back(operations, hidden, cut_layer), labels, reduction="sum").backward()
+            functional.cross_entropy(
+                run_back(operations, hidden, cut_layer), labels, reduction="sum"
+            ).backward()
             for name in names:
                 gradient, leaves[name].grad = leaves[name].grad, None
                 gradients[name] = gradients[name].float().add_(gradient) if name in gradients else gradient
@@ -126,7 +169,9 @@ def train_back(texts):
                 stages, beta = options.matrix, options.momentum
                 rate = options.rate * options.depth_scale ** (int(name.split(".")[1]) - 3.5)
                 rate *= options.output_scale if "output" in name else 1
-            for index, (tile, gradient) in enumerate(zip(split_tiles(weights[name]), split_tiles(gradients[name]))):
+            for index, (tile, gradient) in enumerate(
+                zip(split_tiles(weights[name]), split_tiles(gradients[name]), strict=True)
+            ):
                 gradient = quantize(gradient.float(), options.gradient)
                 if options.normalize:
                     gradient = gradient * (gradient.numel() ** 0.5 / (gradient.norm() + 1e-20))
@@ -136,8 +181,14 @@ def train_back(texts):
                 momentum = state["momentum"].lerp_(gradient, 1 - beta)
                 state["momentum"] = quantize(momentum, options.state)
                 direction = gradient.lerp(momentum, beta) if options.nesterov and stages != "a" else momentum
-                direction = quantize(transform_tiles(stages, direction, gradient, state, count), options.update)
-                tile_scale = (options.query_scale, options.key_scale, 1)[index] if "attention_input.weight" in name else 1
+                direction = quantize(
+                    transform_tiles(stages, direction, gradient, state, count), options.update
+                )
+                tile_scale = (
+                    (options.query_scale, options.key_scale, 1)[index]
+                    if "attention_input.weight" in name
+                    else 1
+                )
                 tile.add_(direction, alpha=-rate * factor * tile_scale)
             leaves[name].detach().copy_(weights[name])
         token_count += round_tokens
@@ -151,7 +202,9 @@ options = SimpleNamespace(**OPTIONS | {name: type(OPTIONS[name])(value) for name
 torch.set_num_threads(options.threads)
 torch.set_flush_denormal(True)
 job = JobDirectory(directory / "job")
-train_texts, validation_texts = ([n.text for n in notes] for notes in split_validation_notes(read_corpus(directory / "train.jsonl")))
+train_texts, validation_texts = (
+    [n.text for n in notes] for notes in split_validation_notes(read_corpus(directory / "train.jsonl"))
+)
 if options.full:
     full_settings = FullTrainingSettings(
         optimizer=MatrixOptimizer(options.full), learning_rate=options.rate, batch_tokens=options.round,
@@ -163,4 +216,8 @@ if options.full:
 else:
     final_weights = train_back(train_texts)
 score = NoteScorer.from_job(job, validation_texts).compute_score(final_weights)
-print(directory.name, *sys.argv[2:], json.dumps([round(score.loss, 3), round(score.accuracy, 2), round(time.monotonic() - start_time)]))
+print(
+    directory.name,
+    *sys.argv[2:],
+    json.dumps([round(score.loss, 3), round(score.accuracy, 2), round(time.monotonic() - start_time)]),
+)

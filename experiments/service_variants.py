@@ -2,7 +2,9 @@
 
 Usage: service_variants.py CORPUS_DIRECTORY arm=service|frozen|random_sign [NAME=VALUE ...]
 CORPUS_DIRECTORY holds train.jsonl and a prepared job in job/. NAME is a key of OPTIONS, or a setting
-such as device.step_ratio; other settings have their defaults.
+such as device.step_ratio; other settings have their defaults, but base_interval replaces
+base_front_fraction. Prints loss and accuracy with own fronts and with the base front, accuracy with the mean
+of all fronts and with a front after 100 random steps, and seconds.
 """
 
 import json
@@ -16,24 +18,26 @@ import msgspec
 import torch
 
 from splittune.evaluation import runs
-from splittune.evaluation.service_training import ServiceTraining
-from splittune.model.scoring import NoteScorer
-from splittune.replay.front import replay_front
 from splittune.evaluation.corpus import read_corpus, split_validation_notes
 from splittune.evaluation.options import Arm
 from splittune.evaluation.runs import Run, execute_run
+from splittune.evaluation.service_training import ServiceTraining
+from splittune.model.scoring import NoteScorer
 from splittune.preparation.settings_files import write_settings
 from splittune.protocol.job import JobDirectory, JobSettings, read_toml
+from splittune.replay.front import replay_front
 
 OPTIONS = {"arm": "service", "seed": 0, "threads": 1, "budget": 280_000, "devices": 32, "steps": 32}
 OPTIONS |= {"base_interval": 10**9, "base_applied": 1}
 
 
 class VariantTraining(ServiceTraining):
-    """Runs every base_interval-th step of a device on the base front, and scores two more fronts at the end."""
+    """Runs one step in base_interval on the base front, and scores two more fronts at the end."""
 
     def _train_round(self, steps):
-        base_indexes = {index for index in steps if self._derive_next_seed(index) % OPTIONS["base_interval"] == 0}
+        base_indexes = {
+            index for index in steps if self._derive_next_seed(index) % OPTIONS["base_interval"] == 0
+        }
         get_front = super()._get_front
         self._get_front = lambda index: self._base_front if index in base_indexes else get_front(index)
         super()._train_round(steps)
@@ -44,7 +48,9 @@ class VariantTraining(ServiceTraining):
     def close(self):
         scorer = NoteScorer.from_job(job, [note.text for note in validation_notes])
         merged, drifted = (replay_front(job.bundle_directory) for _ in range(2))
-        merged.flat_weights[:] = sum(self._get_front(index).flat_weights for index in range(len(self.acked_steps)))
+        merged.flat_weights[:] = sum(
+            self._get_front(index).flat_weights for index in range(len(self.acked_steps))
+        )
         merged.flat_weights /= len(self.acked_steps)
         drifted.apply_steps([(seed, 1.0) for seed in range(100)])
         for front in (merged, drifted):
@@ -57,7 +63,11 @@ extra_accuracies = []
 runs.ServiceTraining = VariantTraining
 
 start_time, directory = time.monotonic(), Path(sys.argv[1])
-table = read_toml(directory / "job" / "job.toml") | {"training": {}, "device": {}, "pool": {}}
+table = read_toml(directory / "job" / "job.toml") | {
+    "training": {},
+    "device": {"base_front_fraction": 0},
+    "pool": {},
+}
 for name, value in (argument.split("=") for argument in sys.argv[2:]):
     if "." in name:
         table[name.split(".")[0]][name.split(".")[1]] = value
@@ -75,4 +85,8 @@ with tempfile.TemporaryDirectory() as job_path:
     result = execute_run(run, OPTIONS["threads"])
 own, base = result.own_front.overall, result.base_front.overall
 figures = [round(value, 3) for value in (own.loss, own.accuracy, base.loss, base.accuracy)]
-print(directory.name, *sys.argv[2:], json.dumps([*figures, *extra_accuracies, round(time.monotonic() - start_time)]))
+print(
+    directory.name,
+    *sys.argv[2:],
+    json.dumps([*figures, *extra_accuracies, round(time.monotonic() - start_time)]),
+)

@@ -15,7 +15,7 @@ _TOKENIZER_BYTES_PER_TOKEN = 1_200
 
 class DeviceCost(msgspec.Struct, frozen=True, kw_only=True):
     trainable_parameter_count: int
-    memory_bytes: int  # Peak, in the longest step. The memory-mapped embedding is evictable and excluded.
+    memory_bytes: int  # Peak, in the longest step. Memory-mapped files are evictable and excluded.
     step_flop_count: int  # Both passes and the update of a step of mean length.
     mean_upload_bytes: int
     max_upload_bytes: int

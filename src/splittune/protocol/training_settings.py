@@ -41,8 +41,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     # reproduce that comparison (journal/0025).
     matrix_optimizer: MatrixOptimizer = MatrixOptimizer.MUON
     momentum: float = 0.9  # Of the head, and of every tile that uses AdamW.
-    # Of Muon on block matrices. 0 leaves them without state, which saves 43% of the log's bytes. It loses up
-    # to 2.5 points in small rounds; use it if disks limit a pool whose rounds are always large (journal/0025).
+    # Of Muon on block matrices. 0 removes their state, which is 43% of the log's bytes, and loses up
+    # to 2.5 points in small rounds; use it if disks limit a pool with only large rounds (journal/0025).
     matrix_momentum: float = 0.85
     muon_iteration_count: int = 5
     # Muon orthogonalizes each group of this many rows of a tile separately; its cost is proportional.

@@ -85,7 +85,9 @@ def _normalize_columns(matrix: Matrix, scales: Matrix) -> None:
         store_vector(scales, 0, column, 1.0 / compute_square_root(load_vector(scales, 0, column)))
     for row in range(matrix.row_count):
         for column in range(0, matrix.column_count, LANE_COUNT):
-            store_vector(matrix, row, column, load_vector(matrix, row, column) * load_vector(scales, 0, column))
+            store_vector(
+                matrix, row, column, load_vector(matrix, row, column) * load_vector(scales, 0, column)
+            )
 
 
 @compile_entry_point

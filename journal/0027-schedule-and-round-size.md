@@ -1,0 +1,40 @@
+# Learning-rate schedule and round size
+
+**Problem.** One set of defaults must serve rounds of 4 to 2,000 steps and budgets of 300,000 to 60M tokens.
+Muon's update has the same size for any gradient. The method is that of 0025.
+
+## Rate
+
+The factor on the peak rates is `sqrt(min(1, round_tokens / reference))`, with
+`reference = 8,192 * sqrt(budget / 1M)`, times a linear warm-up and decay.
+
+| GCIDE, 1.2M tokens | About half the rate | Default | About twice the rate |
+|---|---|---|---|
+| 24 steps a round | 40.4 | 40.6 | 40.1 |
+| 180 steps a round | 40.2 | 40.3 | 40.0 |
+
+At 280,000 tokens the optimum is flat: on MaintNorm, matrix rates over a range of 8 times and vector rates over
+a range of 100 times all gave 48.3 to 48.8. Warm-up of 1% or 20%, a constant phase before the decay, a convex
+decay, and rates that depend on a layer's depth or role were within noise too.
+
+A fixed reference size was the first design. By arithmetic, 60M tokens in rounds of 32 steps would then move
+weights by a random walk several times their own size. The dependence on the budget follows from that estimate
+and the two budgets above. Small rounds were not run beyond 1.2M tokens, nor anything here beyond 8M.
+
+## Fewest rounds
+
+| Rounds in 280,000 tokens | 2,200 | 270 | 135 | 68 | 34 |
+|---|---|---|---|---|---|
+| MaintNorm (full training: 49.6) | 49.1 | 48.8 | 48.8 | 48.4 | 47.9, without momentum |
+| Banking77 (47.6) | 47.4 | 47.6 | 47.6 | 47.6, momentum 0.7 | 47.2, without momentum |
+
+`min_round_count` is 128, the fewest within a point on both. Rounds of 2,000 steps need a budget of 8.2M tokens.
+
+MaintNorm and Banking77 hold 104,000 and 152,000 tokens, so 128 such rounds would be over 50 passes. Peak-sized
+rounds were therefore measured on GCIDE, which has 8M; `docs/training-quality.md` has the result.
+
+## Passes over the notes
+
+On generated notes, frozen fronts reach 80.0 after 0.85 passes and 80.2 after 1.5. After 3.3 passes, at a rate
+20% above the present default, they fall to 78.5, while full training at a lower rate holds 80.4. The back has no
+regularization, so a job that repeats a corpus with little left to learn overfits it. No remedy was tried.
