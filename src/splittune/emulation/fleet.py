@@ -15,7 +15,12 @@ from splittune.protocol.errors import SplittuneError
 ShardMessage = int | str | ShardReport  # The number of acked steps so far, a fatal error, or the result.
 
 # Thread pools do not survive a fork, and hundreds of devices share a few cores.
-_SHARD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
+_SHARD_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "ORT_DISABLE_TELEMETRY": "1",
+    "TOKENIZERS_PARALLELISM": "false",
+}
 
 
 def run_fleet(

@@ -4,16 +4,14 @@
 """
 
 import functools
-import gc
 import math
-import multiprocessing
 import resource
 import sys
-import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from splittune.device import FrontRuntime
 from splittune.emulation.assignment import assign_devices
@@ -22,7 +20,8 @@ from splittune.emulation.fleet import ShardMessage
 from splittune.emulation.fleet_report import FleetIdentity, ShardReport, StageCounters
 from splittune.emulation.fleet_settings import FleetSettings
 from splittune.emulation.pick_notes import DEFAULT_NOTE_COUNT, PickNoteGenerator, format_device_id
-from splittune.emulation.worker_table import POLL_SECONDS, EmulatedDevice, WorkerTable
+from splittune.emulation.supervision import StallTimeouts, Worker, supervise_workers
+from splittune.emulation.worker_table import EmulatedDevice, WorkerTable
 from splittune.emulation.workload import DueStep, Schedule
 from splittune.notes.reader import read_notes
 from splittune.protocol.device_settings import DeviceSettings
@@ -34,9 +33,6 @@ from splittune.security.secrets import SecretsDirectory
 
 _MIN_DEVICES_PER_LOAD_WORKER = 500
 _MIN_MEAN_NOTE_TOKENS = 6  # A lower bound for every generated picker.
-_START_DELAY_SECONDS = 0.3  # Lets every worker see the start time before its first step is due.
-
-_Worker = Callable[[WorkerTable, int], None]
 
 
 def plan_devices(settings: FleetSettings, device_settings: DeviceSettings) -> list[EmulatedDevice]:
@@ -89,7 +85,7 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
         device_settings = replace(runtime.manifest.device, max_passes_per_note=settings.max_passes_per_note)
         runtime.manifest = replace(runtime.manifest, device=device_settings)
     devices = plan_devices(settings, runtime.manifest.device)
-    workers: dict[str, _Worker] = {}
+    workers: dict[str, Worker] = {}
     if settings.load_source == "device_processes":
         for device in devices:
             workers[device.credential.id] = functools.partial(run_device_worker, settings, runtime, device)
@@ -101,9 +97,14 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
             workers[f"load worker {index}"] = functools.partial(
                 run_load_worker, settings, runtime, devices[index::worker_count]
             )
+    if (thread_count := psutil.Process().num_threads()) > 1:
+        raise SplittuneError(
+            f"the fleet's parent process has {thread_count=}; expected 1, because a lock that another thread "
+            "holds during a fork stays locked in the child"
+        )
     table = WorkerTable(len(workers))
-    errors = _supervise_workers(settings, workers, table, report_progress)
-    stages = count_stages(settings, devices, float(table.rows["start_time"][0]))
+    errors = supervise_workers(settings, workers, table, report_progress, StallTimeouts())
+    stages = count_stages(settings, devices, table.start_time)
     return ShardReport(
         fleet=FleetIdentity(
             job_id=runtime.manifest.job_id,
@@ -120,53 +121,6 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
         private_bytes=int(table.rows["private_bytes"].sum()),
         errors=errors,
     )
-
-
-def _supervise_workers(
-    settings: FleetSettings,
-    workers: dict[str, _Worker],
-    table: WorkerTable,
-    report_progress: Callable[[int], None],
-) -> list[str]:
-    """Fork the workers, start the run once all are ready, and return the failures that did not end it."""
-    gc.freeze()  # A child's garbage collector would otherwise copy the pages of inherited objects.
-    running = {
-        index: multiprocessing.get_context("fork").Process(
-            target=_run_worker, args=(worker, table, index), name=name, daemon=True
-        )
-        for index, (name, worker) in enumerate(workers.items())
-    }
-    for process in running.values():
-        process.start()
-    rows = table.rows
-    errors = []
-    while running:
-        time.sleep(POLL_SECONDS)
-        is_started = bool(rows["start_time"][0])
-        for index in [index for index, process in running.items() if process.exitcode is not None]:
-            process = running.pop(index)
-            rows["is_done"][index] = True
-            if process.exitcode:
-                cause = rows["error"][index].decode(errors="replace") or f"exit code {process.exitcode}"
-                errors.append(f"{process.name}: {cause}")
-                # A scheduled run continues, and counts the worker's remaining steps as misses.
-                if not is_started or settings.workload is None:
-                    raise SplittuneError(errors[-1])
-        if is_started:
-            report_progress(int(rows["step_count"].sum()))
-        elif rows["is_ready"].all():
-            rows["start_time"] = settings.start_time or time.time() + _START_DELAY_SECONDS
-            if (late_seconds := time.time() - (settings.start_time or math.inf)) > 0:
-                errors.append(f"shard {settings.shard_index} was ready {late_seconds:.1f} s after start_time")
-    return errors
-
-
-def _run_worker(worker: _Worker, table: WorkerTable, worker_index: int) -> None:
-    try:
-        worker(table, worker_index)
-    except (SplittuneError, OSError) as error:
-        table.rows["error"][worker_index] = str(error).encode()
-        sys.exit(1)
 
 
 def count_stages(
@@ -197,7 +151,8 @@ def count_stages(
         site = device.credential.site
         for step in device.list_steps(start_time):
             find_stage(step.due_time).add_due_step(site, step.due_time)
-        for event in read_events(settings.get_event_path(device.credential.id)):
+        event_path = settings.get_event_path(device.credential.id)  # Absent if the worker failed early.
+        for event in read_events(event_path) if event_path.exists() else ():
             due_time = event.due_time if isinstance(event, AckEvent) else event.time
             if due_time < start_time:
                 continue

@@ -45,6 +45,11 @@ class WorkerTable:
         self.rows = np.frombuffer(mmap.mmap(-1, worker_count * _ROW_DTYPE.itemsize), _ROW_DTYPE)
         self._claim_lock = multiprocessing.get_context("fork").Lock()
 
+    @property
+    def start_time(self) -> float:
+        """Unix seconds at which the run starts, or 0 until the parent has chosen them."""
+        return float(self.rows["start_time"][0])
+
     @contextlib.contextmanager
     def join_run(self, worker_index: int) -> Iterator[float]:
         """Report readiness and yield the run's start time; afterwards, wait for the other workers."""
