@@ -31,12 +31,13 @@ SCENARIOS = {
 }
 
 
-def run_scenarios(target, duration_seconds):
+def run_scenarios(target, names, duration_seconds):
     server_count = len(target.urls)
     for _ in range(2):
         target.measure_capacity(4)
     capacity = target.measure_capacity(duration_seconds / 3)
-    for name, (storm_count, bad_count, behavior) in SCENARIOS.items():
+    for name in names:
+        storm_count, bad_count, behavior = SCENARIOS[name]
         fleet = DeviceGroup(
             storm_count * server_count or 2 * capacity * INTERVAL_SECONDS,
             Device.follow_protocol,
@@ -76,6 +77,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--job-directory", type=Path, required=True)
     parser.add_argument("--url", action="append")
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--server-cores", type=int, default=2)
     parser.add_argument("--duration-seconds", type=float, default=30)
@@ -85,7 +87,7 @@ def main():
         if arguments.url
         else start_pool(arguments.job_directory, arguments.servers, arguments.server_cores)
     ) as target:
-        run_scenarios(target, arguments.duration_seconds)
+        run_scenarios(target, arguments.scenario or SCENARIOS, arguments.duration_seconds)
 
 
 if __name__ == "__main__":

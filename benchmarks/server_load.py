@@ -111,6 +111,7 @@ def run_worker(target, groups, end_time, worker_count, worker_index):
         device, group = Device(worker), groups[group_index]
         with contextlib.suppress(TimeoutError):
             async with device.session, asyncio.timeout(end_time - time.monotonic()):
+                await asyncio.sleep(3 * group_index)  # The newest connections get handshakes first.
                 await group.behavior(device, *group.arguments)
         return DeviceResult(group_index, device.site, device.ack_times, device.refusal_count)
 
