@@ -6,8 +6,8 @@ import pytest
 from tests.support.scheduling import SchedulingSimulation
 
 SPEEDS = [200.0, 250.0, 300.0]
-# Full rounds compute for 0.5 s and have a fixed cost of 0.3 s.
-CAPACITY = sum(SPEEDS) * 0.5 / 0.8
+# Full rounds compute for 0.56 s and have a fixed cost of 0.3 s.
+CAPACITY = sum(SPEEDS) * 0.56 / 0.86
 
 
 def start_simulation(load_factor, **options):

@@ -14,6 +14,7 @@ _MIN_STEP_COUNT = 8
 _ROUND_HEADROOM = 1.25
 # Refused steps miss the latency target anyway, so overloaded rounds are longer and amortize the fixed cost.
 _OVERLOAD_HEADROOM = 2.0
+_COMPUTE_PER_FIXED_COST = 1.5
 _SPEED_DECAY_PER_ROUND = 0.85
 _STEP_SIZE_DECAY_PER_STEP = 0.999
 _BALANCE_MARGIN = 1.1
@@ -93,8 +94,8 @@ class CapacityEstimator:
         peer_overheads = [peer.overhead_seconds for peer in peers if peer.compute_steps_per_second]
         fixed_seconds = min([self.overhead_seconds, *peer_overheads])
         target = self.target_round_seconds
-        # If the fixed cost alone exceeds the target, longer rounds at least amortize it.
-        compute_seconds = max(target - fixed_seconds, target / 2, min(fixed_seconds - target / 2, 2 * target))
+        # With a high fixed cost, a longer round delays steps less than a deferral or a refusal would.
+        compute_seconds = max(target - fixed_seconds, _COMPUTE_PER_FIXED_COST * min(fixed_seconds, target))
         token_count = self.tokens_per_second * compute_seconds
         if len(self._size_limited_rounds) > 3:
             # The pool defers steps, so the commit rate and not the compute speed drains the queue.
