@@ -1,0 +1,87 @@
+"""Imports go one way: between packages, between modules, and from the server extra to the base install."""
+
+import ast
+import graphlib
+import re
+import sys
+import tomllib
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[1]
+SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
+
+# A package may import only itself and the packages of earlier layers.
+LAYERS = (
+    {"protocol"},
+    {"metadata", "notes", "replay", "security", "storage"},
+    {"device", "model", "rounds", "transport"},
+    {"preparation", "training"},
+    {"administration", "evaluation", "server"},
+    {"recovery", "verification"},
+    {"emulation"},
+    {"cli"},
+)
+BASE_INSTALL_PACKAGES = {"device", "notes", "protocol", "replay"}
+
+
+def read_imports() -> dict[str, set[str]]:
+    """Return the modules that each source module imports, also inside functions."""
+    paths = {
+        ".".join(path.relative_to(SOURCE_DIRECTORY).with_suffix("").parts).removesuffix(".__init__"): path
+        for path in SOURCE_DIRECTORY.glob("splittune/*/**/*.py")
+    }
+    imports: dict[str, set[str]] = {module: set() for module in paths}
+    for module, path in paths.items():
+        for node in ast.walk(ast.parse(path.read_bytes())):
+            if isinstance(node, ast.Import):
+                imports[module] |= {alias.name for alias in node.names}
+            elif isinstance(node, ast.ImportFrom):
+                assert node.module and not node.level, f"{path}:{node.lineno} is a relative import"
+                names = (f"{node.module}.{alias.name}" for alias in node.names)
+                imports[module] |= {name if name in paths else node.module for name in names}
+    return imports
+
+
+def get_package(module: str) -> str:
+    """Return the subpackage of a splittune module, or the top-level name of any other module."""
+    return module.removeprefix("splittune.").partition(".")[0]
+
+
+def test_packages_import_only_earlier_layers() -> None:
+    imports = read_imports()
+    layer_indexes = {package: index for index, layer in enumerate(LAYERS) for package in layer}
+    assert set(map(get_package, imports)) == set(layer_indexes)
+
+    violations = [
+        f"{module} imports {name}"
+        for module, names in imports.items()
+        for name in names
+        if name.startswith("splittune.")
+        and get_package(name) != get_package(module)
+        and layer_indexes[get_package(name)] >= layer_indexes[get_package(module)]
+    ]
+
+    assert violations == []
+
+
+def test_modules_have_no_import_cycle() -> None:
+    imports = read_imports()
+
+    order = graphlib.TopologicalSorter(imports).static_order()  # Raises CycleError, which lists the cycle.
+
+    assert imports.keys() <= set(order)
+
+
+def test_device_packages_import_only_base_dependencies() -> None:
+    project = tomllib.loads((REPOSITORY_DIRECTORY / "pyproject.toml").read_text())["project"]
+    dependencies = {re.split(r"[^\w-]", requirement)[0] for requirement in project["dependencies"]}
+    allowed_packages = BASE_INSTALL_PACKAGES | dependencies | sys.stdlib_module_names
+
+    violations = [
+        f"{module} imports {name}"
+        for module, names in read_imports().items()
+        for name in names
+        if get_package(module) in BASE_INSTALL_PACKAGES and get_package(name) not in allowed_packages
+    ]
+
+    assert violations == []
