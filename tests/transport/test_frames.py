@@ -5,6 +5,7 @@ import struct
 import pytest
 
 from splittune.transport.frames import RECORD_SIZE_BYTES, FrameReader, FrameWriter, InvalidFrameError
+from tests.support.coroutines import make_async, run_without_loop
 
 KEY = bytes(range(32))
 
@@ -12,21 +13,23 @@ KEY = bytes(range(32))
 def encode_frames(messages, key=KEY):
     """Return the bytes of each message's frame."""
     frames = []
-    writer = FrameWriter(key, lambda content: frames[-1].extend(content))
+    writer = FrameWriter(key, make_async(lambda content: frames[-1].extend(content)))
     for header, body in messages:
         frames.append(bytearray())
-        writer.write_frame(header, body)
+        run_without_loop(writer.write_frame(header, body))
     return [bytes(frame) for frame in frames]
 
 
 def decode_stream(stream, rng):
     """Return the messages in stream, read in fragments of random size, and the error that ended it."""
     source = io.BytesIO(stream)
-    reader = FrameReader(KEY, lambda buffer, _: source.readinto(buffer[: rng.choice([1, 7, 5000, 1 << 21])]))
+    reader = FrameReader(
+        KEY, make_async(lambda buffer: source.readinto(buffer[: rng.choice([1, 7, 5000, 1 << 21])]))
+    )
     messages = []
     try:
         while True:
-            messages.append(reader.read_frame())
+            messages.append(run_without_loop(reader.read_frame()))
     except (EOFError, InvalidFrameError) as error:
         return [(header, bytes(body)) for header, body in messages], type(error)
 

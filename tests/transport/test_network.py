@@ -4,7 +4,6 @@ import random
 import socket
 import ssl
 import threading
-import time
 import weakref
 
 import numpy as np
@@ -17,6 +16,7 @@ from splittune.transport import listener, sender
 from splittune.transport.frames import FrameReader
 from splittune.transport.handshake import Authenticator
 from splittune.transport.network import TcpNetwork
+from tests.support.coroutines import make_async, run_without_loop
 
 
 class RecordingNetwork(TcpNetwork):
@@ -47,11 +47,18 @@ class ManualPeer(contextlib.ExitStack):
         self._socket.settimeout(60)
         self.address = f"127.0.0.1:{self._socket.getsockname()[1]}"
 
-    def accept_connection(self):
+    async def accept_connection(self):
+        return await asyncio.to_thread(self._accept_blocking)
+
+    def _accept_blocking(self):
         connection = self.enter_context(self._socket.accept()[0])
         key = self._authenticator.authenticate_inbound(connection)
         connection.settimeout(60)
-        return connection, FrameReader(key, lambda buffer, _: connection.recv_into(buffer))
+        return connection, FrameReader(key, make_async(connection.recv_into))
+
+
+async def read_frame(reader):
+    return await asyncio.to_thread(run_without_loop, reader.read_frame())
 
 
 @pytest.fixture
@@ -110,19 +117,19 @@ def test_header_passes_a_blocked_body_which_moves_to_a_new_connection_after_a_co
         async with RecordingNetwork(secrets) as source:
             with ManualPeer(secrets) as peer:
                 source.send(peer.address, b"bulk", body)
-                _, blocked_reader = peer.accept_connection()
+                _, blocked_reader = await peer.accept_connection()
                 source.send(peer.address, b"heartbeat")
-                control_connection, control_reader = peer.accept_connection()
-                assert control_reader.read_frame() == (b"heartbeat", b"")
+                control_connection, control_reader = await peer.accept_connection()
+                assert await read_frame(control_reader) == (b"heartbeat", b"")
                 assert source.sent_bytes < len(body)
 
                 control_connection.close()
                 source.send(peer.address, b"heartbeat")
-                frames = dict(peer.accept_connection()[1].read_frame() for _ in range(2))
+                frames = dict([await read_frame((await peer.accept_connection())[1]) for _ in range(2)])
 
                 assert frames == {b"heartbeat": b"", b"bulk": body}
                 with pytest.raises(EOFError):
-                    blocked_reader.read_frame()
+                    await read_frame(blocked_reader)
 
     asyncio.run(run_scenario())
 
@@ -142,7 +149,7 @@ def test_queue_of_an_unresponsive_peer_is_released(secrets, peer_state):
                     source.send(address, b"header", body.data)
                 del body
                 if peer_state == "paused_after_handshake":
-                    peer.accept_connection()
+                    await peer.accept_connection()
                 await wait_until(lambda: reference() is None and source.dropped_message_count == 50)
 
     asyncio.run(run_scenario())
@@ -151,7 +158,6 @@ def test_queue_of_an_unresponsive_peer_is_released(secrets, peer_state):
 def test_slow_peer_loses_nothing_while_it_makes_progress(secrets, monkeypatch):
     class Clock:
         seconds = 0.0
-        sleep = staticmethod(time.sleep)
 
         def monotonic(self):
             return self.seconds
@@ -164,9 +170,9 @@ def test_slow_peer_loses_nothing_while_it_makes_progress(secrets, monkeypatch):
             with ManualPeer(secrets) as peer:
                 for index in range(20):
                     source.send(peer.address, bytes([index]), body)
-                _, reader = peer.accept_connection()
+                _, reader = await peer.accept_connection()
                 for index in range(20):
-                    assert reader.read_frame()[0] == bytes([index])
+                    assert (await read_frame(reader))[0] == bytes([index])
                     clock.seconds += 40
 
     asyncio.run(run_scenario())
@@ -213,14 +219,17 @@ def test_client_without_the_server_certificate_gets_no_key(secrets, tmp_path, ha
     if has_foreign_certificate:
         create_secrets(tmp_path / "foreign").load_server_certificate(context)
 
+    def request_key(port):
+        with (
+            context.wrap_socket(socket.create_connection(("127.0.0.1", port), 60)) as session,
+            pytest.raises((ssl.SSLError, ConnectionError)),
+        ):
+            session.sendall(bytes(32))
+            session.recv(1)
+
     async def run_scenario():
         async with RecordingNetwork(secrets) as target:
-            with (
-                context.wrap_socket(socket.create_connection(("127.0.0.1", target.port), 60)) as session,
-                pytest.raises((ssl.SSLError, ConnectionError)),
-            ):
-                session.sendall(bytes(32))
-                session.recv(1)
+            await asyncio.to_thread(request_key, target.port)
             await wait_until(lambda: target.rejected_connection_count == 1)
 
     asyncio.run(run_scenario())
@@ -230,7 +239,7 @@ def test_unauthenticated_bytes_after_a_handshake_end_the_connection(secrets):
     async def run_scenario():
         async with RecordingNetwork(secrets) as target:
             with socket.create_connection(("127.0.0.1", target.port)) as connection:
-                Authenticator(secrets, "job").authenticate_outbound(connection)
+                await asyncio.to_thread(Authenticator(secrets, "job").authenticate_outbound, connection)
                 connection.sendall(bytes(100))
                 await wait_until(lambda: target.rejected_connection_count == 1)
             assert target.messages == []

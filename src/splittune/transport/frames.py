@@ -6,11 +6,11 @@
 
 A record's nonce is its index on the connection and its associated data is the frame's prefix, so any
 changed, dropped, repeated or reordered byte fails authentication. TLS records would give the same
-guarantees, but at 16 KiB each they cost a GIL handoff per 16 KiB (journal/0045).
+guarantees, but they cost a library call per 16 KiB (journal/0045).
 """
 
 import struct
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
@@ -43,14 +43,14 @@ def _split_records(content: memoryview) -> list[memoryview]:
 
 
 class FrameWriter:
-    def __init__(self, key: bytes, send_all: Callable[[memoryview], None]) -> None:
+    def __init__(self, key: bytes, send_all: Callable[[memoryview], Awaitable[None]]) -> None:
         """send_all must consume its argument before it returns, since the buffer is reused."""
         self._cipher = AESGCM(key)
         self._send_all = send_all
         self._buffer = _allocate_buffer(_BUFFER_SIZE_BYTES)
         self._record_count = 0
 
-    def write_frame(self, header: bytes, body: Buffer) -> None:
+    async def write_frame(self, header: bytes, body: Buffer) -> None:
         """Send one message. If send_all raises, the message is incomplete and the writer is unusable."""
         prefix = _PREFIX.pack(len(header), len(body))
         self._buffer[: _PREFIX.size] = prefix
@@ -59,37 +59,37 @@ class FrameWriter:
         for plaintext in (*header_records, *_split_records(memoryview(body))):
             size_bytes = len(plaintext) + _TAG_SIZE_BYTES
             if offset + size_bytes > _BUFFER_SIZE_BYTES:
-                self._send_all(self._buffer[:offset])
+                await self._send_all(self._buffer[:offset])
                 offset = 0
             nonce = self._record_count.to_bytes(_NONCE_SIZE_BYTES, "little")
             self._record_count += 1
             self._cipher.encrypt_into(nonce, plaintext, prefix, self._buffer[offset : offset + size_bytes])
             offset += size_bytes
-        self._send_all(self._buffer[:offset])
+        await self._send_all(self._buffer[:offset])
 
 
 class FrameReader:
-    def __init__(self, key: bytes, receive_into: Callable[[memoryview, bool], int]) -> None:
-        """receive_into(buffer, wait_for_all) returns the number of bytes read, or 0 at end of stream."""
+    def __init__(self, key: bytes, receive_into: Callable[[memoryview], Awaitable[int]]) -> None:
+        """receive_into(buffer) returns the number of bytes read, or 0 at end of stream."""
         self._cipher = AESGCM(key)
         self._receive_into = receive_into
         self._buffer = _allocate_buffer(_BUFFER_SIZE_BYTES)
         self._unread = self._buffer[:0]
         self._record_count = 0
 
-    def read_frame(self) -> tuple[bytes, Buffer]:
+    async def read_frame(self) -> tuple[bytes, Buffer]:
         """Return the next (header, body). Raises InvalidFrameError, or EOFError at end of stream."""
-        prefix = bytes(self._read_bytes(_PREFIX.size))
+        prefix = bytes(await self._read_bytes(_PREFIX.size))
         header_size_bytes, body_size_bytes = _PREFIX.unpack(prefix)
         if header_size_bytes > MAX_HEADER_SIZE_BYTES:
             raise InvalidFrameError(f"{header_size_bytes=} exceeds {MAX_HEADER_SIZE_BYTES}")
-        header = bytes(self._read_records(header_size_bytes, prefix))
-        return header, self._read_records(body_size_bytes, prefix) if body_size_bytes else b""
+        header = bytes(await self._read_records(header_size_bytes, prefix))
+        return header, await self._read_records(body_size_bytes, prefix) if body_size_bytes else b""
 
-    def _read_records(self, size_bytes: int, prefix: bytes) -> memoryview:
+    async def _read_records(self, size_bytes: int, prefix: bytes) -> memoryview:
         content = _allocate_buffer(size_bytes)
         for plaintext in _split_records(content) or [content]:
-            ciphertext = self._read_bytes(len(plaintext) + _TAG_SIZE_BYTES)
+            ciphertext = await self._read_bytes(len(plaintext) + _TAG_SIZE_BYTES)
             nonce = self._record_count.to_bytes(_NONCE_SIZE_BYTES, "little")
             try:
                 self._cipher.decrypt_into(nonce, ciphertext, prefix, plaintext)
@@ -98,14 +98,14 @@ class FrameReader:
             self._record_count += 1
         return content
 
-    def _read_bytes(self, size_bytes: int) -> memoryview:
+    async def _read_bytes(self, size_bytes: int) -> memoryview:
         """Return a view that is valid until the next call."""
         available_bytes = len(self._unread)
         if available_bytes < size_bytes:
             self._buffer[:available_bytes] = self._unread
             end = max(size_bytes, _READ_AHEAD_BYTES)
             while available_bytes < size_bytes:
-                received_bytes = self._receive_into(self._buffer[available_bytes:end], end == size_bytes)
+                received_bytes = await self._receive_into(self._buffer[available_bytes:end])
                 if received_bytes == 0:
                     raise EOFError
                 available_bytes += received_bytes

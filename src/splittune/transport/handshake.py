@@ -22,7 +22,7 @@ class ForeignPeerError(ConnectionError):
 
 
 class Authenticator:
-    """Both methods block, raise OSError on failure, and return the key with the socket in blocking mode."""
+    """Both methods block, raise OSError on failure, and return the key with the socket non-blocking."""
 
     def __init__(self, secrets: SecretsDirectory, job_id: str) -> None:
         self._secrets = secrets
@@ -40,7 +40,7 @@ class Authenticator:
             session.sendall(self._job_hash)
             self._check_job_hash(_receive_exactly(session, len(self._job_hash)))
             key = _receive_exactly(session, KEY_SIZE_BYTES)
-        connection.settimeout(None)
+        connection.setblocking(False)
         return key
 
     def authenticate_inbound(self, connection: socket.socket) -> bytes:
@@ -53,7 +53,7 @@ class Authenticator:
             key = os.urandom(KEY_SIZE_BYTES) if job_hash == self._job_hash else b""
             session.sendall(self._job_hash + key)
             self._check_job_hash(job_hash)
-        connection.settimeout(None)
+        connection.setblocking(False)
         return key
 
     def _check_job_hash(self, job_hash: bytes) -> None:

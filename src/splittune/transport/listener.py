@@ -1,19 +1,25 @@
-"""Inbound connections, each read by its own thread."""
+"""Inbound connections, each read by its own task."""
 
+import asyncio
 import contextlib
 import logging
-import select
 import socket
 import ssl
-import threading
 import time
 from collections.abc import Callable
+from functools import partial
 
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.ports import Buffer
-from splittune.transport.frames import FrameReader, InvalidFrameError
+from splittune.transport.frames import RECORD_SIZE_BYTES, FrameReader, InvalidFrameError
 from splittune.transport.handshake import Authenticator
-from splittune.transport.sockets import RETRY_INTERVAL_SECONDS, configure_connection, parse_address
+from splittune.transport.sockets import (
+    RETRY_INTERVAL_SECONDS,
+    configure_connection,
+    parse_address,
+    run_in_thread,
+    wait_until_ready,
+)
 
 MAX_PENDING_HANDSHAKE_COUNT = 256
 _DEAD_PEER_TIMEOUT_SECONDS = 30.0
@@ -23,7 +29,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Listener:
-    """Calls deliver_message(header, body), on a connection's thread, for each authenticated frame."""
+    """Calls deliver_message(header, body) on the event loop for each authenticated frame."""
 
     def __init__(
         self, address: str, authenticator: Authenticator, deliver_message: Callable[[bytes, Buffer], None]
@@ -41,76 +47,72 @@ class Listener:
         self._deliver_message = deliver_message
         self._is_closed = False
         self._next_warning_at_seconds = 0.0
-        # A connection is shut down only under the lock, and closed only after it left both collections.
-        self._lock = threading.Lock()
-        self._connections: set[socket.socket] = set()
         self._pending_handshakes: dict[socket.socket, None] = {}  # Oldest first.
-        self._thread = threading.Thread(target=self._accept_connections, name="peer-listener", daemon=True)
-        self._thread.start()
+        self._connections: dict[socket.socket, asyncio.Task[None]] = {}
+        self._accept_task = asyncio.create_task(self._accept_connections())
 
-    def close(self) -> None:
-        """End all connections, and block until the port is free."""
+    async def close(self) -> None:
+        """End all connections and free the port."""
         self._is_closed = True
-        _shut_down_socket(self._socket)
-        self._thread.join()
+        self._accept_task.cancel()
+        for connection in self._connections:
+            _shut_down_socket(connection)
+        await asyncio.wait([self._accept_task, *self._connections.values()])
         self._socket.close()
-        with self._lock:
-            for connection in self._connections:
-                _shut_down_socket(connection)
 
-    def _accept_connections(self) -> None:
-        poller = select.poll()
-        poller.register(self._socket, select.POLLIN)
-        while not self._is_closed:
+    async def _accept_connections(self) -> None:
+        while True:
+            await wait_until_ready(self._socket, for_write=False, timeout_seconds=None)
             try:
                 connection, (host, *_) = self._socket.accept()
             except BlockingIOError:
-                poller.poll(1000)  # On Linux, shutdown ends the wait at once.
                 continue
             except OSError as error:
-                if not self._is_closed:
-                    self._log_warning(f"cannot accept a peer connection: {error}")
-                    time.sleep(RETRY_INTERVAL_SECONDS)
+                self._log_warning(f"cannot accept a peer connection: {error}")
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
                 continue
-            with self._lock:
-                # Refusing the newest connection instead would let idle connections lock out real peers.
-                if len(self._pending_handshakes) >= MAX_PENDING_HANDSHAKE_COUNT:
-                    oldest = next(iter(self._pending_handshakes))
-                    del self._pending_handshakes[oldest]
-                    _shut_down_socket(oldest)
-                self._connections.add(connection)
-                self._pending_handshakes[connection] = None
-            threading.Thread(
-                target=self._serve_connection, args=(connection, host), name="peer-receiver", daemon=True
-            ).start()
+            # Refusing the newest connection instead would let idle connections lock out real peers.
+            if len(self._pending_handshakes) >= MAX_PENDING_HANDSHAKE_COUNT:
+                oldest = next(iter(self._pending_handshakes))
+                del self._pending_handshakes[oldest]
+                _shut_down_socket(oldest)
+            self._pending_handshakes[connection] = None
+            self._connections[connection] = asyncio.create_task(self._serve_connection(connection, host))
 
-    def _serve_connection(self, connection: socket.socket, host: str) -> None:
+    async def _serve_connection(self, connection: socket.socket, host: str) -> None:
         try:
             configure_connection(connection, _DEAD_PEER_TIMEOUT_SECONDS)
-            key = self._authenticator.authenticate_inbound(connection)
-            with self._lock:
-                self._pending_handshakes.pop(connection, None)
-            self._read_messages(connection, key)
+            key = await run_in_thread(partial(self._authenticator.authenticate_inbound, connection))
+            self._pending_handshakes.pop(connection, None)
+            await self._read_messages(connection, key)
         except (OSError, InvalidFrameError) as error:
-            with self._lock:
-                self.rejected_connection_count += 1
+            self.rejected_connection_count += 1
             if not self._is_closed and not isinstance(error, _DISCONNECT_ERRORS):
                 self._log_warning(f"rejected a peer connection from {host}: {error}")
         finally:
-            with self._lock:
-                self._connections.remove(connection)
-                self._pending_handshakes.pop(connection, None)
+            del self._connections[connection]
+            self._pending_handshakes.pop(connection, None)
             connection.close()
 
-    def _read_messages(self, connection: socket.socket, key: bytes) -> None:
-        def receive_into(buffer: memoryview, wait_for_all: bool) -> int:
-            # MSG_WAITALL collects a whole record in the kernel, without taking the GIL per packet.
-            return connection.recv_into(buffer, 0, socket.MSG_WAITALL if wait_for_all else 0)
+    async def _read_messages(self, connection: socket.socket, key: bytes) -> None:
+        bytes_since_wait = 0
+
+        async def receive_into(buffer: memoryview) -> int:
+            nonlocal bytes_since_wait
+            while True:
+                # A fast peer must not keep the event loop from other work.
+                if bytes_since_wait < RECORD_SIZE_BYTES:
+                    with contextlib.suppress(BlockingIOError):
+                        received_bytes = connection.recv_into(buffer)
+                        bytes_since_wait += received_bytes
+                        return received_bytes
+                await wait_until_ready(connection, for_write=False, timeout_seconds=None)
+                bytes_since_wait = 0
 
         reader = FrameReader(key, receive_into)
         with contextlib.suppress(OSError, EOFError):
             while not self._is_closed:
-                self._deliver_message(*reader.read_frame())
+                self._deliver_message(*await reader.read_frame())
 
     def _log_warning(self, message: str) -> None:
         """Log at a limited rate, since anybody who can reach the port can cause a warning."""
@@ -120,6 +122,6 @@ class Listener:
 
 
 def _shut_down_socket(connection: socket.socket) -> None:
-    """Wake the thread that is blocked on connection."""
+    """Wake the thread or task that waits for connection."""
     with contextlib.suppress(OSError):
         connection.shutdown(socket.SHUT_RDWR)

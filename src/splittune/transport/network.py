@@ -1,8 +1,8 @@
 """Messages between the servers of one job.
 
 Each peer gets two outbound connections, opened on first use: a control connection for messages without
-a body and a bulk connection for the rest. Threads do all socket I/O and encryption outside the GIL, so
-the event loop spends constant time per message, whatever its size.
+a body and a bulk connection for the rest. The event loop does all socket I/O and encryption, at most a
+few records at a time; only handshakes use threads (journal/0006).
 """
 
 import asyncio
@@ -63,14 +63,8 @@ class TcpNetwork:
 
     async def start(self) -> None:
         """Listen for peers. Messages that arrive before set_receiver is called are dropped."""
-        loop = asyncio.get_running_loop()
-
-        def deliver_message(header: bytes, body: Buffer) -> None:
-            with contextlib.suppress(RuntimeError):  # The event loop is closed.
-                loop.call_soon_threadsafe(self._dispatch_message, header, body)
-
         if self._listener is None:
-            self._listener = Listener(self._listen_address, self._authenticator, deliver_message)
+            self._listener = Listener(self._listen_address, self._authenticator, self._dispatch_message)
 
     async def close(self) -> None:
         """Give queued messages a moment to leave, then end all connections and free the port."""
@@ -82,9 +76,9 @@ class TcpNetwork:
                         await asyncio.sleep(0.002)
         finally:
             for sender in self._list_senders():
-                sender.close()
+                await sender.close()
             if self._listener is not None:
-                self._listener.close()
+                await self._listener.close()
 
     @property
     def port(self) -> int:

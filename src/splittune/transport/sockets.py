@@ -1,19 +1,24 @@
 """Addresses, connection attempts and TCP options."""
 
+import asyncio
 import errno
 import os
 import selectors
 import socket
+import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from itertools import count
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 from splittune.protocol.errors import InvalidInputError
 
 RETRY_INTERVAL_SECONDS = 0.1
 _MAX_OPEN_ATTEMPT_COUNT = 10
+_Result = TypeVar("_Result")
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -63,6 +68,40 @@ def open_connection(host: str, port: int, should_continue: Callable[[], bool]) -
     finally:
         for attempt in attempts:
             attempt.close()
+
+
+async def run_in_thread(function: Callable[[], _Result]) -> _Result:
+    """Run a blocking call on its own thread. In a shared pool, unresponsive peers would delay the others."""
+    result: Future[_Result] = Future()
+    result.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            result.set_result(function())
+        except Exception as error:
+            result.set_exception(error)
+
+    threading.Thread(target=run_function, name="peer-handshake", daemon=True).start()
+    return await asyncio.wrap_future(result)
+
+
+async def wait_until_ready(
+    connection: socket.socket, *, for_write: bool, timeout_seconds: float | None
+) -> None:
+    """Return once connection is readable or writable, or at the timeout."""
+    loop, is_ready = asyncio.get_running_loop(), asyncio.Event()
+    add, remove = (
+        (loop.add_writer, loop.remove_writer) if for_write else (loop.add_reader, loop.remove_reader)
+    )
+    descriptor = connection.fileno()
+    add(descriptor, is_ready.set)
+    timer = None if timeout_seconds is None else loop.call_later(timeout_seconds, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        remove(descriptor)
+        if timer is not None:
+            timer.cancel()
 
 
 def configure_connection(connection: socket.socket, user_timeout_seconds: float) -> None:
