@@ -146,8 +146,12 @@ def encode_values(matrix: np.ndarray, encoding: TensorEncoding) -> bytes:
 def decode_values(buffer: Buffer, shape: tuple[int, int]) -> np.ndarray:
     """Decode the first matrix of buffer to float64, without the kernels."""
     encoding, size = list(TensorEncoding)[buffer[2]], shape[0] * shape[1]
-    if encoding is TensorEncoding.INT8:
-        scales = np.frombuffer(buffer, "<f4", shape[0], offset=4).astype(np.float64)
-        return scales[:, None] * np.frombuffer(buffer, np.int8, size, offset=4 + 4 * shape[0]).reshape(shape)
+    if encoding in (TensorEncoding.INT8, TensorEncoding.INT4):
+        scales = np.frombuffer(buffer, "<f4", shape[0], offset=4).astype(np.float64)[:, None]
+        values = np.frombuffer(buffer, np.int8, offset=4 + 4 * shape[0])
+        if encoding is TensorEncoding.INT8:
+            return scales * values[:size].reshape(shape)
+        high, biased_low = np.divmod(values.reshape(shape[0], -1, 16) + 8, 16)
+        return scales * np.concatenate([biased_low - 8, high], 2).reshape(shape[0], -1)[:, : shape[1]]
     dtype = torch.bfloat16 if encoding is TensorEncoding.BFLOAT16 else torch.float32
     return torch.frombuffer(bytearray(buffer), dtype=dtype, count=size, offset=4).double().view(shape).numpy()

@@ -111,6 +111,24 @@ def test_adam_matches_pytorch(shape, kind):
     assert compute_relative_error(state[len(state) // 2 :], moments["exp_avg_sq"]) < 1 / 256
 
 
+@pytest.mark.parametrize("optimizer", MatrixOptimizer)
+@pytest.mark.parametrize("kind", TileKind)
+def test_int4_halves_only_muon_updates(kind, optimizer):
+    shape, settings = (512, 512), replace(SETTINGS, matrix_optimizer=optimizer)
+    gradients, _, _ = generate_inputs(shape)
+
+    int8_update, int4_update = (
+        compute_update(kind, shape, gradients, b"", PROGRESS, replace(settings, update_encoding=encoding))[0]
+        for encoding in (TensorEncoding.INT8, TensorEncoding.INT4)
+    )
+
+    if kind is TileKind.VECTOR or optimizer is MatrixOptimizer.ADAMW:
+        assert int4_update == int8_update
+    else:
+        assert len(int4_update) < 0.51 * len(int8_update)
+        assert compute_relative_error(int4_update, decode_values(int8_update, shape)) < 0.118
+
+
 @pytest.mark.parametrize("flushes_denormals", [False, True])
 def test_update_is_bounded_when_the_squares_of_one_block_underflow(flushes_denormals):
     """The head's rows of tokens that never occur have vanishing gradients late in a job."""

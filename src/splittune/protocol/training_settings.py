@@ -17,6 +17,7 @@ class TensorEncoding(StrEnum):
     INT8 = "int8"  # One scale per row.
     BFLOAT16 = "bfloat16"
     FLOAT32 = "float32"
+    INT4 = "int4"  # One scale per row, with clipping. Only for Muon's updates; other updates then use int8.
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -50,6 +51,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     # int8 halves the bytes of bfloat16 at no measured cost in accuracy (journal/0026).
     gradient_encoding: TensorEncoding = TensorEncoding.INT8
+    # int4 halves the update broadcast, which limits large pools. Its accuracy is unmeasured (journal/0026).
     update_encoding: TensorEncoding = TensorEncoding.INT8
     state_encoding: TensorEncoding = TensorEncoding.INT8
 
@@ -76,3 +78,6 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         for name in ("warmup_fraction", "final_learning_rate_fraction", "momentum", "matrix_momentum"):
             if not 0 <= getattr(self, name) < 1:
                 raise InvalidInputError(f"training.{name}={getattr(self, name)} must be in [0, 1)")
+        for name in ("gradient_encoding", "state_encoding"):
+            if getattr(self, name) is TensorEncoding.INT4:
+                raise InvalidInputError(f"training.{name}=int4 must be int8, bfloat16 or float32")

@@ -1,13 +1,14 @@
 """The byte format of tile updates and optimizer state.
 
 A buffer is a sequence of matrices of known shapes. Each has a 4-byte header (format version, encoding),
-for int8 one float32 scale per row, then the row-major values, padded to a multiple of 4 bytes.
+for int8 and int4 one float32 scale per row, then the row-major values, padded to a multiple of 4 bytes.
 """
 
 import struct
 
 import numpy as np
 
+from splittune.model.kernels.encodings import INT4_GROUP_SIZE, INT4_ITEM_SIZE
 from splittune.model.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES, INT8_BYTES, Matrix, round_up
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.ports import Buffer
@@ -22,13 +23,14 @@ _ITEM_SIZES = {
     TensorEncoding.INT8: INT8_BYTES,
     TensorEncoding.BFLOAT16: BFLOAT16_BYTES,
     TensorEncoding.FLOAT32: FLOAT32_BYTES,
+    TensorEncoding.INT4: INT4_ITEM_SIZE,
 }
 _ENCODINGS = tuple(_ITEM_SIZES)  # The header stores an index into this tuple.
 
 
 def allocate_matrices(shape: MatrixShape, matrix_count: int, encoding: TensorEncoding) -> Buffer:
     """Return a buffer with headers and uninitialized values, for `kernels.encodings` to fill."""
-    rows = np.empty((matrix_count, _get_layout(shape, _ITEM_SIZES[encoding])[1]), np.uint8)
+    rows = np.empty((matrix_count, _get_layout(shape, _ITEM_SIZES[encoding])[-1]), np.uint8)
     rows[:, -3:] = 0  # Covers the padding.
     rows[:, : _HEADER.size] = list(_HEADER.pack(FORMAT_VERSION, _ENCODINGS.index(encoding)))
     return rows.reshape(-1).data
@@ -42,15 +44,17 @@ def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list
         if format_version != FORMAT_VERSION or encoding_index >= len(_ENCODINGS):
             raise InvalidInputError(f"unsupported tensor {format_version=}, {encoding_index=}")
         item_size = _ITEM_SIZES[_ENCODINGS[encoding_index]]
-        values_offset, size_bytes = _get_layout(shape, item_size)
-        matrices.append(Matrix(address + offset + values_offset, shape[1] * item_size, *shape, item_size))
+        values_offset, row_stride, size_bytes = _get_layout(shape, item_size)
+        matrices.append(Matrix(address + offset + values_offset, row_stride, *shape, item_size))
         offset += size_bytes
     if len(matrices) != matrix_count or offset != len(buffer):
         raise InvalidInputError(f"buffer of {len(buffer)} bytes does not match {shape=}, {matrix_count=}")
     return matrices
 
 
-def _get_layout(shape: MatrixShape, item_size: int) -> tuple[int, int]:
-    """Return the offset of the values in one encoded matrix, and its size in bytes."""
-    values_offset = _HEADER.size + (shape[0] * FLOAT32_BYTES if item_size == INT8_BYTES else 0)
-    return values_offset, values_offset + round_up(shape[0] * shape[1] * item_size, 4)
+def _get_layout(shape: MatrixShape, item_size: int) -> tuple[int, int, int]:
+    """Return the offset of the values in one encoded matrix, their row stride, and its size in bytes."""
+    is_int4 = item_size == INT4_ITEM_SIZE
+    values_offset = _HEADER.size + (shape[0] * FLOAT32_BYTES if is_int4 or item_size == INT8_BYTES else 0)
+    row_stride = round_up(shape[1], INT4_GROUP_SIZE) // 2 if is_int4 else shape[1] * item_size
+    return values_offset, row_stride, values_offset + round_up(shape[0] * row_stride, 4)

@@ -75,7 +75,10 @@ def compute_update(
     moment_count, state_encoding = (
         (int(momentum > 0), settings.state_encoding) if uses_muon else (2, TensorEncoding.BFLOAT16)
     )
-    update = allocate_matrices(shape, 1, settings.update_encoding)
+    update_encoding = settings.update_encoding
+    if update_encoding is TensorEncoding.INT4 and not uses_muon:
+        update_encoding = TensorEncoding.INT8  # Only Muon's rows are close to normally distributed.
+    update = allocate_matrices(shape, 1, update_encoding)
     new_state = allocate_matrices(shape, moment_count, state_encoding)
     [update_view] = view_matrices(update, shape, 1)
     tile_update.compute_tile_update(
