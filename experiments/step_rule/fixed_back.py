@@ -26,7 +26,7 @@ from splittune.replay.front import Front
 from splittune.training.engine import Engine
 from splittune.training.engine_settings import EngineSettings
 
-EVALUATED_STEP_COUNTS = {0, 2000, 8000, 16000, 32000, 40000}
+EVALUATED_STEP_COUNTS = {2000, 8000, 16000, 32000, 40000}
 NOTES_PER_STEP = 4  # Above the mean, so that no note is used twice.
 
 
@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("settings", nargs="*", metavar="NAME=VALUE", help="a [device] setting")
     parser.add_argument("--device", type=int, default=3, help="the generator's device index")
     parser.add_argument("--steps", type=int, default=8000)
+    parser.add_argument("--later-steps", type=int, nargs="+", default=[], help="further runs against `later`")
     parser.add_argument("--notes", type=int, help="the device's note count; by default none repeats")
     parser.add_argument("--random-signs", action="store_true")
     parser.add_argument("--label", default="default", help="copied to the output")
@@ -53,7 +54,7 @@ def main() -> None:
     runtime.manifest = settings.build_manifest()
     variants.install_variants(arguments, runtime.manifest)
     front = Front(runtime.manifest, runtime.base_weights_path)
-    note_count = arguments.notes or NOTES_PER_STEP * arguments.steps
+    note_count = arguments.notes or NOTES_PER_STEP * (arguments.steps + sum(arguments.later_steps))
     texts = generator.generate_notes(arguments.device, note_count, "device")
     packer = NotePacker(runtime.tokenizer, settings.device, texts)
 
@@ -73,22 +74,32 @@ def main() -> None:
             row[name] = [round(score.loss, 3), round(score.accuracy, 2)]
         print(json.dumps(row | {"max_activation": round(max_activation, 1)}), flush=True)
 
-    with closing(Engine(EngineSettings.from_job(settings, 1), weights)) as engine:
-        scheduler = engine._scheduler  # A fixed back needs no weight gradients, so keep only one tile.
-        scheduler._tiles, scheduler._tile_table = scheduler._tiles[:1], scheduler._tile_table[:1]
-        for sequence in range(1, arguments.steps + 1):
-            seed = derive_seed("fixed-back", arguments.device, sequence)
-            if (step := packer.pack_step(seed)) is None:
-                break
-            if front.step_count in EVALUATED_STEP_COUNTS:
-                print_scores()
-            payload = runtime.compute_payload(front, step, seed)
-            activations = np.frombuffer(payload.plus + payload.minus, "<f2").astype(np.float32)
-            max_activation = max(max_activation, float(np.abs(activations).max()))
-            [score] = engine.compute_steps([payload], lambda tile_index, gradient: None)
-            front.apply_step(seed, score.scalar * (sign_rng.choice((-1, 1)) if arguments.random_signs else 1))
-            packer.record_passes(step.segment_keys)
+    def train_steps(model_weights: dict[str, torch.Tensor], step_count: int) -> None:
+        nonlocal max_activation
+        first_step_count = front.step_count
+        with closing(Engine(EngineSettings.from_job(settings, 1), model_weights)) as engine:
+            scheduler = engine._scheduler  # A fixed back needs no weight gradients, so keep only one tile.
+            scheduler._tiles, scheduler._tile_table = scheduler._tiles[:1], scheduler._tile_table[:1]
+            for sequence in range(first_step_count + 1, first_step_count + step_count + 1):
+                seed = derive_seed("fixed-back", arguments.device, sequence)
+                if (step := packer.pack_step(seed)) is None:
+                    break
+                if front.step_count in EVALUATED_STEP_COUNTS - {first_step_count}:
+                    print_scores()
+                payload = runtime.compute_payload(front, step, seed)
+                activations = np.frombuffer(payload.plus + payload.minus, "<f2").astype(np.float32)
+                max_activation = max(max_activation, float(np.abs(activations).max()))
+                [score] = engine.compute_steps([payload], lambda tile_index, gradient: None)
+                front.apply_step(
+                    seed, score.scalar * (sign_rng.choice((-1, 1)) if arguments.random_signs else 1)
+                )
+                packer.record_passes(step.segment_keys)
+        print_scores()
+
     print_scores()
+    train_steps(weights, arguments.steps)
+    for step_count in arguments.later_steps:
+        train_steps(cases["later"][1], step_count)
 
 
 if __name__ == "__main__":
