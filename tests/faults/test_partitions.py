@@ -22,6 +22,22 @@ def test_server_is_partitioned_from_its_peers(deployment: Deployment, index: int
     deployment.assert_promises_hold()
 
 
+def test_isolated_coordinator_of_two_members_is_replaced_by_a_joining_server(deployment: Deployment) -> None:
+    deployment.pool.kill_server(2)
+    deployment.wait_for_members([0, 1])
+
+    deployment.block_messages([1, 2], [0])
+    deployment.wait_for_occurrences(deployment.server_faults[1], "blocked_message")
+    deployment.pool.start_server(2)
+
+    deployment.wait_for_members([1, 2])
+    deployment.wait_for_progress()
+
+    deployment.clear_faults()
+    deployment.wait_for_members(range(3))
+    deployment.assert_promises_hold()
+
+
 def test_one_link_fails_in_one_direction(deployment: Deployment) -> None:
     deployment.block_messages([1], [2])
     deployment.wait_for_occurrences(deployment.server_faults[1], "blocked_message")

@@ -93,8 +93,9 @@ def _has_quorum(observation: Observation) -> bool:
         if (is_connected := observation.are_connected(observation.member_id, member.member_id))
         or member.member_id in observation.live_ids
     ]
-    # The lowest rank breaks a tie between two halves.
-    return not votes or 2 * sum(votes) + votes[0] > len(votes)
+    # The lowest rank breaks a tie between two halves. Of two members, either may continue: it needs a
+    # joining server for that, which the lowest rank may be unable to reach.
+    return not votes or 2 * sum(votes) + (votes[0] or len(votes) == 2) > len(votes)
 
 
 def _select_connected(observation: Observation, member_ids: list[str]) -> list[str]:
