@@ -34,6 +34,11 @@ Measured once with the reference model, after 10 to 14 steps. The effect of `gc.
 Children end with their parent through a shell that blocks on a pipe and then kills its process group.
 `PR_SET_PDEATHSIG` was rejected because it fires when the starting *thread* exits and is not inherited by forks.
 
+In one run, 1 of 160 forked devices hung for 14 minutes in `getaddrinfo`, and its shard waited without a message.
+The hang was not reproduced. The suspect is a resolver lock that ONNX Runtime's telemetry thread held at the fork
+(journal/0036). The parent now has one thread, and refuses to fork with more. Every wait for a worker has a timeout,
+and with `--start-time` the ready devices start without the others, so one hang costs one device's steps, not 400.
+
 Counters are computed after the run, from the schedule and the event logs. Counting inside each device would
 lose the misses of a device that crashed.
 
