@@ -3,7 +3,6 @@
 import { createPlaceholder, formatCompact, formatNumber } from "./elements.js";
 
 const MARGIN = { left: 40, right: 12, top: 10, bottom: 20 };
-const MAX_BIN_COUNT = 40;
 
 /** Each series is `{className, points}`, with points as `[step_number, value]`. */
 export function createLineChart(width, series) {
@@ -40,14 +39,15 @@ export function createLogHistogram(width, { buckets }, formatValue) {
   return createHistogram(width, counts, 1 / binsPerOctave, xTicks, xTicks.at(-1), formatTick).chart;
 }
 
-/** Plots a `Distribution` of integers, with a line after the last value that `bound` permits. */
+/** Plots a `Distribution` of integers in the bins 0, 1, 2-3, 4-7 and so on, with a line after `bound`. */
 export function createBoundedHistogram(width, { buckets, max }, bound) {
   if (buckets.length === 0) return createPlaceholder("No recent steps");
-  const maxX = Math.max(bound, max) + 1;
-  const binWidth = Math.ceil(maxX / MAX_BIN_COUNT);
-  const counts = countBins(buckets, (value) => Math.floor(value / binWidth));
-  const { chart, getX, getY } = createHistogram(width, counts, binWidth, computeTicks(0, maxX, 1), maxX, formatCompact);
-  const x = getX(bound + 1);
+  const getPosition = (value) => (value === 0 ? 0 : 1 + Math.log2(value));
+  const maxX = getPosition(Math.max(bound, max) + 1);
+  const counts = countBins(buckets, (value) => Math.floor(getPosition(value)));
+  const formatTick = (tick) => formatCompact(Math.floor(2 ** (tick - 1)));
+  const { chart, getX, getY } = createHistogram(width, counts, 1, computeTicks(0, maxX, 1, 10), maxX, formatTick);
+  const x = getX(getPosition(bound + 1));
   chart.append(
     createShape("line", { class: "bound", x1: x, x2: x, y1: MARGIN.top, y2: getY(0) }),
     createShape("text", { class: "bound", x: x - 6, y: MARGIN.top + 14, "text-anchor": "end" }, `bound ${bound}`),
@@ -68,8 +68,9 @@ function createHistogram(width, counts, binWidth, xTicks, maxX, formatTick) {
   const axes = createAxes(width, 130, xTicks, maxX, computeTicks(0, Math.max(...counts.values()), 1), formatTick);
   const { chart, getX, getY } = axes;
   for (const [index, count] of counts) {
-    const size = { width: 0.85 * (getX(binWidth) - getX(0)), height: Math.max(1, getY(0) - getY(count)) };
-    const position = { x: getX(index * binWidth), y: getY(0) - size.height };
+    const [left, right] = [getX(index * binWidth), getX(Math.min((index + 1) * binWidth, maxX))];
+    const size = { width: 0.9 * (right - left), height: Math.max(1, getY(0) - getY(count)) };
+    const position = { x: left, y: getY(0) - size.height };
     const tooltip = createShape("title", {}, `${formatNumber(count)} steps`);
     chart.append(createShape("rect", { class: "primary", ...position, ...size }, tooltip));
   }
@@ -95,8 +96,8 @@ function createAxes(width, height, xTicks, maxX, yTicks, formatTick) {
 }
 
 /** Returns at least two ticks that cover the range, at an interval of 1, 2 or 5 times a power of ten. */
-function computeTicks(minimum, maximum, minInterval = 0) {
-  const targetInterval = Math.max((maximum - minimum) / 5, minInterval) || 1;
+function computeTicks(minimum, maximum, minInterval = 0, intervalCount = 5) {
+  const targetInterval = Math.max((maximum - minimum) / intervalCount, minInterval) || 1;
   const magnitude = 10 ** Math.floor(Math.log10(targetInterval));
   const interval = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= targetInterval) ?? 10);
   const firstIndex = Math.floor(minimum / interval);
