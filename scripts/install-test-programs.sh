@@ -7,11 +7,12 @@ has_programs() {
 }
 
 # Usage: install_in_venv CONDA_PACKAGE 'DEBIAN_PACKAGE...' PROGRAM... Needs no root access.
+# An empty CONDA_PACKAGE selects Debian's packages.
 install_in_venv() (
-    conda_package=$1 debian_packages=$2 prefix=$PWD/.venv/$1
+    conda_package=$1 debian_packages=$2 prefix=$PWD/.venv/$3
     shift 2
     has_programs "$@" && return
-    if conda=$(command -v micromamba || command -v mamba || command -v conda); then
+    if [ -n "$conda_package" ] && conda=$(command -v micromamba || command -v mamba || command -v conda); then
         "$conda" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$conda_package"
         binaries=$prefix/bin
     elif has_programs apt-get; then
@@ -23,8 +24,7 @@ install_in_venv() (
         rm -r lists ./*.deb
         binaries=$prefix/usr/bin
     else
-        echo "error: the tests need these programs on PATH: $*" >&2
-        exit 1
+        echo "warning: some tests need these programs on PATH: $*" >&2
     fi
     for program in "$@"; do ln -sf "$binaries/$program" "$prefix/../bin/"; done
 )
@@ -43,6 +43,6 @@ install_in_system() {
 }
 
 install_in_venv etcd 'etcd-server etcd-client' etcd etcdctl
-install_in_venv prometheus prometheus prometheus promtool
+install_in_venv '' prometheus prometheus promtool # conda-forge's package has no promtool.
 install_in_system 'chromium chromium-driver' chromium chromedriver
 install_in_system 'nodejs npm' node npm
