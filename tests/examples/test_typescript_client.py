@@ -89,6 +89,7 @@ def test_front_matches_python_replay_after_refusals_crashes_and_lost_log(tmp_pat
         assert json.loads(stdout) == expected
         assert operator.get_version().step_count == step_count
 
+        operator.execute_command(SetPaused(True))
         (log_path,) = tmp_path.glob("typescript/*/acks.log")
         complete_log = log_path.read_bytes()
         for size_bytes in (len(complete_log), len(complete_log) - 17, 0):

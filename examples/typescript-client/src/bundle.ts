@@ -32,10 +32,7 @@ export async function loadBundle(pool: Pool, job: Job, directory: string): Promi
     const path = join(directory, name);
     const cached = existsSync(path) && readFileSync(path);
     if (cached && isValid(cached)) return cached;
-    const downloaded = await pool.fetchWithFailover(`bundle/${name}`, (bytes) => {
-      if (!isValid(bytes)) throw new Error(`the response does not have sha256=${expectedHash}`);
-      return bytes;
-    });
+    const downloaded = await pool.downloadFile(name, isValid);
     writeFileSync(path, downloaded);
     return downloaded;
   }

@@ -63,19 +63,39 @@ export class Pool {
   /** Returns the response. A refusal other than `finished` is returned after its retry-after has passed. */
   async sendMessage(endpoint: string, body?: object): Promise<Message> {
     const message = await this.fetchWithFailover(endpoint, decodeMessage, body && encode(body));
-    if (message.type === "refusal" && message.cause !== "finished") {
-      console.error(`${endpoint} refused: ${message.cause}`);
-      if (message.cause === "unavailable") this.switchServer();
-      await sleep(1000 * message.retry_after_seconds * (1 + Math.random() / 2));
-    }
+    if (message.type === "refusal" && message.cause !== "finished") await this.waitAfterRefusal(endpoint, message);
     return message;
   }
 
+  async downloadFile(name: string, isValid: (bytes: Buffer) => boolean): Promise<Buffer> {
+    for (;;) {
+      const response = await this.fetchWithFailover(`bundle/${name}`, (bytes, status) => {
+        if (status !== 200) return decodeMessage(bytes);
+        if (!isValid(bytes)) throw new Error("the file's SHA-256 differs from the job's");
+        return bytes;
+      });
+      if (Buffer.isBuffer(response)) return response;
+      if (response.type !== "refusal") throw createResponseError(response);
+      await this.waitAfterRefusal(`bundle/${name}`, response);
+    }
+  }
+
+  private async waitAfterRefusal(endpoint: string, refusal: Message & { type: "refusal" }): Promise<void> {
+    console.error(`${endpoint} refused: ${refusal.cause}`);
+    if (refusal.cause === "unavailable") this.switchServer();
+    await sleep(1000 * refusal.retry_after_seconds * (1 + Math.random() / 2));
+  }
+
   /** Retries on the next server after a timeout, a connection error, or an exception from `parseBody`. */
-  async fetchWithFailover<T>(endpoint: string, parseBody: (bytes: Buffer) => T, body?: Uint8Array): Promise<T> {
+  private async fetchWithFailover<T>(
+    endpoint: string,
+    parseBody: (bytes: Buffer, status?: number) => T,
+    body?: Uint8Array,
+  ): Promise<T> {
     for (let attempt = 1; ; attempt++) {
       try {
-        return parseBody(await this.fetchBody(endpoint, body, Math.min(10 * 2 ** attempt, 600)));
+        const response = await this.sendRequest(endpoint, body, Math.min(10 * 2 ** attempt, 600));
+        return parseBody(await buffer(response), response.statusCode);
       } catch (error) {
         const description = `${endpoint} failed on ${this.url} (attempt ${attempt}): ${(error as Error).message}`;
         if (attempt === MAX_ATTEMPT_COUNT) throw new Error(description);
@@ -86,18 +106,17 @@ export class Pool {
     }
   }
 
-  private async fetchBody(endpoint: string, body: Uint8Array | undefined, timeoutSeconds: number): Promise<Buffer> {
+  private sendRequest(endpoint: string, body: Uint8Array | undefined, timeoutSeconds: number) {
     const headers = {
       Authorization: `Bearer ${this.credential.token}`,
       ...(body && { "Content-Type": "application/msgpack", "Content-Length": body.length }),
     };
     const options = { agent: this.agent, method: body ? "POST" : "GET", headers, timeout: 1000 * timeoutSeconds };
-    const response = await new Promise<IncomingMessage>((resolve, reject) => {
+    return new Promise<IncomingMessage>((resolve, reject) => {
       const outgoing = request(new URL(`/v1/${endpoint}`, this.url), options, resolve);
       outgoing.on("timeout", () => outgoing.destroy(new Error(`timeout after ${timeoutSeconds} s`)));
       outgoing.on("error", reject).end(body);
     });
-    return buffer(response);
   }
 }
 

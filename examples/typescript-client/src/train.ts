@@ -32,9 +32,10 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   for (;;) {
     const step = { device_id: pool.credential.id, sequence: front.sequence + 1, chain_hash: front.chainHash };
     let response = await pool.sendMessage("begin", { job_id, base_digest, ...step });
+    // Exit only after a response that the server sends once it has checked the sequence and chain hash.
+    const isDone = stepCount === 0 || front.sequence >= batches.length * settings.max_passes_per_note;
     if (response.type === "grant") {
-      // A grant confirms that the log is complete, so the exit condition is tested here.
-      if (stepCount === 0 || front.sequence >= batches.length * settings.max_passes_per_note) return front;
+      if (isDone) return front;
       if (response.upload_url) pool.switchServer(response.upload_url);
       const batch = batches[front.sequence % batches.length];
       const payload = await computePayload(session, bundle, front, batch, response.seed);
@@ -48,7 +49,7 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
     if (response.type === "ack") {
       commitAcks([response]);
     } else if (response.type === "refusal") {
-      if (response.cause === "finished") return front;
+      if (response.cause === "finished" || (response.cause === "paused" && isDone)) return front;
     } else if (response.type === "rejection" && response.cause === "behind") {
       commitAcks(await fetchHistory(pool, job_id, front.sequence));
     } else if (response.type === "rejection" && response.cause === "wrong_job") {
