@@ -11,6 +11,7 @@ import msgspec
 from splittune.protocol.control import Command
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.protocol.ports import Buffer, NonFiniteStepsError, RoundProgress
+from splittune.rounds.computation import Computation
 from splittune.rounds.context import MemberContext
 from splittune.rounds.interface import PendingStep
 from splittune.rounds.ledger import LedgerUpdate
@@ -32,7 +33,7 @@ from splittune.rounds.records import (
     get_optimizer_blob_name,
     get_part_blob_name,
 )
-from splittune.rounds.waiting import get_time, run_all, run_until_first
+from splittune.rounds.waiting import cancel_tasks, get_time, run_all, run_until_first
 from splittune.storage.blob_file import compute_checksum
 from splittune.storage.round_log import EntryKind, LogEntry
 
@@ -86,10 +87,45 @@ class RoundAttempt:
         """Return once the round is committed. optimizer_states covers the tiles that this member owns."""
         context = self._context
         digest = await context.activity.track_operation(context.replica.compute_digest())
-        plan, commands = await self._exchange_proposals(digest)
-        self.end_phase("propose")
-        computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
+        identities = encode_identities(self.steps)
+        proposal = Proposal(digest, identities, self._commands)
+        self._send(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
+        # Other proposals change this member's verdicts only through a duplicate or a full round, so
+        # computing starts without them (journal/0006).
         ledger = context.replica.ledger
+        [own_verdicts] = plan_round([identities], ledger, context.settings).verdicts
+        computation = Computation(context, self._select_admitted_steps(own_verdicts.tolist()))
+        self.end_phase("propose")
+        try:
+            plan, commands = await self._receive_proposals(digest)
+            if computation.steps != self.admitted_steps:
+                await cancel_tasks([computation.task])
+                computation = Computation(context, self.admitted_steps)
+                self.end_phase("propose")
+            await self._stage_round(plan, commands, computation, optimizer_states)
+        finally:
+            await cancel_tasks([computation.task])
+        self.end_phase("reduce")
+        manifest = self._build_manifest(digest, ledger.step_count + len(plan.admitted))
+        await self._persist_round(manifest)
+        self.end_phase("persist")
+        await self._commit_round(manifest)
+        self.end_phase("commit")
+
+    def end_phase(self, name: str) -> None:
+        now = get_time()
+        self.phase_seconds[name] = self.phase_seconds.get(name, 0.0) + now - self._phase_start_time
+        self._phase_start_time = now
+
+    async def _stage_round(
+        self,
+        plan: RoundPlan,
+        commands: list[Command],
+        computation: Computation,
+        optimizer_states: Mapping[int, Buffer],
+    ) -> None:
+        computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
+        ledger = self._context.replica.ledger
         progress = RoundProgress(
             round_token_count=plan.token_count,
             trained_token_count=ledger.token_count,
@@ -103,28 +139,15 @@ class RoundAttempt:
         ]
         await run_all(
             [
-                self._compute_steps(),
+                self._finish_computation(computation),
                 self._persist_parent_state(),
                 *reductions,
                 self._collect_tiles(),
                 self._collect_scores(plan, computing_ranks, commands),
             ]
         )
-        self.end_phase("reduce")
-        manifest = self._build_manifest(digest, ledger.step_count + len(plan.admitted))
-        await self._persist_round(manifest)
-        self.end_phase("persist")
-        await self._commit_round(manifest)
-        self.end_phase("commit")
 
-    def end_phase(self, name: str) -> None:
-        now = get_time()
-        self.phase_seconds[name] = now - self._phase_start_time
-        self._phase_start_time = now
-
-    async def _exchange_proposals(self, digest: bytes) -> tuple[RoundPlan, list[Command]]:
-        own_proposal = Proposal(digest, encode_identities(self.steps), self._commands)
-        self._send(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(own_proposal))
+    async def _receive_proposals(self, digest: bytes) -> tuple[RoundPlan, list[Command]]:
         values = await self._receive_values(Topic.PROPOSAL, self._ranks)
         proposals = [msgspec.msgpack.decode(value, type=Proposal) for value in values]
         agreeing_count = sum(proposal.state_digest == digest for proposal in proposals)
@@ -134,24 +157,22 @@ class RoundAttempt:
         identities = [proposal.identities for proposal in proposals]
         plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
         self.verdicts = plan.verdicts[self._rank].tolist()
-        self.admitted_steps = [
-            step
-            for step, verdict in zip(self.steps, self.verdicts, strict=True)
-            if verdict == Verdict.ADMITTED
-        ]
+        self.admitted_steps = self._select_admitted_steps(self.verdicts)
         self.is_size_limited = bool(plan.get_ranks_with(Verdict.DEFERRED))
         return plan, [command for proposal in proposals for command in proposal.commands]
 
-    async def _compute_steps(self) -> None:
+    def _select_admitted_steps(self, verdicts: list[int]) -> list[PendingStep]:
+        return [
+            step for step, verdict in zip(self.steps, verdicts, strict=True) if verdict == Verdict.ADMITTED
+        ]
+
+    async def _finish_computation(self, computation: Computation) -> None:
         def send_gradient(tile_index: int, gradient: Buffer) -> None:
             self._send(self._placement[tile_index][:1], Topic.GRADIENT, tile_index, body=gradient)
 
         if steps := self.admitted_steps:
-            computation = self._context.replica.trainer.compute_steps(
-                [s.payload for s in steps], send_gradient
-            )
             try:
-                scores = await self._context.activity.track_operation(computation)
+                scores = await computation.finish(send_gradient)
             except NonFiniteStepsError as error:
                 message = "the activations give a non-finite loss or gradient"
                 for index in error.step_indexes:
