@@ -15,7 +15,7 @@ from urllib.parse import quote
 import msgspec
 
 from splittune.device.download import find_missing_files
-from splittune.device.files import commit_file
+from splittune.protocol.durability import commit_file
 from splittune.protocol.messages import PROTOCOL_VERSION, JobDescription
 
 

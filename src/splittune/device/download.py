@@ -1,12 +1,11 @@
 """Downloads a job's bundle. A file gets its final name only when its checksum matches."""
 
-import hashlib
 import logging
 from pathlib import Path
 
 from splittune.device.client import DeviceClient
-from splittune.device.files import commit_file
 from splittune.protocol.bundle import BUNDLE_FILE_NAMES
+from splittune.protocol.durability import commit_file, hash_file
 from splittune.protocol.errors import SplittuneError
 from splittune.protocol.messages import BundleFile, JobDescription
 
@@ -44,7 +43,4 @@ def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) 
 
 
 def _has_checksum(path: Path, sha256: str) -> bool:
-    if not path.exists():
-        return False
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest() == sha256
+    return path.exists() and hash_file(path) == sha256

@@ -1,22 +1,14 @@
-"""File operations that survive a power loss, and the lock on a device's data directory."""
+"""The lock on a device's data directory."""
 
 import fcntl
 from pathlib import Path
 from typing import BinaryIO
 
-from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import SplittuneError
 
 
 class DirectoryLockedError(SplittuneError):
     """Another `Device` has the data directory open."""
-
-
-def commit_file(temporary_path: Path, path: Path) -> None:
-    """Rename temporary_path to path. After a power loss, path has either its old or its new content."""
-    sync_path(temporary_path)
-    temporary_path.replace(path)
-    sync_path(path.parent)
 
 
 def lock_directory(directory: Path) -> BinaryIO:

@@ -10,10 +10,10 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from splittune.device.ack_log import AckLog, AckRecord
-from splittune.device.files import commit_file
 from splittune.device.options import DeviceOptions
 from splittune.device.runtime import FrontRuntime
 from splittune.notes.packer import NotePacker
+from splittune.protocol.durability import commit_file
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.replay.front import Front

@@ -6,7 +6,6 @@ before the command that pins it commits, and every other member then copies it i
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import random
 import time
@@ -17,7 +16,7 @@ from pathlib import Path
 import safetensors.torch
 
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
-from splittune.protocol.durability import sync_path
+from splittune.protocol.durability import commit_file, hash_file, sync_path
 from splittune.protocol.operator import PoolVersion, encode_checkpoint_metadata
 from splittune.rounds.interface import MemberInfo, PoolUnavailableError
 from splittune.rounds.member import Member
@@ -29,11 +28,6 @@ _logger = logging.getLogger(__name__)
 _POLL_SECONDS = 1.0
 # In timeouts. A file that is not pinned may belong to a pin that has not committed yet.
 _UNPINNED_LIFETIME = 30
-
-
-def hash_file(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 class CheckpointStore:
@@ -158,9 +152,7 @@ class CheckpointStore:
             await asyncio.to_thread(path.unlink, missing_ok=True)
 
     def _publish_file(self, path: Path, sha256: str) -> None:
-        sync_path(path)
-        path.replace(self.get_path(sha256))
-        sync_path(self._directory)
+        commit_file(path, self.get_path(sha256))
         sync_path(self._directory.parent)
 
     def _delete_unpinned_files(self, pinned: PinnedCheckpoint | None, expiry_time: float) -> None:

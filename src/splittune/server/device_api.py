@@ -10,6 +10,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from splittune.protocol.bundle import BUNDLE_FILE_NAMES
+from splittune.protocol.durability import hash_file
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
@@ -23,7 +24,6 @@ from splittune.protocol.messages import (
     RejectionCause,
     SubmitRequest,
 )
-from splittune.server.checkpoints import hash_file
 from splittune.server.responses import (
     REQUEST_ERRORS,
     build_refusal,

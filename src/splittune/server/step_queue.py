@@ -35,10 +35,6 @@ class StepQueue:
     def __len__(self) -> int:
         return len(self._steps)
 
-    def get_oldest_time(self) -> float:
-        """Return when the first step was received. The queue must not be empty."""
-        return self._steps[0].times.received
-
     def append_step(self, step: QueuedStep) -> None:
         self._steps.append(step)
         self.token_count += step.payload.token_count
