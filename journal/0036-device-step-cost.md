@@ -32,6 +32,11 @@ subtract 7.69; copying `+c * v` or `-c * v` per row into a 256 KB temporary, the
 faster: 148 against 109 GFLOP/s for one product of 64 rows. In the whole graph that gained 4 to 7%, and in real
 processes with cold caches about 1% or nothing (24.4, 20.9 and 23.5 ms).
 
+**Two later attempts, both rejected.** Fixed glibc thresholds (trim at 4 MB, mmap at 1.1 MB) looked 15% faster in one
+single-process run, but cost 21.9, 22.7 and 20.4 ms in real processes, against 19.3, 20.7 and 19.8 ms for the default
+at the same time on the same core. Keeping the base front mapped saves 0.8 ms on one step in eight, which is not worth
+a second resident front on a handheld. With warm code, the eight matrix products take 6 ms and the update 3 ms.
+
 **Not tried.** Passing recent updates to the graph as a low-rank term would remove most of the update's 3.3 ms, but
 changes the graph's interface for every client. The graph also has 227 small nodes, about 2 ms when warm.
 
