@@ -131,6 +131,22 @@ def test_commands_change_the_status(operator, run_cli, tmp_path):
     assert not operator.get_device_status("lost-1").is_revoked
 
 
+def test_revoke_normalizes_ids_and_names_those_without_a_step(operator, run_cli, device):
+    device.take_step()
+    arguments = [f"--device-id={device.credential.id}", "--device-id=cafe\N{COMBINING ACUTE ACCENT}"]
+    composed_id = "caf\N{LATIN SMALL LETTER E WITH ACUTE}"
+
+    output = run_cli("revoke", *arguments)
+    is_revoked = operator.get_device_status(composed_id).is_revoked
+    run_cli("revoke", "--restore", *arguments)
+
+    assert is_revoked
+    assert output.splitlines() == [
+        "Devices revoked: 2",
+        f"device_id={composed_id!r} has no acked step in this job; check its spelling",
+    ]
+
+
 @pytest.mark.parametrize(
     ("command", "expected_text"),
     [

@@ -12,6 +12,11 @@ from splittune.security.secrets import validate_name
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
 
 
+def normalize_name(value: str) -> str:
+    """Return value as an operator would type it: with composed accents and ordinary spaces."""
+    return unicodedata.normalize("NFC", value).replace("\N{NO-BREAK SPACE}", " ")
+
+
 def read_device_ids(path: Path) -> list[str]:
     """Return the distinct device ids in path. Raises InvalidInputError with the file, line and cause."""
     return list(dict.fromkeys(device_id for _, device_id, _ in _read_devices(path)))
@@ -46,8 +51,7 @@ def _read_devices(path: Path) -> list[tuple[int, str, str | None]]:
 
 
 def _parse_name(column: str, value: str, path: Path, line_number: int) -> str:
-    """Return value as an operator would type it: with composed accents and ordinary spaces."""
-    name = unicodedata.normalize("NFC", value).replace("\N{NO-BREAK SPACE}", " ")
+    name = normalize_name(value)
     try:
         validate_name(column, name)
     except InvalidInputError as error:

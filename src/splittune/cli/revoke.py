@@ -18,18 +18,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.cli._device_list import read_device_ids
+    from splittune.cli._device_list import normalize_name, read_device_ids
 
     listed_ids = read_device_ids(arguments.csv) if arguments.csv else []
-    device_ids = list(dict.fromkeys([*arguments.device_id, *listed_ids]))
+    named_ids = list(dict.fromkeys(map(normalize_name, arguments.device_id)))
+    device_ids = list(dict.fromkeys([*named_ids, *listed_ids]))
     if not device_ids:
         raise InvalidInputError("no device is named; pass --device-id or --csv")
     with open_client(arguments) as client:
         for offset in range(0, len(device_ids), _DEVICES_PER_COMMAND):
             batch = device_ids[offset : offset + _DEVICES_PER_COMMAND]
             client.execute_command(SetRevoked(batch, is_revoked=not arguments.restore))
-    result = {"device_count": len(device_ids), "is_revoked": not arguments.restore}
-    print_result(
-        arguments, result, f"Devices {'restored' if arguments.restore else 'revoked'}: {len(device_ids):,}"
-    )
+        # The pool has no list of enrolled devices, so it accepts a misspelled id.
+        unseen_ids = [name for name in named_ids if not client.get_device_status(name).acked_step_count]
+    result = {
+        "device_count": len(device_ids),
+        "is_revoked": not arguments.restore,
+        "unseen_device_ids": unseen_ids,
+    }
+    lines = [f"Devices {'restored' if arguments.restore else 'revoked'}: {len(device_ids):,}"]
+    lines += [f"{device_id=} has no acked step in this job; check its spelling" for device_id in unseen_ids]
+    print_result(arguments, result, "\n".join(lines))
     return 0
