@@ -9,7 +9,6 @@
 | `pinned.safetensors` | The pinned checkpoint, if there is one                      |
 """
 
-import hashlib
 import shutil
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -23,6 +22,7 @@ from splittune.administration.client import OperatorClient
 from splittune.administration.downloads import download_file
 from splittune.preparation.staging import check_directory_is_empty, stage_directory
 from splittune.protocol.credentials import Credential
+from splittune.protocol.durability import hash_file
 from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
@@ -110,9 +110,5 @@ def _download_history(client: OperatorClient, step_count: int, path: Path) -> No
 
 
 def _hash_files(directory: Path) -> dict[str, str]:
-    sha256_by_path = {}
-    for path in sorted(filter(Path.is_file, directory.rglob("*"))):
-        with path.open("rb") as file:
-            name = path.relative_to(directory).as_posix()
-            sha256_by_path[name] = hashlib.file_digest(file, "sha256").hexdigest()
-    return sha256_by_path
+    paths = sorted(filter(Path.is_file, directory.rglob("*")))
+    return {path.relative_to(directory).as_posix(): hash_file(path) for path in paths}
