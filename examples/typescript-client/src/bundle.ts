@@ -12,7 +12,12 @@ export interface Manifest {
   base_digest: string;
   hidden_size: number;
   end_of_text_id: number;
-  device: RuleSettings & { mean_step_tokens: number; max_step_tokens: number; max_passes_per_note: number };
+  device: RuleSettings & {
+    mean_step_tokens: number;
+    max_step_tokens: number;
+    max_passes_per_note: number;
+    base_front_fraction: number;
+  };
   tensors: { name: string; shape: number[] }[];
 }
 

@@ -66,7 +66,10 @@ export async function computePayload(
     signs: new runtime.Tensor(front.generateSigns(seed)),
     epsilon: new runtime.Tensor(Float32Array.of(front.settings.epsilon)),
   };
-  for (const { name, weights, shape } of front.tensors) feeds[name] = new runtime.Tensor(weights, shape);
+  const usesBaseWeights = seed >= (1 - bundle.manifest.device.base_front_fraction) * 2 ** 53;
+  for (const { name, base, weights, shape } of front.tensors) {
+    feeds[name] = new runtime.Tensor(usesBaseWeights ? base : weights, shape);
+  }
   const activations = (await session.run(feeds)).activations.data as Float32Array;
 
   const halves = new DataView(new ArrayBuffer(2 * activations.length));
