@@ -24,7 +24,6 @@ class DirectoryDisk:
     def __init__(self, path: Path) -> None:
         path.mkdir(parents=True, exist_ok=True, mode=0o700)
         sync_path(path.resolve().parent)
-        self.written_bytes = 0
         self._path = path
         self._descriptor = os.open(path, os.O_RDONLY)
         try:
@@ -47,7 +46,6 @@ class DirectoryDisk:
                 file.writelines(buffers)
 
         await self._run_ordered(name, write_file)
-        self.written_bytes += sum(map(len, buffers))
 
     async def sync(self, name: str) -> None:
         def sync_file() -> None:
