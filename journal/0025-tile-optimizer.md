@@ -55,5 +55,6 @@ reason why orthogonalizing it helps.
   47.4 to 48.8 on MaintNorm, and Muon from 46.6 to 47.5 on Banking77. The reference uses it. Without it the
   service would appear to beat full training on Banking77.
 - Three prototype runs ended in NaN. In the one that was traced, a finite gradient of the head gave a non-finite
-  update in round 1,522. The likely cause is that the squares of a block of never-seen tokens underflowed, so its
-  norm was underestimated and Newton-Schulz diverged. The norm now has a floor of 1e-12, with a test.
+  update in round 1,522. When the squares of a block underflow, as for tokens that never occur, its norm is
+  underestimated and Newton-Schulz diverges. A test reproduced that in the production kernel with denormals
+  flushed. The norm now has a floor of 1e-12.
