@@ -41,8 +41,11 @@ def add_updates(
 
 def decay_weights(weights: Float32Array, base_weights: Float32Array, fraction: float) -> None:
     """Subtract `fraction * (weights - base_weights)`, rounded to a multiple of COEFFICIENT_QUANTUM."""
-    quantum_counts = (weights - base_weights) * np.float32(fraction / COEFFICIENT_QUANTUM)
-    weights -= np.rint(quantum_counts) * np.float32(COEFFICIENT_QUANTUM)
+    changes = weights - base_weights
+    changes *= np.float32(fraction / COEFFICIENT_QUANTUM)
+    np.rint(changes, out=changes)
+    changes *= np.float32(COEFFICIENT_QUANTUM)
+    weights -= changes
 
 
 def _add_block_updates(
