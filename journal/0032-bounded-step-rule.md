@@ -55,7 +55,8 @@ Seconds per 1,000 steps, three alternating runs on a busy machine (`benchmarks/d
 | The same, read in blocks of 256 KB (chosen) | 3.7 to 5.1 | 4.0 to 5.8 |
 
 The last row is noisy. By itself, reading blocks cut the decay of one 8192 x 2048 matrix from 63 to 23 ms. Peak memory
-stays at 710 MB.
+stays at 710 MB. Computing the decay in one temporary array instead of four then cut a decay of that whole front from
+0.65 to 0.18 s of CPU, and three simultaneous replays took 4.0 to 4.4 s per 1,000 steps.
 
 **Wrong guesses.** 8,000 steps had looked like evidence that the constant rule was safe; it is at its best there.
 From the failure of 2e-4 we then predicted that 1e-4 would fall below the base by 16,000 steps. On its own notes and
