@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import resource
 
 import numpy as np
 import pytest
@@ -175,3 +176,9 @@ def test_invalid_command_is_rejected(operator, command, expected_text):
 def test_device_credential_cannot_use_operator_api(device, request_line):
     method, path = request_line.split()
     assert device.connection.send_request(method, f"/v1/operator{path}", timeout_seconds=120).status == 401
+
+
+def test_servers_cannot_write_core_dumps(pool):
+    limits = {resource.prlimit(server.get_process().pid, resource.RLIMIT_CORE) for server in pool.servers}
+
+    assert limits == {(0, 0)}

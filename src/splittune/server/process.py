@@ -49,6 +49,7 @@ def run_server_process(config: ServerConfig) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     with contextlib.suppress(ValueError):  # macOS rejects an unlimited soft limit.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would contain labels and activations.
     gc.set_threshold(*_GC_THRESHOLDS)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     logging.getLogger("aiohttp.server").addFilter(_is_server_error)
