@@ -1,0 +1,1 @@
+"""An independent check of the promises, which imports nothing from splittune. See `__main__.py`."""

@@ -1,0 +1,131 @@
+"""Record a pool's clients under faults, then check the record. Needs Linux, root, iproute2 and etcd.
+
+    python -m experiments.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
+
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0090.
+"""
+
+import argparse
+import asyncio
+import os
+import resource
+import shutil
+import sys
+import time
+import traceback
+from collections.abc import Awaitable
+from pathlib import Path
+
+import msgspec
+
+from experiments.promise_audit import faults, operations
+from experiments.promise_audit.deployment import Deployment
+from experiments.promise_audit.recorder import Record
+from experiments.promise_audit.workload import Workload
+
+_SCENARIO_TIMEOUT_SECONDS = 120
+_SUITES = {
+    "disks": [
+        faults.kill_coordinator,
+        faults.stop_server_and_copy_disk,
+        faults.pause_coordinator,
+        faults.kill_all_and_delete_two_disks,
+        faults.restart_with_old_and_empty_disks,
+        faults.restart_all_with_old_and_corrupt_disks,
+        faults.withhold_all_copies,
+    ],
+    "links": [
+        faults.isolate_coordinator,
+        faults.partition_minority,
+        faults.block_one_link,
+        faults.block_coordinator_from_etcd,
+        faults.kill_etcd_quorum,
+        faults.pause_etcd,
+    ],
+    "random": [*[faults.inject_overlapping_faults] * 4, operations.overload_pool],
+    "operations": [
+        operations.revoke_device,
+        operations.pin_and_back_up,
+        operations.pause_and_resume,
+        operations.finish_and_extend,
+        operations.recover_deleted_etcd,
+        faults.replace_every_server,
+        operations.check_pin_and_revocation,
+    ],
+    "reference": [
+        faults.kill_coordinator,
+        faults.pause_coordinator,
+        faults.isolate_coordinator,
+        faults.kill_all_and_delete_two_disks,
+    ],
+}
+
+
+async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) -> bool:
+    """Return whether the scenario succeeded."""
+    result = {"name": name, "start_time": time.monotonic(), "error": None}
+    try:
+        await asyncio.wait_for(scenario, _SCENARIO_TIMEOUT_SECONDS)
+    except Exception:
+        result["error"] = traceback.format_exc()
+    result["end_time"] = time.monotonic()
+    record.scenarios.append(result)
+    duration_seconds = result["end_time"] - result["start_time"]
+    print(time.strftime("%T"), f"{name}: {duration_seconds:.1f} s", result["error"] or "", flush=True)
+    return result["error"] is None
+
+
+async def record_suite(suite: str, directory: Path, seed: int) -> None:
+    is_reference = suite == "reference"
+    deployment = Deployment(directory, *((3, 2) if is_reference else (5, 1)))
+    workload = Workload(deployment, seed)
+    record = workload.recorder.record
+
+    async def start_pool(workload: Workload) -> None:
+        deployment.start_etcd()
+        deployment.start_servers(deployment.indexes)
+        await workload.start_clients(*((24, 0.5, 8.0) if is_reference else (40, 0.3, 0.12)))
+
+    async def run_and_recover(scenario) -> None:
+        await scenario(workload)
+        await workload.wait_for_all_servers()
+        await workload.wait_for_steps(80)
+
+    async def verify_history() -> None:
+        await workload.stop_clients()
+        await workload.call_operator("commands", {"type": "set_paused", "is_paused": True})
+        await workload.call_operator("checkpoint")
+        record.step_records = await workload.read_step_records()
+        print(await deployment.run_command("verify", str(directory), *deployment.url_options), flush=True)
+
+    for scenario in (start_pool, *_SUITES[suite]):
+        if not await record_scenario(record, scenario.__name__, run_and_recover(scenario)):
+            break
+    await record_scenario(record, "verify_history", verify_history())
+    if suite == "operations":
+        workload.recorder.record = Record()  # The restored pool reuses step numbers and versions.
+        await record_scenario(record, "restore_backup", operations.restore_backup(workload, record))
+    await record_scenario(record, "stop_pool", deployment.stop_processes(list(deployment.processes)))
+    await workload.recorder.session.close()
+    (directory / "record.msgpack").write_bytes(msgspec.msgpack.encode(record))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("suite", choices=_SUITES)
+    parser.add_argument("--job-directory", type=Path, required=True)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    if os.getpid() != 1:
+        os.environ |= {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "GOMAXPROCS": "2"}
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", *sys.orig_argv])
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    directory = arguments.output_directory.resolve()
+    shutil.copytree(arguments.job_directory, directory / "job")
+    asyncio.run(record_suite(arguments.suite, directory, arguments.seed))
+    os.execv(sys.executable, [sys.executable, "-m", "experiments.promise_audit.checker", str(directory)])
+
+
+if __name__ == "__main__":
+    main()

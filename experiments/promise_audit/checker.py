@@ -1,0 +1,228 @@
+"""Check a recorded run against the promises: python -m experiments.promise_audit.checker DIRECTORY"""
+
+import bisect
+import hashlib
+import itertools
+import json
+import math
+import struct
+import sys
+import tomllib
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from experiments.promise_audit.findings import Findings
+from experiments.promise_audit.front import Bundle, Front, derive_device_key, derive_seed, hash_payload
+from experiments.promise_audit.recomputation import RoundChecker
+from experiments.promise_audit.recorder import Exchange, Record
+
+_STEP_DTYPE = np.dtype(
+    [(name, "<u8") for name in ("step_number", "previous_step_number")]
+    + [("device_key", "V8"), ("scored_version", "<u4"), ("member_rank", "<u4"), ("sequence", "<u4")]
+    + [
+        ("scalar", "<f4"),
+        ("loss", "<f4"),
+        ("staleness", "<u2"),
+        ("token_count", "<u2"),
+        ("payload_hash", "V16"),
+    ]
+)
+_ACK_FIELDS = ("sequence", "step_number", "scalar", "scored_version", "staleness", "payload_hash")
+_READ_PATHS = ("/v1/operator/version", "/v1/operator/checkpoint")
+
+
+def get_acks(exchange: Exchange) -> list[dict]:
+    return (
+        [exchange.response] if exchange.response.get("type") == "ack" else exchange.response.get("acks", [])
+    )
+
+
+def build_lower_bound(observations: list[tuple[float, int]]) -> Callable[[float], int]:
+    """Return a function from a time to the largest value observed before it."""
+    times, values = zip(*sorted([(0.0, 0), *observations]), strict=True)
+    maxima = list(itertools.accumulate(values, max))
+    return lambda time: maxima[bisect.bisect_left(times, time) - 1]
+
+
+class RecordChecker:
+    def __init__(self, job: dict, record: Record, findings: Findings) -> None:
+        self._job = job
+        self._exchanges = record.exchanges
+        self._add_result = findings.add_result
+        rows = np.frombuffer(record.step_records, _STEP_DTYPE).tolist()
+        self._steps = [dict(zip(_STEP_DTYPE.names, row, strict=True)) for row in rows]
+        self._steps_by_device = defaultdict(list)
+        for step in self._steps:
+            self._steps_by_device[step["device_key"]].append(step)
+
+    def check_acks(self) -> None:
+        for number, step in enumerate(self._steps, 1):
+            self._add_result("P1 step numbers have no gap or repetition", step["step_number"] == number, step)
+        for steps in self._steps_by_device.values():
+            sequences = [step["sequence"] for step in steps]
+            self._add_result(
+                "P1 a device's sequences have no gap or repetition",
+                sequences == list(range(1, len(steps) + 1)),
+                sequences,
+            )
+        for exchange in self._exchanges:
+            for ack in get_acks(exchange):
+                self._check_ack(exchange.actor, ack)
+            if exchange.response.get("type") == "ack":
+                is_equal = exchange.response["sequence"] == exchange.request["sequence"]
+                self._add_result("P1 ack has the request's sequence", is_equal, exchange)
+            if exchange.response.get("type") == "rejection":
+                is_expected = exchange.response["cause"] in ("behind", "revoked")
+                is_expected |= exchange.status == 422 and exchange.request["fault"] == "nan"
+                self._add_result("Rejection is `behind`, `revoked` or of a NaN", is_expected, exchange)
+            if exchange.path == "/v1/begin":
+                chain_hash = bytes(16)
+                for seed, scalar in self._get_acked_list(exchange.actor)[: exchange.request["sequence"] - 1]:
+                    chain_hash = hashlib.sha256(chain_hash + struct.pack("<Qf", seed, scalar)).digest()[:16]
+                self._add_result(
+                    "P3 applied list is a prefix of the pool's",
+                    chain_hash == exchange.request["chain_hash"],
+                    exchange,
+                )
+
+    def check_device_processes(self, directory: Path) -> None:
+        bundle = Bundle(directory / "job/bundle")
+        for path in directory.glob("history/*.jsonl"):
+            front = Front(bundle)
+            digests = [front.compute_digest()]
+            for seed, scalar in self._get_acked_list(path.stem):
+                front.apply_ack(seed, scalar)
+                digests.append(front.compute_digest())
+            for event in map(json.loads, path.read_text().splitlines()):
+                if event["event"] == "digest":
+                    self._add_result(
+                        "P3 front is bit-identical to its replay",
+                        event["digest"] == digests[event["sequence"]],
+                        event,
+                    )
+                if event["event"] in ("ack", "restore"):
+                    self._check_ack(path.stem, event | {"payload_hash": bytes.fromhex(event["payload_hash"])})
+
+    def check_reads(self) -> None:
+        reads = [item for item in self._exchanges if item.path in _READ_PATHS and item.status == 200]
+        acks = [(item, ack) for item in self._exchanges for ack in get_acks(item)]
+        get_min_version = build_lower_bound(
+            [(item.received_time, ack["scored_version"] + 1) for item, ack in acks]
+            + [
+                (item.received_time, item.response["version"])
+                for item in self._exchanges
+                if "version" in item.response
+            ]
+        )
+        scored_versions = [step["scored_version"] for step in self._steps]
+        self._add_result("P4 versions increase with step numbers", scored_versions == sorted(scored_versions))
+        for read in reads:
+            version = read.response["version"]
+            self._add_result(
+                "P4 read is not older than an earlier response",
+                version >= get_min_version(read.sent_time),
+                read,
+            )
+            is_equal = read.response["step_count"] == bisect.bisect_left(scored_versions, version)
+            self._add_result("P4 read has the steps of its version", is_equal, read)
+        digests = {}
+        for item in self._exchanges:
+            if digest := item.response.get("digest"):
+                is_equal = digests.setdefault(item.response["version"], digest) == digest
+                self._add_result("P4 checkpoints of one version are identical", is_equal, item)
+            if item.response.get("type") == "history" and item.request["cursor"] is None:
+                first = item.request["after_sequence"] + 1
+                sequences = [ack["sequence"] for ack in item.response["acks"]]
+                min_version = get_min_version(item.sent_time)
+                steps = self._steps_by_device[derive_device_key(item.actor)][first - 1 :]
+                expected = [step["sequence"] for step in steps if step["scored_version"] < min_version]
+                self._add_result(
+                    "P4 history has every earlier ack", sequences[: len(expected)] == expected, item
+                )
+
+    def check_refusals(self, max_staleness: int) -> None:
+        ticket_versions = defaultdict(set)
+        for item in self._exchanges:
+            if item.path == "/v1/submit":
+                ticket_versions[item.actor, item.request["payload_hash"]].add(item.request["ticket_version"])
+        for item in self._exchanges:
+            if item.status >= 429:
+                seconds = item.response.get("retry_after_seconds", 0)
+                is_valid = (
+                    item.status in (429, 503) and seconds > 0 and item.retry_after == str(math.ceil(seconds))
+                )
+                self._add_result(
+                    f"P5 refusal `{item.response.get('cause')}` has a retry-after", is_valid, item
+                )
+            if (ack := item.response).get("type") == "ack":
+                is_valid = (
+                    ack["scored_version"] - ack["staleness"]
+                    in ticket_versions[item.actor, ack["payload_hash"]]
+                )
+                self._add_result(
+                    "P5 staleness is the ticket's and within the bound",
+                    is_valid and ack["staleness"] <= max_staleness,
+                    item,
+                )
+
+    def _check_ack(self, device_id: str, ack: dict) -> None:
+        steps = self._steps_by_device[derive_device_key(device_id)]
+        step = steps[ack["sequence"] - 1] if ack["sequence"] <= len(steps) else {}
+        is_equal = all(ack[name] == step.get(name) for name in _ACK_FIELDS)
+        is_equal &= ack["seed"] == derive_seed(self._job["job_id"], device_id, ack["sequence"])
+        self._add_result("P1 ack equals the final history", is_equal, (device_id, ack, step))
+
+    def _get_acked_list(self, device_id: str) -> list[tuple[int, float]]:
+        steps = self._steps_by_device[derive_device_key(device_id)]
+        return [
+            (derive_seed(self._job["job_id"], device_id, step["sequence"]), step["scalar"]) for step in steps
+        ]
+
+
+def check_server_files(directory: Path, payloads: list[dict], findings: Findings) -> None:
+    patterns = [payload[name][:48] for payload in payloads for name in ("labels", "plus", "minus")]
+    for path in (*directory.glob("server-*/**/*"), *directory.glob("server-*.log")):
+        if path.is_file():
+            content = path.read_bytes()
+            findings.add_result(
+                "Server file has no labels or activations",
+                not any(pattern in content for pattern in patterns),
+                path,
+            )
+
+
+def main() -> int:
+    directory = Path(sys.argv[1])
+    job = tomllib.loads((directory / "job/job.toml").read_text())
+    record = msgspec.msgpack.decode((directory / "record.msgpack").read_bytes(), type=Record)
+    for path in directory.glob("history/payloads/*.msgpack"):
+        payload = msgspec.msgpack.decode(path.read_bytes())
+        record.payloads[hash_payload(payload)] = payload
+    findings = Findings()
+    for scenario in record.scenarios:
+        findings.add_result("Scenario completes", scenario["error"] is None, scenario["name"])
+    responses = {item.path: item.response for item in record.exchanges if item.status == 200}
+    checker = RecordChecker(job, record, findings)
+    checker.check_acks()
+    checker.check_device_processes(directory)
+    checker.check_reads()
+    checker.check_refusals(job["pool"]["max_staleness_versions"])
+    steps = np.frombuffer(record.step_records, _STEP_DTYPE)
+    RoundChecker(job, directory, record.payloads, findings).check_rounds(
+        steps, responses["/v1/operator/checkpoint"]
+    )
+    check_server_files(
+        directory, [record.payloads[key] for key in steps["payload_hash"][-3:].tolist()], findings
+    )
+    findings.print_report()
+    failure_count = sum(map(len, findings.failures.values()))
+    print(f"{len(record.exchanges)} requests, {len(steps)} steps, {failure_count} failures")
+    return int(failure_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

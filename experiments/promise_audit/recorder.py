@@ -1,0 +1,93 @@
+"""Sends HTTPS requests to a pool and records each request with its response."""
+
+import hashlib
+import json
+import ssl
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+
+@dataclass
+class Exchange:
+    """Times are on one monotonic clock. status is 0 if no response arrived."""
+
+    actor: str
+    path: str
+    url: str
+    request: dict
+    sent_time: float
+    received_time: float = float("inf")
+    status: int = 0
+    retry_after: str | None = None
+    response: dict = field(default_factory=dict)
+
+
+@dataclass
+class Record:
+    exchanges: list[Exchange] = field(default_factory=list)
+    payloads: dict[bytes, dict] = field(default_factory=dict)  # By payload hash.
+    step_records: bytes = b""  # The pool's final step history.
+    scenarios: list[dict] = field(default_factory=list)
+
+
+class Recorder:
+    def __init__(self, ca_certificate: str, checkpoint_directory: Path) -> None:
+        self.record = Record()
+        self.ack_count = 0
+        self._checkpoint_directory = checkpoint_directory
+        checkpoint_directory.mkdir()
+        context = ssl.create_default_context(cadata=ca_certificate)
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, limit=0))
+
+    async def send_request(
+        self,
+        credential: dict,
+        url: str,
+        path: str,
+        body: dict | None = None,
+        *,
+        summary: dict | None = None,
+        timeout_seconds: float = 5.0,
+    ) -> Exchange:
+        """POST body, or GET if it is None. summary replaces body in the record."""
+        exchange = Exchange(credential["id"], path, url, summary or body or {}, time.monotonic())
+        self.record.exchanges.append(exchange)
+        encoding = "msgpack" if credential["role"] == "device" else "json"
+        headers = {
+            "Authorization": f"Bearer {credential['token']}",
+            "Content-Type": f"application/{encoding}",
+        }
+        try:
+            async with self.session.request(
+                "GET" if body is None else "POST",
+                url + path,
+                data=None if body is None else getattr(msgspec, encoding).encode(body),
+                headers=headers,
+                server_hostname="pool.splittune.internal",
+                timeout=aiohttp.ClientTimeout(total=timeout_seconds),
+            ) as response:
+                content = await response.read()
+        except (aiohttp.ClientError, OSError):
+            return exchange
+        exchange.received_time, exchange.status = time.monotonic(), response.status
+        exchange.retry_after = response.headers.get("Retry-After")
+        if response.content_type == f"application/{encoding}":
+            exchange.response = getattr(msgspec, encoding).decode(content)
+        elif response.status == 200 and "/checkpoint" in path:
+            exchange.response = self._save_checkpoint(content)
+        else:
+            exchange.response = {"content": content}
+        self.ack_count += exchange.response.get("type") == "ack"
+        return exchange
+
+    def _save_checkpoint(self, content: bytes) -> dict:
+        data_offset = 8 + int.from_bytes(content[:8], "little")
+        version = json.loads(json.loads(content[8:data_offset])["__metadata__"]["pool_version"])
+        path = self._checkpoint_directory / f"{version['version']}.safetensors"
+        if not path.exists():
+            path.write_bytes(content)
+        return version | {"digest": hashlib.sha256(memoryview(content)[data_offset:]).hexdigest()}
