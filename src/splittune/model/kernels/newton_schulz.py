@@ -17,12 +17,12 @@ from splittune.model.kernels.matrices import (
     round_up,
     slice_rows,
     store_vector,
-    transpose_matrix,
 )
 from splittune.model.kernels.memory import load_scalar, store_float32
 from splittune.model.kernels.products import (
     DEPTH_BLOCK_SIZE,
     PANEL_WIDTH,
+    compute_gram,
     get_packed_size,
     multiply_packed,
     pack_panels,
@@ -33,7 +33,7 @@ from splittune.model.kernels.vectors import (
 )
 
 # Indexes of the temporary matrices in the workspace.
-_ITERATE, _TRANSPOSED, _GRAM, _POLYNOMIAL, _LEFT, _RIGHT, _TEMPORARY_COUNT = range(7)
+_ITERATE, _GRAM, _POLYNOMIAL, _LEFT, _RIGHT, _TEMPORARY_COUNT = range(6)
 # Exceeds the norm of any block whose squares underflow. The iteration diverges if a norm is underestimated.
 _MIN_NORM = 1e-12
 
@@ -109,13 +109,13 @@ def orthogonalize_rows(
         block = slice_rows(matrix, start, block_row_count)
         height, width, workspace = block.row_count, block.column_count, (address, _get_temporary_size(block))
         iterate = _get_temporary(workspace, _ITERATE, height, width, FLOAT32_BYTES)
-        transposed = _get_temporary(workspace, _TRANSPOSED, width, height, FLOAT32_BYTES)
+        rounded = _get_temporary(workspace, _LEFT, height, width, item_size)
         gram = _get_temporary(workspace, _GRAM, height, height, FLOAT32_BYTES)
         polynomial = _get_temporary(workspace, _POLYNOMIAL, height, height, FLOAT32_BYTES)
         scale_matrix(block, iterate, compute_inverse_norm(block))
         for index in range(len(coefficients)):
-            transpose_matrix(iterate, transposed)
-            _multiply_rounded(iterate, transposed, gram, item_size, workspace)
+            copy_matrix(iterate, rounded)
+            compute_gram(rounded, gram, _get_temporary(workspace, _RIGHT, width, height, item_size).address)
             scale_matrix(gram, polynomial, coefficients[index, 2])
             _add_diagonal(polynomial, coefficients[index, 1])
             _multiply_rounded(gram, polynomial, polynomial, item_size, workspace)

@@ -15,6 +15,7 @@ from splittune.model.kernels.compilation import (
     compile_kernel,
 )
 from splittune.model.kernels.matrices import (
+    ABSENT_MATRIX,
     BFLOAT16_BYTES,
     FLOAT32_BYTES,
     Matrix,
@@ -101,13 +102,19 @@ def pack_weights(
         pack_panels(transposed, transposed_address + get_packed_size(width, row, item_size), item_size, True)
 
 
+@compile_inline
+def _clear_word_padding(matrix: Matrix) -> None:
+    """Clear the unused half of each row's last word, which could hold a stale NaN."""
+    if matrix.item_size == BFLOAT16_BYTES and matrix.column_count % 2:
+        for row in range(matrix.row_count):
+            memory.store_bfloat16(get_address(matrix, row, matrix.column_count), 1, 0.0)
+
+
 @compile_kernel
 def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, outputs: Matrix) -> None:
     """Set outputs = inputs @ weights + bias + addend. Rows of the last three are padded to whole panels."""
     is_bfloat16 = inputs.item_size == BFLOAT16_BYTES
-    if is_bfloat16 and inputs.column_count % 2:
-        for row in range(inputs.row_count):  # The last word's unused half could hold a stale NaN.
-            memory.store_bfloat16(get_address(inputs, row, inputs.column_count), 1, 0.0)
+    _clear_word_padding(inputs)
     # The blocks of one panel together prefetch the next panel, at an even rate.
     block_count = (inputs.row_count + BLOCK_HEIGHT - 1) // BLOCK_HEIGHT
     prefetch_stride = min(VECTOR_BYTES, (_PANEL_STRIDE + block_count - 1) // block_count)
@@ -131,6 +138,23 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
                     )
             weights = next_panel
         bias, addend = 0, outputs
+
+
+@compile_kernel
+def compute_gram(inputs: Matrix, gram: Matrix, panel_address: int) -> None:
+    """Set gram = inputs @ inputs.T, using one panel at panel_address. Upper blocks are copied by symmetry."""
+    _clear_word_padding(inputs)
+    word_count = _count_words(inputs.column_count, inputs.item_size)
+    for start in range(0, inputs.row_count, PANEL_WIDTH):
+        rows, stop = slice_rows(inputs, start, inputs.row_count), min(start + PANEL_WIDTH, inputs.row_count)
+        transpose_matrix(  # Transposing words, instead of values, gives the packed layout directly.
+            Matrix(rows.address, rows.row_stride, stop - start, word_count, _WORD_BYTES),
+            Matrix(panel_address, _PANEL_STRIDE, word_count, stop - start, _WORD_BYTES),
+        )
+        columns = slice_columns(gram, start, PANEL_WIDTH)
+        multiply_packed(rows, panel_address, 0, ABSENT_MATRIX, slice_rows(columns, start, gram.row_count))
+        upper = slice_columns(slice_rows(gram, start, PANEL_WIDTH), stop, gram.column_count)
+        transpose_matrix(slice_rows(columns, stop, gram.row_count), upper)
 
 
 @compile_kernel
