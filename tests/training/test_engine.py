@@ -1,6 +1,7 @@
 import math
 import threading
 from concurrent.futures import CancelledError
+from contextlib import closing
 
 import msgspec
 import numpy as np
@@ -44,10 +45,36 @@ def test_round_matches_autograd(family, precision, tolerance):
 @pytest.mark.parametrize("precision", ["float32", "bfloat16"])
 def test_plus_and_minus_take_the_same_numerical_path(precision):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    with open_engine(precision=precision) as engine:
+        scores, _ = compute_round(
+            engine, [msgspec.structs.replace(step, minus=step.plus) for step in payloads]
+        )
+    assert [score.scalar for score in scores] == [0] * len(payloads)
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 0), ("bfloat16", 0.01)])
+def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
+    """In bfloat16, the rounding corrections of both losses use the gradient of the plus pass."""
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
     swapped = [msgspec.structs.replace(step, plus=step.minus, minus=step.plus) for step in payloads]
     with open_engine(precision=precision) as engine:
         scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
-        assert [-score.scalar for score in compute_round(engine, swapped)[0]] == scalars
+        negated_scalars = [-score.scalar for score in compute_round(engine, swapped)[0]]
+    assert negated_scalars == pytest.approx(scalars, rel=0, abs=tolerance)
+
+
+def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars():
+    settings, weights = build_settings(precision="bfloat16"), generate_weights(ARCHITECTURES["neox"])
+    head = weights["head.weight"]
+    head[:, 1::2] = -head[:, ::2]  # Each row sums to 0, so the offset below does not change the logits.
+    weights["final_norm.bias"] += 32
+    payloads = generate_payloads(settings.architecture, 30)
+
+    with closing(Engine(settings, weights)) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+
+    expected = [score.scalar for score in compute_reference(settings, weights, payloads)[0]]
+    assert np.std(np.subtract(scalars, expected)) < 0.15 * np.std(expected)
 
 
 @pytest.mark.parametrize("field", ["plus", "minus"])

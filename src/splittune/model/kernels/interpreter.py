@@ -35,6 +35,8 @@ class Opcode(IntEnum):
     ATTENTION = auto()  # cosines, sines, projections, context
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
     LOSS = auto()  # logits, [gradients]; the minus pass has none
+    CORRECT_PLUS_LOSS = auto()  # the head's inputs, their rounded copy, their gradients
+    CORRECT_MINUS_LOSS = auto()  # the head's inputs, their rounded copy, their gradients in the plus pass
     PROJECT_DIFFERENCE = auto()  # gradients at the cut
 
 
@@ -117,6 +119,9 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
         elif opcode == Opcode.LOSS:
             losses = results[:, PLUS_LOSS if second.address else MINUS_LOSS]
             rowwise.compute_losses(first, second, microbatch.labels, losses)
+        elif opcode in (Opcode.CORRECT_PLUS_LOSS, Opcode.CORRECT_MINUS_LOSS):
+            losses = results[:, PLUS_LOSS if opcode == Opcode.CORRECT_PLUS_LOSS else MINUS_LOSS]
+            rowwise.correct_losses(first, second, third, losses)
         elif opcode == Opcode.PROJECT_DIFFERENCE:
             rowwise.project_difference(first, uploads, results[:, PROJECTION])
         else:

@@ -208,3 +208,16 @@ def compute_losses(
             memory.store_float32(address, 1, memory.load_scalar(address) - total)
             for column in range(0, width, LANE_COUNT):
                 store_converted(gradients, row, column, load_vector(logits, row, column) * (1 / total))
+
+
+@compile_kernel
+def correct_losses(
+    exact: Matrix, rounded: Matrix, gradients: Matrix, losses: npt.NDArray[np.float64]
+) -> None:
+    """Remove from each token's loss the first-order error of computing it from rounded instead of exact."""
+    for row in range(exact.row_count):
+        total = broadcast_scalar(0.0)
+        for column in range(0, exact.column_count, LANE_COUNT):
+            error = load_vector(exact, row, column) - load_converted(rounded, row, column)
+            total = multiply_add(error, load_converted(gradients, row, column), total)
+        losses[row] += reduce_sum(total)

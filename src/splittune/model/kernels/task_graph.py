@@ -123,6 +123,10 @@ def _claim_task(code: Code, tiles: npt.NDArray[np.void], microbatch_count: int, 
                 stage in (0, code.first_minus_stage)
                 or load_atomic(_get_counter(progress.completion_counts, task - microbatch_count)) > 0
             )
+            if is_ready and code.first_minus_stage < stage == len(code.stage_starts) - 2:
+                # The minus pass's last stage reads a gradient of the plus pass.
+                last_plus_task = task - (stage - code.first_minus_stage + 1) * microbatch_count
+                is_ready = load_atomic(_get_counter(progress.completion_counts, last_plus_task)) > 0
         if not is_ready:
             result = _NO_READY_TASK
         elif increment_atomic(_get_counter(progress.claim_counts, task)) == 0:

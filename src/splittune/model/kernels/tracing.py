@@ -32,6 +32,9 @@ class Trace:
 
     The backward pass omits the matrices' gradients: each tile's is one product over all microbatches, of
     the operands in `gradient_operands`. With uses_midpoint_gradient, one pass at the midpoint replaces both.
+
+    The head's inputs can have a large mean, so rounding them to bfloat16 would dominate a scalar's error.
+    Both passes therefore correct their losses for that rounding, to first order (journal/0012).
     """
 
     def __init__(self, weights: PackedWeights, uses_midpoint_gradient: bool) -> None:
@@ -43,6 +46,8 @@ class Trace:
         self._stage_weight_count = 0
         self._backward_steps: list[Callable[[], None]] = []
         self._gradients: dict[Operand, Operand] = {}
+        self._head_inputs = ABSENT, ABSENT  # Of the current pass: in float32, and as the product reads them.
+        self._head_input_gradients = self._create_factor(self.architecture.hidden_size)
 
         hidden = self._emit_forward(Opcode.LOAD_MIDPOINT if uses_midpoint_gradient else Opcode.LOAD_PLUS)
         for emit_backward in reversed(self._backward_steps):
@@ -51,6 +56,8 @@ class Trace:
         first_minus_stage, self._has_backward = len(self._stages), False
         if not uses_midpoint_gradient:
             self._emit_forward(Opcode.LOAD_MINUS)
+            self._limit_stage(0)  # Only the last stage waits for the plus pass.
+            self._emit_instruction(Opcode.CORRECT_MINUS_LOSS, *self._head_inputs, self._head_input_gradients)
 
         bytes_per_row = assign_memory(self._stages)
         instructions = [instruction for stage in self._stages for instruction in stage]
@@ -93,10 +100,18 @@ class Trace:
     def apply_norm(self, name: str, inputs: Operand) -> Operand:
         self._limit_stage(_FORWARD_STAGE_WEIGHT_COUNT)
         weight, bias = self._weights.get_vector(f"{name}.weight"), self._weights.get_vector(f"{name}.bias")
-        outputs = self._emit_instruction(Opcode.NORM, inputs, weight, bias, self._create_factor(inputs.width))
+        outputs = self._create_factor(inputs.width)
+        if precedes_head := name == "final_norm":
+            exact_outputs = self._emit_instruction(Opcode.NORM, inputs, weight, bias, Operand(inputs.width))
+            self._head_inputs = exact_outputs, self._emit_instruction(Opcode.COPY, exact_outputs, outputs)
+        else:
+            self._emit_instruction(Opcode.NORM, inputs, weight, bias, outputs)
 
         def emit_backward() -> None:
             gradients = self._gradients[outputs]
+            if precedes_head:
+                saved = self._emit_instruction(Opcode.COPY, gradients, self._head_input_gradients)
+                self._emit_instruction(Opcode.CORRECT_PLUS_LOSS, *self._head_inputs, saved)
             weight_gradient = self._weights.get_vector(f"{name}.weight", is_gradient=True)
             self._emit_bias_gradient(f"{name}.bias", gradients)
             self._emit_instruction(Opcode.NORM_BACKWARD, inputs, weight, bias, gradients, weight_gradient)
