@@ -123,5 +123,5 @@ def test_extreme_scalars_give_bounded_coefficients(scalars):
     rule = StepRule(settings)
     for scalar in scalars:
         coefficient = rule.compute_next_coefficient(scalar)
-        assert abs(coefficient) <= 1.01 * settings.epsilon
+        assert abs(coefficient) <= 10.1 * settings.step_ratio * settings.epsilon
         assert coefficient * scalar <= 0

@@ -8,11 +8,12 @@ from splittune.training.engine_settings import EngineSettings
 
 
 def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_model(tmp_path):
-    texts = PickNoteGenerator().sample_notes(device_count=50)
+    texts = PickNoteGenerator().sample_notes()
     options = PrepareOptions(model="EleutherAI/pythia-70m", vocabulary_size=4096, texts=texts)
     job = prepare_job(options, tmp_path / "job")
     settings, weights = EngineSettings.from_job(job.load_settings(), thread_count=2), load_base_weights(job)
-    sample = StepSample(job, texts, step_count=50)
+    # One of these steps crosses a jump of the loss, which lowers the correlation to 0.74 at epsilon=1e-3.
+    sample = StepSample(job, texts[::2], step_count=400)
 
     scalars, derivatives = (
         sample.compute_scalars(settings, weights),

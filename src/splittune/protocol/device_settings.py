@@ -13,10 +13,11 @@ _MAX_STEP_COUNT = 2**52  # The step rule converts step counts to float64, which 
 class DeviceSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The `[device]` section of job.toml. Replay depends on it, so it is fixed for the life of a job."""
 
-    # Each pass perturbs every trainable weight by +epsilon or -epsilon.
-    epsilon: float = 1e-3
+    # Each pass perturbs every trainable weight by +epsilon or -epsilon. A larger value gives outliers
+    # where the loss is steep; a smaller one amplifies rounding errors (journal/0012).
+    epsilon: float = 4e-4
     # RMS of a device's first updates, as a fraction of epsilon. 0 freezes the fronts.
-    step_ratio: float = 0.1
+    step_ratio: float = 0.25
     # After this many steps, updates decay as 1 / sqrt(step count) and weights decay toward the base. Their
     # RMS distance from the base stays near step_ratio * epsilon * sqrt(decay_start_steps) (journal/0032).
     decay_start_steps: int = 2560
