@@ -10,8 +10,8 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-ETCD_ADDRESS = "10.77.0.2"
-_CLIENT_ADDRESS = "10.77.0.1"
+ETCD_ADDRESS = "192.0.2.2"
+_CLIENT_ADDRESS = "192.0.2.1"
 _UNASSIGNED_MAC_ADDRESS = "02:00:00:00:00:99"
 SPLITTUNE = [sys.executable, "-m", "splittune"]
 
@@ -20,7 +20,7 @@ class Deployment:
     def __init__(self, directory: Path, server_count: int, thread_count: int) -> None:
         self.directory = directory
         self.indexes = list(range(server_count))
-        self.addresses = [f"10.77.0.{10 + index}" for index in self.indexes]
+        self.addresses = [f"192.0.2.{10 + index}" for index in self.indexes]
         self.urls = [f"https://{address}:8443" for address in self.addresses]
         self.url_options = [f"--url={url}" for url in self.urls]
         self.job_option = f"--job-directory={directory / 'job'}"
