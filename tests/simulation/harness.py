@@ -183,6 +183,10 @@ class Simulation:
         if name not in self.processes or not self.processes[name].is_alive:
             self.processes[name] = Process(self, name)
 
+    def stop_clients(self):
+        for task in self._client_tasks:
+            task.cancel()
+
     def cut_power(self, names):
         for name in names:
             self.processes[name].kill()
@@ -242,8 +246,7 @@ class Simulation:
         await self.wait_for_full_pool()
         await self.wait_for_acks()
         self._raise_errors()
-        for task in self._client_tasks:
-            task.cancel()
+        self.stop_clients()
         processes = self._get_live_processes()
         version = None
         while version != self.record.version or any(p.member.ledger.version != version for p in processes):

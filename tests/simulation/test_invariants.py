@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
+from splittune.protocol.control import SetPaused, SetRevoked
 from splittune.rounds import membership, transaction
 from splittune.rounds.epoch import EpochRunner
 from splittune.rounds.interface import PoolMismatchError
@@ -166,3 +167,23 @@ def test_pool_refuses_a_metadata_store_that_is_behind_or_foreign(change, is_rest
     with pytest.raises(PoolMismatchError):
         simulation.run(replace_metadata)
     assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 3
+
+
+def test_pool_refuses_a_backup_that_lacks_only_a_confirmed_command():
+    simulation = Simulation(2)
+
+    async def restore_metadata():
+        await simulation.wait_for_full_pool()
+        member = simulation.processes["s0"].member
+        await member.execute_command(SetPaused(True))
+        simulation.stop_clients()
+        await asyncio.sleep(5)
+        backup = simulation.metadata_values[POOL_KEY]
+        await member.execute_command(SetRevoked(["lost"]))
+        simulation.cut_power(simulation.names)
+        simulation.metadata_values[POOL_KEY] = backup
+        simulation.start_server("s1")
+        await asyncio.sleep(5)
+
+    with pytest.raises(PoolMismatchError, match="behind this server's log"):
+        simulation.run(restore_metadata)

@@ -34,7 +34,7 @@ class EpochRunner:
         self._optimizer_states: dict[int, Buffer] = {}
         self._optimizer_version = 0
         # A command's future receives the version that contains it, or None if the outcome is unknown.
-        self._commands: dict[asyncio.Future[int | None], Command] = {}
+        self._commands: dict[asyncio.Future[int | None], list[Command]] = {}
         self._proposed_commands: list[asyncio.Future[int | None]] = []
 
     def set_suspended(self, is_suspended: bool) -> None:
@@ -45,8 +45,15 @@ class EpochRunner:
 
     async def execute_command(self, command: Command) -> int | None:
         """Return the version that contains command, or None if the outcome is unknown."""
+        version = await self._commit_commands([command])
+        # A round without steps writes no history, so only the next round's log entry proves its commit.
+        # Without that proof, restoring the metadata store from a backup would silently undo command.
+        is_proven = version is not None and await self._commit_commands([]) is not None
+        return version if is_proven else None
+
+    async def _commit_commands(self, commands: list[Command]) -> int | None:
         future: asyncio.Future[int | None] = asyncio.get_running_loop().create_future()
-        self._commands[future] = command
+        self._commands[future] = commands
         self._context.signal.notify()
         try:
             return await future
@@ -79,7 +86,9 @@ class EpochRunner:
                 context.activity.record_progress()
                 next_start_time = get_time() + context.settings.min_round_seconds
                 self._proposed_commands = self._get_pending_commands()
-                commands = [self._commands[future] for future in self._proposed_commands]
+                commands = [
+                    command for future in self._proposed_commands for command in self._commands[future]
+                ]
                 steps = context.step_source.take_steps()
                 self._attempt = RoundAttempt(context, record, placement, steps, commands)
                 await self._attempt.run(self._optimizer_states)
