@@ -60,6 +60,9 @@ One run each. A round includes the optimizer on all tiles, as in a pool of one s
 Saved activations are limited to 4 GiB; a larger round runs in chunks. Filling chunks greedily reached only
 63% at 48 steps of the large model, so chunks are now equal and hold a multiple of 8 microbatches.
 Muon is the fixed cost of a small round, and is proportional to `muon_block_rows` times the iterations.
+Its Gram matrix is now packed by transposing pairs of bf16 values, and completed by symmetry, with the same
+bits. In three alternating pairs of runs with 100 steps, the optimizer fell from 38.7, 42.0 and 35.5 ms to
+35.2, 34.4 and 30.5 ms.
 
 ## Start-up
 

@@ -27,17 +27,50 @@ Generated notes; the factors on queries and keys applied to the last three block
 
 ## Epsilon
 
-Correlation with the true derivative on 400 steps of generated notes, in bf16; rank correlation in brackets.
+Scalars must correlate at least 0.9 with the true derivative. On 400 steps of generated notes, epsilon 1e-3 gave
+0.73, 0.75 and 0.97 for backs trained on 0, 200 and 3,000 steps. One or two steps cross a jump in the loss: a
+scalar of 856 for a derivative of 18. Float32 gives the same correlation. Samples of 50 and 150 missed these
+steps, so the test now has 400.
 
-| Training steps of the back | 3e-4 | 5e-4 | 7e-4 | 1e-3 |
-|---|---|---|---|---|
-| 0 | 0.975 (0.96) | 0.90 (0.97) | 0.83 (0.98) | 0.73 (0.98) |
-| 200 | 0.96 (0.94) | | | 0.75 (0.98) |
-| 3,000 | 0.92 (0.90) | | | 0.97 (0.97) |
+A smaller epsilon avoids the jumps, but rounding noise grows as its inverse: 3e-4 cost a tenth of what a device
+learns (0032).
 
-At 1e-3, one or two of the 400 steps cross a jump in the untrained loss: a scalar of 856 for a derivative of
-18. Float32 gives the same correlation. Smaller samples miss these steps: 150 gave 0.99, and the test's 50
-pass. On MaintNorm, 200 steps at 1e-3 gave 0.997 before and 0.987 after training.
+**Source of the noise.** Rounding only one kind of layer's inputs to bf16, on a back trained for 600,000 tokens,
+changed a token's loss by this RMS:
 
-Only 3e-4 stays above 0.9 at every point, but its bf16 noise grows as the derivatives shrink. Which value
-trains fronts better was not measured here.
+| All | Head | Attention input | MLP input | MLP output | Attention output |
+|---|---|---|---|---|---|
+| 0.0087 | 0.0082 | 0.0012 | 0.0007 | 0.0007 | 0.0003 |
+
+The head's inputs have feature means of RMS 18.6 and vary by only 4.6, so the mean uses two of their 8 bits.
+
+| Option | Outcome |
+|---|---|
+| A second head product on the rounding error | Not built; 7% more arithmetic |
+| Subtract the mean before rounding | 0.0014 instead of 0.0082 in a prototype; needs a product for each note's mean |
+| **Add `dot(gradient, rounding error)` to each loss** | No measurable cost in time; results below |
+
+Both corrections use the plus pass's gradient. Equal uploads still give a scalar of exactly 0, but swapped uploads
+now negate it only approximately. The first version raced, because the minus pass can run beside the plus pass;
+its correction is now a stage that waits for both.
+
+Lowest correlation among three groups of 400 steps, from `experiments/epsilon_sweep.py`:
+
+| Training steps of the back | Correction | 2e-4 | 3e-4 | **4e-4** | 5e-4 | 1e-3 |
+|---|---|---|---|---|---|---|
+| 0 | No | 0.937 | 0.973 | 0.933 | 0.898 | |
+| 0 | Yes | 0.973 | 0.985 | 0.940 | 0.901 | 0.736 |
+| 200 | No | 0.982 | 0.946 | 0.994 | 0.984 | 0.996 |
+| 200 | Yes | | | 0.998 | | |
+| 3,000 | No | 0.885 | 0.925 | 0.952 | 0.967 | 0.959 |
+| 3,000 | Yes | 0.978 | 0.989 | 0.990 | 0.990 | 0.978 |
+
+Each row trained its own back, the corrected rows with int4 updates. Backs of 200 steps differ widely: two others
+gave 0.75 and 0.63 at 1e-3. The outliers are heavy-tailed, so another sample can be worse.
+
+**Decision.** Epsilon 4e-4, the largest with a margin, and `step_ratio` 0.25, which keeps the update size.
+
+| | 1e-3, uncorrected | 4e-4, corrected |
+|---|---|---|
+| Six devices after 8,000 steps against one fixed back of 32 devices (frozen: loss 0.815) | 81.74% (0.727) | 81.76% (0.721) |
+| MaintNorm held-out, frozen fronts, 64 steps a round, two seeds | 49.51%; 49.45% | 49.41%; 49.37% |

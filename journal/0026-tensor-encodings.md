@@ -22,8 +22,14 @@ AdamW on the head, and a server's exchange is 29 MB instead of 59 MB.
 A row's scale is rounded to 8 significant bits. Its product with an int8 value is then exact in fp32, so applying
 an update rounds once, with or without fused multiply-add, and gives the same bits on every CPU.
 
-int4 updates would save another quarter of the exchange. They exist only in
-`experiments/optimizer_variants.py`, because the kernels address whole bytes.
+**Later decision: int4 updates.** On 24 servers the update broadcast, which follows the compute, took about 250 ms
+a round. Muon's updates now have 15 levels, clipped at 2.7 times the row's RMS, which halves their bytes. Vectors
+keep int8. Held-out accuracy from `splittune compare` on MaintNorm, frozen fronts, 280,000 tokens, three seeds:
+
+| Steps a round | int8 | int4 |
+|---|---|---|
+| 64 | 49.41; 49.28; 49.18 | 49.51; 49.45; 49.42 |
+| 8 | 49.84; 49.54; 49.79 | 49.83; 49.63; 49.55 |
 
 **Wrong guess.** Muon amplifies small singular values up to 480 times, so quantizing its input, the gradient or
 the momentum, was expected to cost accuracy. Sampling noise is evidently larger still.

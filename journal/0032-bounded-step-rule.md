@@ -42,7 +42,7 @@ argument is arithmetic; a change of habits was not run, and the value 32,768 was
 | Scalar weighted by the step's token count (constant rule, against -0.161) | -0.155 |
 
 **Epsilon.** With the production rule, 8 devices and equal update sizes, the loss falls from 0.929 to 0.749, 0.727 and
-0.721 at epsilon 3e-4, 1e-3 and 3e-3. Devices prefer 1e-3 or more, presumably because rounding matters less.
+0.721 at epsilon 3e-4, 1e-3 and 3e-3. The cause was rounding at the head, which the engine now corrects (0012).
 
 **Replay.** The subtracted amount is rounded to a multiple of 2^-24, so the matrix product of journal/0035 stays exact,
 and the interval equals its batch size. Base weights are read from the bundle, so there is no second copy in memory.
