@@ -2,6 +2,7 @@
 # Usage, from the repository root: experiments/promise_audit/run.sh NEW_DIRECTORY SEED [REFERENCE_JOB]
 # Prepare REFERENCE_JOB with --set pool.precision=bfloat16 --set pool.max_staleness_versions=12.
 # Runs the suites concurrently. Each writes NEW_DIRECTORY/SUITE.txt.
+# Do not update the checkout meanwhile: restarted servers would load the new code.
 set -eu
 output_directory=$1 seed=$2 reference_job=${3:-}
 mkdir "$output_directory"
