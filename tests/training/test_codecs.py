@@ -36,7 +36,7 @@ def test_int4_error_of_normal_rows_is_near_the_optimum_for_15_levels(column_coun
     decoded = decode_values(encode_values(matrix, TensorEncoding.INT4), matrix.shape)
 
     errors = np.linalg.norm((decoded - matrix)[1:], axis=1) / np.linalg.norm(matrix[1:], axis=1)
-    assert errors.mean() < 0.118  # The optimum is 0.114; without clipping the error is 0.133.
+    assert errors.mean() < 0.118  # The optimum is 0.114; without clipping the error is 0.135.
     assert not decoded[0].any()
 
 
