@@ -58,6 +58,7 @@ class FakePool:
         self.credential = self.secrets.issue_credential("device-1", "site-1")
         self.urls: list[str] = []
         self.upload_url: str | None = None
+        self.server_list_hash = 0
         self.faults: dict[str, deque[Fault]] = defaultdict(deque)  # By request name; each applies once.
         self.requests: list[tuple[str, str]] = []  # (URL, request name)
         self.ranges: list[tuple[str, int]] = []  # (file name, start) of each bundle range served
@@ -130,7 +131,13 @@ class FakePool:
         if request.sequence == len(self.acks):
             return self.acks[-1]
         seed = derive_seed(self.job_id, derive_device_key(request.device_id), request.sequence)
-        return messages.Grant(seed=seed, ticket=body, version=len(self.acks), upload_url=self.upload_url)
+        return messages.Grant(
+            seed=seed,
+            ticket=body,
+            version=len(self.acks),
+            upload_url=self.upload_url,
+            server_list_hash=self.server_list_hash,
+        )
 
     def _handle_submit(self, body: bytes) -> object:
         request = msgspec.msgpack.decode(body, type=messages.SubmitRequest)

@@ -84,6 +84,7 @@ class DeviceClient:
         self.request_name = ""
         self.request_url = ""
         self.sent_time = 0.0
+        self.server_list_hash = 0  # Of the latest grant.
         self._recorder = recorder
         self._min_timeout_seconds = options.min_request_timeout_seconds
         self._response_seconds: dict[str, float] = {}  # Longest recent wait, by request name.
@@ -109,7 +110,10 @@ class DeviceClient:
 
     def begin_step(self, request: BeginRequest) -> Grant | Ack:
         response = self._send_request("begin", msgspec.msgpack.encode(request))
-        return cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
+        reply = cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
+        if isinstance(reply, Grant):
+            self.server_list_hash = reply.server_list_hash
+        return reply
 
     def submit_step(self, encoded_request: bytes) -> Ack:
         return self._decode_reply(self._send_request("submit", encoded_request), Ack)

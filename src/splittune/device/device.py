@@ -74,6 +74,8 @@ class Device:
         self._lock = threading.RLock()  # Held during each attempt.
         self._is_paused = self._is_stopped = self._is_closed = self._has_job_changed = False
         self._next_job_poll_time = 0.0
+        self._server_list_hash = 0
+        self._downloads_bundle = runtime is None
         self._session: JobSession | None = None
         with contextlib.ExitStack() as resources:
             resources.enter_context(lock_directory(self._directory.path))
@@ -133,6 +135,8 @@ class Device:
                 return StepResult(StepStatus.TIMED_OUT)
             try:
                 result = self._run_attempt(JobSession.attempt_step, due_time, deadline)
+                if result.status is StepStatus.ACKED:
+                    self._refresh_server_list()
                 if result.status is not StepStatus.IDLE or not self._poll_for_new_job():
                     return result
             except RetryableError as error:
@@ -238,6 +242,16 @@ class Device:
                     raise
                 self._has_job_changed = True
                 client.raise_with_backoff(str(error))
+
+    def _refresh_server_list(self) -> None:
+        """Fetch and save the pool's URLs if a grant announced a change. A failure waits for the next ack."""
+        with self._lock, contextlib.suppress(SplittuneError, OSError):
+            if self._is_closed or self._client.server_list_hash == self._server_list_hash:
+                return
+            job = self._client.get_job()
+            if self._downloads_bundle and job.job_id == self.job_id:
+                self._directory.save_job(job)
+            self._server_list_hash = self._client.server_list_hash
 
     def _poll_for_new_job(self) -> bool:
         """An idle device sends no step that a new job would reject, so it asks at intervals."""

@@ -69,6 +69,7 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     ticket: bytes
     version: int
     upload_url: str | None  # None selects the server that answered.
+    server_list_hash: int = 0  # Opaque; changes with `JobDescription.server_urls`.
 
 
 class Ack(msgspec.Struct, frozen=True, kw_only=True, tag="ack"):

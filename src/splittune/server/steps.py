@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import math
 import time
+import zlib
 
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, hash_payload
@@ -62,6 +63,7 @@ class StepService:
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
         self._last_serving_time = -math.inf
+        self._server_list_hash = 0
         scheduler.round_observers.append(self._record_round)
 
     def check_job(self, job_id: str) -> None:
@@ -89,6 +91,7 @@ class StepService:
             ticket=self._signer.sign_ticket(ticket),
             version=ticket.version,
             upload_url=upload_url,
+            server_list_hash=self._server_list_hash,
         )
 
     async def submit_step(self, session: DeviceSession, request: SubmitRequest) -> Ack | QueuedStep:
@@ -121,6 +124,8 @@ class StepService:
             now = self._loop.time()
             if self._member.is_serving:
                 self._last_serving_time = now
+                urls = (info.url for info in self._member.get_status().members)
+                self._server_list_hash = zlib.crc32(" ".join(urls).encode())
                 self._observe_ledger()
             elif not self._is_regrouping():
                 self._scheduler.queue.refuse_steps(RefusalCause.UNAVAILABLE)
