@@ -31,5 +31,8 @@ keep int8. Held-out accuracy from `splittune compare` on MaintNorm, frozen front
 | 64 | 49.41; 49.28; 49.18 | 49.51; 49.45; 49.42 |
 | 8 | 49.84; 49.54; 49.79 | 49.83; 49.63; 49.55 |
 
+On the validation split, int8 against int4 gave 47.75 and 47.58 on Banking77 (47.56 and 47.52 at 4 steps a round),
+and 40.33 and 40.40 on GCIDE at 180 steps a round.
+
 **Wrong guess.** Muon amplifies small singular values up to 480 times, so quantizing its input, the gradient or
 the momentum, was expected to cost accuracy. Sampling noise is evidently larger still.

@@ -28,13 +28,28 @@ and the two budgets above. Small rounds were not run beyond 1.2M tokens, nor any
 | MaintNorm (full training: 49.6) | 49.1 | 48.8 | 48.8 | 48.4 | 47.9, without momentum |
 | Banking77 (47.6) | 47.4 | 47.6 | 47.6 | 47.6, momentum 0.7 | 47.2, without momentum |
 
-`min_round_count` is 128, the fewest within a point on both. Rounds of 2,000 steps need a budget of 8.2M tokens.
+That suggested `min_round_count = 128`, which was wrong for larger budgets. MaintNorm and Banking77 hold 104,000
+and 149,000 tokens, so peak-sized rounds were measured on 8M tokens of GCIDE and of generated notes
+(`docs/training-quality.md`). With 128 rounds the gaps were 2.0 and 1.1 points. The default is now 256, which
+gives 0.7 on generated notes.
 
-MaintNorm and Banking77 hold 104,000 and 152,000 tokens, so 128 such rounds would be over 50 passes. Peak-sized
-rounds were therefore measured on GCIDE, which has 8M; `docs/training-quality.md` has the result.
+## One device alone
+
+Held-out loss rose sharply when one device trained alone. With the square-root rule, a token in a round of one
+step has 5.7 times the influence of one in a round of 32, and momentum forgets the fleet within 10 steps. A round
+below `linear_round_tokens` now takes a proportional fraction of the rate and of the momentum's decay.
+
+| `linear_round_tokens` | Change from 79.0 after 20 steps alone | After 100 |
+|---|---|---|
+| 1, the earlier rule | -3.9 | -9.6 |
+| 256 | -1.7 | -8.6 |
+| **512** | -0.9 | -6.8 |
+
+That is a mitigation. The schedule cannot distinguish one device from many that arrive one at a time. A fix would
+scale the rate by the number of steps since each device's previous one, which the ledger knows; it is not built.
 
 ## Passes over the notes
 
-On generated notes, frozen fronts reach 80.0 after 0.85 passes and 80.2 after 1.5. After 3.3 passes, at a rate
-20% above the present default, they fall to 78.5, while full training at a lower rate holds 80.4. The back has no
-regularization, so a job that repeats a corpus with little left to learn overfits it. No remedy was tried.
+On generated notes, the base front reaches 80.0 after 0.85 passes, 80.1 after 1.5 and 79.3 after 3.3, where full
+training at a lower rate holds 80.4. The back has no regularization, so a job that repeats a corpus with little
+left to learn overfits it. No remedy was tried.

@@ -34,8 +34,9 @@ At 500,000 tokens, 1 in 8 raised the base front from 78.3 to 80.1, against 80.2 
 protocol, the replay rule and P3 are unchanged. The rest of the gap at 1.1M tokens is overfitting (0027).
 
 **Cost.** The device maps the base front's file during such a step. The pages are clean and evictable, and
-emulated devices share them, but they count as resident memory: 403 MB at real size. The scalar of such a step
-is a derivative at the base, not at the device's own weights.
+emulated devices share them, but they count as resident memory: the peak at real size rose from 596 to 949 MB. The scalar of such a step
+is a derivative at the base, not at the device's own weights. Against a fixed back, 8,000 steps gained 5.2 points
+with these steps and 5.1 without.
 
 **Wrong guesses.** The merged front was expected to close the gap. The drifts are independent, so their mean is
 nearly the base front, and it gained nothing. A smaller step ratio was the second guess: the back identifies a

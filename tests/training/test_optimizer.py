@@ -11,7 +11,9 @@ from splittune.training.schedule import compute_learning_rate_factor
 from tests.support.engines import PROGRESS, decode_values, encode_values
 
 FLOAT32 = TensorEncoding.FLOAT32
-SETTINGS = TrainingSettings(update_encoding=FLOAT32, state_encoding=FLOAT32, momentum=0.9, matrix_momentum=0)
+SETTINGS = TrainingSettings(
+    update_encoding=FLOAT32, state_encoding=FLOAT32, momentum=0.9, matrix_momentum=0, linear_round_tokens=1
+)
 FACTOR = -compute_learning_rate_factor(PROGRESS, SETTINGS)
 SHAPES = [(512, 512), (256, 40), (48, 300), (19, 7), (1, 1000)]
 
@@ -146,3 +148,14 @@ def test_update_is_bounded_when_the_squares_of_one_block_underflow(flushes_denor
             assert np.abs(decode_values(update, shape)).max() < 0.01, exponent
     finally:
         torch.set_flush_denormal(False)
+
+
+def test_half_a_round_decays_momentum_by_the_square_root():
+    gradients, total, momentum = generate_inputs((19, 7))
+    settings = replace(SETTINGS, momentum=0.81, linear_round_tokens=2 * PROGRESS.round_token_count)
+
+    _, state = compute_update(
+        TileKind.HEAD, (19, 7), gradients, encode_values(momentum, FLOAT32), PROGRESS, settings
+    )
+
+    assert compute_relative_error(state, 0.9 * momentum + 0.1 * total) < 1e-5

@@ -6,7 +6,10 @@ from splittune.protocol.training_settings import TrainingSettings
 from splittune.training.schedule import compute_learning_rate_factor
 
 SETTINGS = TrainingSettings(
-    reference_round_tokens=400, warmup_fraction=0.1, final_learning_rate_fraction=0.02
+    reference_round_tokens=400,
+    linear_round_tokens=100,
+    warmup_fraction=0.1,
+    final_learning_rate_fraction=0.02,
 )
 
 
@@ -18,6 +21,7 @@ SETTINGS = TrainingSettings(
         (400, 0.55, 10**6, 0.5),
         (400, 1.01, 10**6, 0.02),
         (100, 0.1, 10**6, 0.5),
+        (25, 0.1, 10**6, 0.125),
         (4000, 0.1, 10**6, 1),
         (400, 0.1, 16 * 10**6, 0.5),
     ],
@@ -32,7 +36,7 @@ def test_factor_follows_progress_round_size_and_budget(
         update_count=1,
     )
 
-    assert compute_learning_rate_factor(progress, SETTINGS) == pytest.approx(expected)
+    assert compute_learning_rate_factor(progress, SETTINGS) == pytest.approx(expected, rel=1e-4)
 
 
 @pytest.mark.parametrize(

@@ -32,6 +32,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     vector_learning_rate: float = 2e-3
     # The smallest round that gets the peak rates at a budget of 1M tokens; see `training.schedule`.
     reference_round_tokens: int = 8192
+    # A smaller round acts as a fraction of one of this size, to bound a token's influence (journal/0027).
+    linear_round_tokens: int = 512
     # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
     # saturates, which makes the loss jagged and the scalars noisy (journal/0012).
     key_learning_rate_fraction: float = 0.05
@@ -59,6 +61,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             "token_budget",
             "min_round_count",
             "reference_round_tokens",
+            "linear_round_tokens",
             "muon_iteration_count",
             "muon_block_rows",
         ):

@@ -15,7 +15,7 @@ from splittune.model.kernels.matrices import ThreadArena, build_table
 from splittune.protocol.ports import Buffer, RoundProgress
 from splittune.protocol.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
 from splittune.training.codecs import MatrixShape, allocate_matrices, view_matrices
-from splittune.training.schedule import compute_learning_rate_factor
+from splittune.training.schedule import compute_learning_rate_factor, compute_round_fraction
 
 _SECOND_MOMENT_DECAY = 0.95
 NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
@@ -56,6 +56,7 @@ def compute_update(
     factor = -learning_rate * compute_learning_rate_factor(progress, settings)
     if uses_muon:  # Gives the direction a root mean square of about 1.
         factor *= math.sqrt(max(block_row_count, shape[1]))
+        momentum **= compute_round_fraction(progress, settings)
     else:
         count = progress.update_count + 1
         factor *= math.sqrt(1 - _SECOND_MOMENT_DECAY**count) / (1 - momentum**count)

@@ -13,11 +13,21 @@ def compute_decay_factor(trained_fraction: float, settings: TrainingSettings) ->
     return max((1 - trained_fraction) / (1 - settings.warmup_fraction), settings.final_learning_rate_fraction)
 
 
+def compute_round_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:
+    """Return the fraction of a whole optimizer step, in rate and in momentum decay, that a round takes."""
+    return min(progress.round_token_count / settings.linear_round_tokens, 1)
+
+
 def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSettings) -> float:
     """Return the multiplier of the configured learning rates for one round."""
     trained_fraction = (progress.trained_token_count + progress.round_token_count / 2) / progress.token_budget
     # The useful round size grows with the square root of the budget. Muon's update has the same size for
     # any gradient, so a smaller round, whose gradient is noisier, needs a lower rate (journal/0027).
     reference_tokens = settings.reference_round_tokens * math.sqrt(progress.token_budget / 1_000_000)
-    size_factor = math.sqrt(min(progress.round_token_count / reference_tokens, 1))
-    return compute_decay_factor(trained_fraction, settings) * size_factor
+    whole_round_tokens = max(progress.round_token_count, settings.linear_round_tokens)
+    size_factor = math.sqrt(min(whole_round_tokens / reference_tokens, 1))
+    return (
+        compute_decay_factor(trained_fraction, settings)
+        * size_factor
+        * compute_round_fraction(progress, settings)
+    )
