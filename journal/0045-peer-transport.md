@@ -4,6 +4,8 @@
 need the GIL. The traffic must be authenticated, heartbeats must not wait behind it, and a peer must be
 heard soon after it restarts or a partition heals. Gloo gave none of these as configured in journal/0002.
 
+The framing and handshake chosen here remain. The connection threads lost on 24 servers: see 0006.
+
 ## Options
 
 `experiments/exchange/time_exchange.py --rounds 10 --switch-interval-seconds 0.0005` on 6 virtual machines
