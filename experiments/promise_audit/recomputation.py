@@ -67,6 +67,7 @@ def compute_muon_update(
     """Return the update at a schedule factor of 1, and the new momentum."""
     is_head = name == "head.weight"
     decay = settings["momentum" if is_head else "matrix_momentum"]
+    decay **= min(token_count / settings["linear_round_tokens"], 1)
     gradient = gradient * (math.sqrt(token_count) / gradient.norm())
     mean = torch.lerp(gradient, mean, decay)
     blocks = list(
@@ -162,7 +163,10 @@ class RoundChecker:
             (1 - fraction) / (1 - settings["warmup_fraction"]), settings["final_learning_rate_fraction"]
         )
         reference_token_count = settings["reference_round_tokens"] * math.sqrt(token_budget / 1e6)
-        factor *= math.sqrt(min(token_count / reference_token_count, 1))
+        whole_token_count = max(token_count, settings["linear_round_tokens"])
+        factor *= (
+            math.sqrt(min(whole_token_count / reference_token_count, 1)) * token_count / whole_token_count
+        )
         self._trained_token_count += token_count
         gradients = self._compute_gradients(weights, steps)
         if len(steps) > 1 and steps["scored_version"][0] % _CONTROL_INTERVAL_VERSIONS == 0:
