@@ -25,6 +25,7 @@ install_in_venv() (
         binaries=$prefix/usr/bin
     else
         echo "warning: some tests need these programs on PATH: $*" >&2
+        return
     fi
     for program in "$@"; do ln -sf "$binaries/$program" "$prefix/../bin/"; done
 )
