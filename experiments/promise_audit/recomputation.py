@@ -15,7 +15,7 @@ from torch.nn import functional
 
 from experiments.promise_audit.findings import Findings
 
-_UPDATE_TOLERANCE = 0.01  # Relative to the norm of the update.
+_UPDATE_TOLERANCE = 0.004  # Relative to the norm of the update.
 _FLOAT32_TOLERANCES = {"loss": 1e-5, "scalar": 2e-3}
 _BFLOAT16_TOLERANCES = {"loss": 0.05, "scalar": math.inf}  # The scalars' correlation is checked instead.
 _MIN_SCALAR_CORRELATION = 0.9
