@@ -26,8 +26,9 @@ for linear_round_tokens in map(int, sys.argv[2:]):
     for index in range(len(fleet._engine.tiles)):
         single._engine.import_tile(index, fleet._engine.export_tile(index))
     single._optimizer_states = dict(fleet._optimizer_states)
+    single._last_step_numbers, single._step_count = dict(fleet._last_step_numbers), fleet._step_count
     single.token_count, single.round_count = fleet.token_count, fleet.round_count
-    for token_count in (640, 3200):
+    for token_count in (640, 3200, 16000):
         single.train_until(fleet.token_count + token_count)
         print(linear_round_tokens, token_count, scorer.compute_score(single.weights), flush=True)
     single.close()

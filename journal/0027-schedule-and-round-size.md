@@ -43,10 +43,14 @@ below `linear_round_tokens` now takes a proportional fraction of the rate and of
 |---|---|---|
 | 1, the earlier rule | -3.9 | -9.6 |
 | 256 | -1.7 | -8.6 |
-| **512** | -0.9 | -6.8 |
+| 512 | -0.9 | -6.8 |
+| **512, with device diversity** (from 78.6) | 0.0 | -0.1 |
 
-That is a mitigation. The schedule cannot distinguish one device from many that arrive one at a time. A fix would
-scale the rate by the number of steps since each device's previous one, which the ledger knows; it is not built.
+Round size alone cannot distinguish one device from many that arrive one at a time. The fraction is therefore also
+multiplied by the round's device diversity: the mean number of steps since each device's previous step, divided by 32
+and capped at 1. With 4 random devices of 32 in each round, MaintNorm reaches 49.1 with the earlier rule, 49.1 with
+`linear_round_tokens`, and 48.8 with both. The cost is that a job in which only a few of many devices have notes left
+learns those notes slowly; that case was not measured.
 
 ## Passes over the notes
 

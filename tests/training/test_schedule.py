@@ -34,9 +34,10 @@ def test_factor_follows_progress_round_size_and_budget(
         trained_token_count=round(trained_fraction * token_budget) - round_token_count // 2,
         token_budget=token_budget,
         update_count=1,
+        device_diversity=0.5,
     )
 
-    assert compute_learning_rate_factor(progress, SETTINGS) == pytest.approx(expected, rel=1e-4)
+    assert compute_learning_rate_factor(progress, SETTINGS) == pytest.approx(0.5 * expected, rel=1e-4)
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@ from splittune.device.runtime import FrontRuntime
 from splittune.model.job_weights import load_base_weights, load_front_weights
 from splittune.model.transformer import Weights
 from splittune.notes.packer import NotePacker, PackedStep
+from splittune.protocol.diversity import compute_device_diversity
 from splittune.protocol.identifiers import derive_seed
 from splittune.protocol.job import JobDirectory, JobSettings
 from splittune.protocol.messages import StepPayload
@@ -52,6 +53,8 @@ class ServiceTraining:
         self._engine = Engine(EngineSettings.from_job(settings, thread_count), load_base_weights(job))
         self._optimizer_states: dict[int, Buffer] = {}
         self.acked_steps: list[list[tuple[int, float]]] = [[] for _ in device_texts]  # (seed, scalar)
+        self._last_step_numbers: dict[int, int] = {}
+        self._step_count = 0
         self.token_count = 0
         self.round_count = 0
         self.size_limited_round_count = 0
@@ -119,6 +122,11 @@ class ServiceTraining:
             trained_token_count=self.token_count,
             token_budget=self._settings.training.token_budget,
             update_count=self.round_count,
+            device_diversity=compute_device_diversity(
+                [self._last_step_numbers.get(index, 0) for index in steps],
+                self._step_count,
+                len(self._last_step_numbers),
+            ),
         )
         payloads = self._engine.workers.run_tasks(compute_payload, steps)
         scores = self._engine.train_round(payloads, self._optimizer_states, progress)
@@ -126,5 +134,7 @@ class ServiceTraining:
             sign = self._sign_rng.choice((-1, 1)) if self._sign_rng else 1
             self.acked_steps[index].append((self._derive_next_seed(index), sign * score.scalar))
             self._packers[index].record_passes(step.segment_keys)
+            self._step_count += 1
+            self._last_step_numbers[index] = self._step_count
         self.token_count += progress.round_token_count
         self.round_count += 1

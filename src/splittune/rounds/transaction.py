@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from splittune.protocol.control import Command
+from splittune.protocol.diversity import compute_device_diversity
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.protocol.ports import Buffer, NonFiniteStepsError, RoundProgress
 from splittune.rounds.computation import Computation
@@ -126,11 +127,15 @@ class RoundAttempt:
     ) -> None:
         computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
         ledger = self._context.replica.ledger
+        previous_records = ledger.get_sessions(plan.admitted["device_key"])["record"]
         progress = RoundProgress(
             round_token_count=plan.token_count,
             trained_token_count=ledger.token_count,
             token_budget=ledger.control.token_budget,
             update_count=ledger.update_count,
+            device_diversity=compute_device_diversity(
+                previous_records["step_number"].tolist(), ledger.step_count, ledger.device_count
+            ),
         )
         reductions = [
             self._reduce_tile(index, computing_ranks, optimizer_states[index], progress)

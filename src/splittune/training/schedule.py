@@ -15,7 +15,7 @@ def compute_decay_factor(trained_fraction: float, settings: TrainingSettings) ->
 
 def compute_round_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:
     """Return the fraction of a whole optimizer step, in rate and in momentum decay, that a round takes."""
-    return min(progress.round_token_count / settings.linear_round_tokens, 1)
+    return min(progress.round_token_count / settings.linear_round_tokens, 1) * progress.device_diversity
 
 
 def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSettings) -> float:

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from splittune.protocol.diversity import compute_device_diversity
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.job import JobDirectory
@@ -142,7 +143,7 @@ class RoundChecker:
     def _iterate_rounds(self) -> Iterator[_Round]:
         all_steps = self.pool.steps
         budgets = [(0, self.job.load_settings().training.token_budget), *self.pool.summary.budget_changes]
-        trained_token_count = 0
+        trained_token_count = step_count = device_count = 0
         for update_count, steps in enumerate(_split_steps(all_steps, "scored_version")):
             version = int(steps["scored_version"][0])
             progress = RoundProgress(
@@ -150,10 +151,15 @@ class RoundChecker:
                 trained_token_count=trained_token_count,
                 token_budget=[budget for first_version, budget in budgets if first_version <= version][-1],
                 update_count=update_count,
+                device_diversity=compute_device_diversity(
+                    steps["previous_step_number"].tolist(), step_count, device_count
+                ),
             )
             batches = [list(map(self._load_payload, batch)) for batch in _split_steps(steps, "member_rank")]
             yield _Round(steps, batches, progress)
             trained_token_count += progress.round_token_count
+            step_count += len(steps)
+            device_count += int(np.count_nonzero(steps["previous_step_number"] == 0))
 
     def _load_payload(self, step: np.void) -> StepPayload:
         payload_hash = step["payload_hash"].tobytes()
