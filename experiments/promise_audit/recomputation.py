@@ -62,12 +62,12 @@ def compute_token_losses(job: dict, weights: dict, payload: dict, side: str) -> 
 
 
 def compute_muon_update(
-    settings: dict, name: str, gradient: Tensor, mean: Tensor, token_count: int
+    settings: dict, name: str, gradient: Tensor, mean: Tensor, token_count: int, diversity: float
 ) -> tuple[Tensor, Tensor]:
     """Return the update at a schedule factor of 1, and the new momentum."""
     is_head = name == "head.weight"
     decay = settings["momentum" if is_head else "matrix_momentum"]
-    decay **= min(token_count / settings["linear_round_tokens"], 1)
+    decay **= min(token_count / settings["linear_round_tokens"], 1) * diversity
     gradient = gradient * (math.sqrt(token_count) / gradient.norm())
     mean = torch.lerp(gradient, mean, decay)
     blocks = list(
@@ -100,6 +100,8 @@ class RoundChecker:
         self._vector_moments = torch.zeros(2, 1)
         self._trained_token_count = 0
         self._update_count = 0
+        self._device_count = 0
+        self._diversity = 1.0  # Of the current round.
 
     def check_rounds(self, steps: np.ndarray, final_version: dict) -> None:
         weights = load_file(self._directory / "job/back.safetensors")
@@ -167,6 +169,12 @@ class RoundChecker:
         factor *= (
             math.sqrt(min(whole_token_count / reference_token_count, 1)) * token_count / whole_token_count
         )
+        window = min(max(self._device_count, 1), 32)
+        previous_numbers = steps["previous_step_number"]
+        distances = np.where(previous_numbers, steps["step_number"][-1] - previous_numbers, window)
+        self._diversity = float(np.minimum(distances, window).mean() / window)
+        factor *= self._diversity
+        self._device_count += int((previous_numbers == 0).sum())
         self._trained_token_count += token_count
         gradients = self._compute_gradients(weights, steps)
         if len(steps) > 1 and steps["scored_version"][0] % _CONTROL_INTERVAL_VERSIONS == 0:
@@ -177,7 +185,7 @@ class RoundChecker:
         for name in gradients.keys() - updates.keys():
             mean = self._means.get(name, torch.zeros(1))
             updates[name], self._means[name] = compute_muon_update(
-                settings, name, gradients[name], mean, token_count
+                settings, name, gradients[name], mean, token_count, self._diversity
             )
         return {name: weight + factor * updates[name] for name, weight in weights.items()}
 
@@ -198,7 +206,12 @@ class RoundChecker:
         mean = self._means.get(name, torch.zeros(1))
         lost, expected, doubled = (
             compute_muon_update(
-                self._job["training"], name, gradients[name] + count * step_gradients[name], mean, token_count
+                self._job["training"],
+                name,
+                gradients[name] + count * step_gradients[name],
+                mean,
+                token_count,
+                self._diversity,
             )[0]
             for count in (-1, 0, 1)
         )
