@@ -91,6 +91,11 @@ class Process:
         self.context.run(CURRENT_PROCESS.set, self)
         self.task = self.create_task(self._run_member())
 
+    @property
+    def replica_version(self):
+        """The version of all parts. A member that is catching up can have a ledger ahead of its tiles."""
+        return self.member._context.replica.version
+
     def create_task(self, coroutine):
         return asyncio.create_task(coroutine, context=self.context.copy())
 
@@ -249,12 +254,10 @@ class Simulation:
         self.stop_clients()
         processes = self._get_live_processes()
         version = None
-        while version != self.record.version or any(p.member.ledger.version != version for p in processes):
+        while version != self.record.version or any(p.replica_version != version for p in processes):
             version = self.record.version
             await asyncio.sleep(0.5)
-            await self.wait_until(
-                lambda: all(p.member.ledger.version == self.record.version for p in processes)
-            )
+            await self.wait_until(lambda: all(p.replica_version == self.record.version for p in processes))
         step_count = self.record.step_count
         final_weights = [list(process.trainer.weights) for process in processes]
         histories = [await process.member.history.read_steps(1, step_count) for process in processes]

@@ -25,3 +25,8 @@ def test_schedule_depends_on_its_seed_alone():
 
     assert first.acks == second.acks
     assert first.record == second.record
+
+
+@pytest.mark.parametrize("seed", [4529, 25607, 84900, 89130])
+def test_schedule_that_ends_while_a_member_catches_up(seed):
+    assert run_schedule(seed).record.step_count > 0
