@@ -53,10 +53,6 @@ class Arena:
     def __init__(self) -> None:
         self._memory = np.empty(0, np.uint8)
 
-    @property
-    def is_allocated(self) -> bool:
-        return len(self._memory) > 0
-
     def reserve_bytes(self, size_bytes: int) -> int:
         """Return the address of size_bytes bytes. This invalidates earlier results."""
         if len(self._memory) < size_bytes + VECTOR_BYTES:
