@@ -53,7 +53,6 @@ One run each. A round includes the optimizer on all tiles, as in a pool of one s
 | 30 steps, 1 thread | 472 ms | 224 ms | 20 ms | 85% | |
 | 5 steps, 1 thread | 116 ms | 230 ms | 22 ms | 61% | |
 | 64 steps, float32, AVX-512 | 249 ms | 62 ms | 10 ms | 100% | |
-| 64 steps, float32, compiled for AVX2 | 687 ms | 141 ms | 5 ms | 60% of MKL | |
 | Pythia-1.4b, 32 steps | 4.4 s | 3.2 s | 0.4 s | 97% | 17.7 GiB |
 | Pythia-1.4b, 96 steps | 14.0 s | 3.4 s | 0.4 s | 96% | 22.6 GiB |
 
@@ -63,6 +62,25 @@ Muon is the fixed cost of a small round, and is proportional to `muon_block_rows
 Its Gram matrix is now packed by transposing pairs of bf16 values, and completed by symmetry, with the same
 bits. In three alternating pairs of runs with 100 steps, the optimizer fell from 38.7, 42.0 and 35.5 ms to
 35.2, 34.4 and 30.5 ms.
+
+## A register spill with AVX2
+
+Without AVX-512 the block is 6x16, which needs 15 of the 16 registers. LLVM hoisted the broadcasts of later
+rows and spilled one accumulator in the depth loop. Empty inline assembly after each row, which reads that
+row's accumulators and clobbers memory, removes the spill in float32. Results have the same bits.
+
+AVX2 was forced on the AVX-512 CPU above; no CPU without AVX-512 was measured. The command was
+`benchmarks/engine_rate.py --steps 64 --precision float32`, with `NUMBA_CPU_NAME=znver3`, AVX-512 disabled in
+`NUMBA_CPU_FEATURES`, and MKL, oneDNN and ATen restricted to AVX2. The limit was 477 to 524 GFLOP/s.
+
+| Three alternating runs | Compute, ms | Optimizer, ms | Round, ms | Compute, share of the limit |
+|---|---|---|---|---|
+| With the spill | 716; 718; 696 | 135; 137; 133 | 857; 863; 836 | 61%; 61%; 64% |
+| With the scheduling barrier | 493; 508; 500 | 97; 97; 96 | 598; 611; 606 | 87%; 91%; 94% |
+
+On one core, a 192 x 512 x 2,048 product rose from about 42 to 91 GFLOP/s. The alternatives, in one or two
+runs each: two 3x16 sub-blocks, 50 to 61; a barrier without operands, which spills more, 39; the chosen
+barrier with an L1 prefetch of the weights, 66. Emulated bf16, which `auto` does not select, still spills.
 
 ## Start-up
 

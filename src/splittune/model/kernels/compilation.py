@@ -19,6 +19,7 @@ Intrinsic = Callable[..., Any]
 _FEATURES = (codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES).split(
     ","
 )
+HAS_AVX2 = "+avx2" in _FEATURES
 HAS_AVX512 = "+avx512f" in _FEATURES
 HAS_NATIVE_BFLOAT16 = "+avx512bf16" in _FEATURES
 

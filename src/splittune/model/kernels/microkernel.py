@@ -7,11 +7,17 @@ the summed dimension (the depth).
 
 from typing import Any
 
-from llvmlite import ir
+from llvmlite import binding, ir
 from numba.core import cgutils
 from numba.core.types import UniTuple, boolean, int64, void
 
-from splittune.model.kernels.compilation import HAS_NATIVE_BFLOAT16, Intrinsic, define_intrinsic
+from splittune.model.kernels.compilation import (
+    HAS_AVX2,
+    HAS_AVX512,
+    HAS_NATIVE_BFLOAT16,
+    Intrinsic,
+    define_intrinsic,
+)
 from splittune.model.kernels.memory import (
     BFloatType,
     emit_address,
@@ -28,6 +34,7 @@ from splittune.model.kernels.vectors import (
     Vector,
     emit_broadcast,
     emit_call,
+    emit_shuffle,
     multiply_add,
 )
 
@@ -45,6 +52,19 @@ def _emit_pair_product(builder: Any, left: Vector, right: Vector, total: Vector)
         halves = (extract(builder.bitcast(words, INTEGERS), operand) for words in (left, right))
         total = multiply_add(builder, *(builder.bitcast(half, FLOATS) for half in halves), total)
     return total
+
+
+def _emit_scheduling_barrier(builder: Any, total: Vector) -> None:
+    """Emit empty inline assembly that makes LLVM compute total before any later load.
+
+    Otherwise LLVM hoists the broadcasts of later rows, exceeds the 16 registers of AVX2 and spills an
+    accumulator in the depth loop (journal 0010).
+    """
+    binding.initialize_native_asmparser()  # Inline assembly requires it, and Numba does not initialize it.
+    lanes, middle = range(LANE_COUNT), LANE_COUNT // 2
+    halves = [emit_shuffle(builder, total, total, indexes) for indexes in (lanes[:middle], lanes[middle:])]
+    function_type = ir.FunctionType(ir.VoidType(), [half.type for half in halves])
+    builder.asm(function_type, "", "x,x,~{memory}", halves, side_effect=True)
 
 
 def build_microkernel(row_count: int, column_count: int) -> Intrinsic:
@@ -84,6 +104,8 @@ def build_microkernel(row_count: int, column_count: int) -> Intrinsic:
                     for index in vector_indexes:
                         total = totals[row, index]
                         builder.store(accumulate(builder, word, columns[index], builder.load(total)), total)
+                        if HAS_AVX2 and not HAS_AVX512:
+                            _emit_scheduling_barrier(builder, builder.load(total))
 
         def emit_addition(operand: Any) -> None:
             with builder.if_then(cgutils.is_not_null(builder, builder.extract_value(operand, 0))):
