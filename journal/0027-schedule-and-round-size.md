@@ -31,7 +31,7 @@ and the two budgets above. Small rounds were not run beyond 1.2M tokens, nor any
 That suggested `min_round_count = 128`, which was wrong for larger budgets. MaintNorm and Banking77 hold 104,000
 and 149,000 tokens, so peak-sized rounds were measured on 8M tokens of GCIDE and of generated notes
 (`docs/training-quality.md`). With 128 rounds the gaps were 2.0 and 1.1 points. The default is now 256, which
-gives 0.7 on generated notes.
+gives 1.1 and 0.7. More rounds would probably close the gap further; that was not run.
 
 ## One device alone
 
