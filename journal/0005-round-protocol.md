@@ -34,4 +34,5 @@ ledger was current, so all outcomes are decided after it. A stale step is refuse
 A non-finite one aborts the round, and the other steps are proposed again.
 
 **Limit.** If etcd is restored from a backup that is exactly one commit old, and every server also lost
-power within milliseconds of that commit, no server can tell that commit from an aborted round.
+power within milliseconds of that commit, no server can tell that commit from an aborted round. For a round
+with only operator commands the window had no end (0090), so a command is confirmed after one more round.
