@@ -130,14 +130,17 @@ def test_flipped_bit_in_the_step_history_is_repaired_in_the_background(deploymen
     deployment.assert_promises_hold()
 
 
-def test_whole_pool_and_etcd_lose_power(create_deployment) -> None:
+@pytest.mark.parametrize("file_prefix", ["round", "history"])
+def test_whole_pool_and_etcd_lose_power(create_deployment, file_prefix: str) -> None:
     deployment = create_deployment(server_count=4, etcd_member_count=3)
     deployment.start_training()
-    # Every server is between a write and its fsync when the power fails.
+    # Every server is between a write and its fsync when the power fails. All block at the same later
+    # version: a server that had already synced the open round would only wait for the blocked ones.
+    version = deployment.read_record().version + 40
     for fault_file in deployment.server_faults:
-        fault_file.set_faults(sync_delay_seconds=600)
+        fault_file.set_faults(blocked_sync=(file_prefix, version))
     for fault_file in deployment.server_faults:
-        deployment.wait_for_occurrences(fault_file, "slow_sync")
+        deployment.wait_for_occurrences(fault_file, "blocked_sync")
 
     deployment.kill_servers(range(4))
     for index in range(3):

@@ -29,6 +29,8 @@ class Faults(msgspec.Struct, frozen=True, kw_only=True):
     is_commit_reply_lost: bool = False
     compute_delay_seconds: float = 0.0
     sync_delay_seconds: float = 0.0
+    # (file name prefix, version): such files stop syncing once the log entry of that version is written.
+    blocked_sync: tuple[str, int] | None = None
     is_disk_full: bool = False
 
     # Devices.

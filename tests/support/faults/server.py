@@ -64,14 +64,25 @@ def inject_disk_faults(injector: Injector) -> None:
         injector.record_occurrence("full_disk")
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
+    written_version = 0
+
     @wrap_function(DirectoryDisk, "sync")
     async def sync_file(original, disk, name):
+        nonlocal written_version
+
         def copy_file() -> None:
             synced_path = get_synced_path(disk, name)
             synced_path.parent.mkdir(exist_ok=True)
             with suppress(FileNotFoundError):
                 os.replace(shutil.copyfile(disk._path / name, f"{disk._path}.{name}.tmp"), synced_path)
 
+        if name.startswith("round-"):
+            written_version = int(name.rpartition("-")[2])
+        if blocked_sync := injector.faults.blocked_sync:
+            prefix, version = blocked_sync
+            if name.startswith(prefix) and written_version >= version:
+                injector.record_occurrence("blocked_sync")
+                await asyncio.Event().wait()
         if delay_seconds := injector.faults.sync_delay_seconds:
             injector.record_occurrence("slow_sync")
             await asyncio.sleep(delay_seconds)
