@@ -130,7 +130,7 @@ def test_flipped_bit_in_the_step_history_is_repaired_in_the_background(deploymen
     deployment.assert_promises_hold()
 
 
-@pytest.mark.parametrize("file_prefix", ["round", "history"])
+@pytest.mark.parametrize("file_prefix", ["round", "history", "snapshot"])
 def test_whole_pool_and_etcd_lose_power(create_deployment, file_prefix: str) -> None:
     deployment = create_deployment(server_count=4, etcd_member_count=3)
     deployment.start_training()
