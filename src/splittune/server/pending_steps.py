@@ -46,8 +46,7 @@ class PendingSteps:
     def refuse_steps(self) -> None:
         """Answer every waiting submit. Call only after the member has stopped."""
         for step in self._steps.values():
-            if not step.outcome.done():
-                step.outcome.set_result(RefusalCause.UNAVAILABLE)
+            step.set_outcome(RefusalCause.UNAVAILABLE)
 
     def _hold_step(self, session: DeviceSession, step: QueuedStep) -> None:
         if not self._held_steps:

@@ -65,9 +65,7 @@ class StepQueue:
     def refuse_steps(self, cause: RefusalCause) -> None:
         """Empty the queue, resolving each step with cause."""
         while self._steps:
-            outcome = self._steps.popleft().outcome
-            if not outcome.done():
-                outcome.set_result(cause)
+            self._steps.popleft().set_outcome(cause)
         self.token_count = 0
 
     async def wait_for_arrival(self, deadline: float | None = None) -> None:
