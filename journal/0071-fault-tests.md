@@ -34,3 +34,11 @@ request carries a hash chain that the pool has not committed, so it is rejected 
 `python -m benchmarks.random_faults --minutes 8`, seeds 1 to 3, with 5 servers and a 3-member etcd: 489
 faults, 355 epochs and 23,770 steps. Deep verification passed each time. Its faults end by themselves after
 seconds, so it could not have found the stall above; only a test that requires progress *during* a fault can.
+
+## A race in the power-loss test
+
+The test delayed every server's next sync and waited until all were blocked. It timed out once with three of four
+blocked: servers read their faults up to 50 ms apart, and the fourth had already synced the open round. All servers
+now block at the same later version, on a round, history or snapshot file. A model that did not write the change
+confirmed that the test was at fault and that the assertions are unchanged, and asked for the snapshot case. The old
+test could by chance block servers on different kinds of file; now only the simulation mixes them.
