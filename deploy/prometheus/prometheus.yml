@@ -1,4 +1,4 @@
-# Paths are relative to this file. docs/monitoring.md shows how to create ca.crt and operator.token.
+# Paths are relative to this file. docs/monitoring.md shows how to create ca.crt and monitor.token.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -12,7 +12,7 @@ scrape_configs:
       ca_file: ca.crt
       server_name: pool.splittune.internal
     authorization:
-      credentials_file: operator.token
+      credentials_file: monitor.token
     static_configs:
       # Every server reports the whole pool. One target per zone is enough.
-      - targets: ["server-0.example:8470", "server-1.example:8470", "server-2.example:8470"]
+      - targets: ["server-0.example:8443", "server-1.example:8443", "server-2.example:8443"]

@@ -9,7 +9,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from splittune.emulation.local_pool import LocalPool
 from splittune.protocol.control import SetRevoked, SetSiteLimit
-from splittune.protocol.credentials import create_client_context, write_credential
+from splittune.protocol.credentials import create_client_context, read_credential, write_credential
 from tests.support.browser import start_browser
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
@@ -36,7 +36,7 @@ def count_elements(browser, selector):
 
 
 def sign_in(browser, credential_path):
-    wait_for_text(browser, "sign-in", "Choose the operator credential")
+    wait_for_text(browser, "sign-in", "Choose the read-only credential")
     browser.find_element(By.ID, "credential").send_keys(str(credential_path))
 
 
@@ -48,7 +48,7 @@ def look_up_device(browser, device_id):
     return get_text(browser, "device")
 
 
-def test_only_the_operator_signs_in_and_the_token_stays_private(pool, device, browser, tmp_path):
+def test_monitor_signs_in_and_the_token_stays_private(pool, device, browser, tmp_path):
     context = create_client_context(pool.secrets.ca_certificate)
     with urllib.request.urlopen(pool.urls[1], context=context) as response:
         policy = response.headers["Content-Security-Policy"]
@@ -66,13 +66,13 @@ def test_only_the_operator_signs_in_and_the_token_stays_private(pool, device, br
         wait_for_text(browser, "error", expected)
         assert "server-0" not in browser.page_source
 
-    sign_in(browser, pool.secrets.operator_credential_path)
+    sign_in(browser, pool.secrets.monitor_credential_path)
     wait_for_text(browser, "servers", "server-0")
     urls = browser.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
     assert urls and all(url.startswith(f"{pool.urls[1]}/") for url in urls)
     logs = [server.log_path.read_text() for server in pool.servers]
     for text in (*urls, *logs, browser.current_url, browser.page_source, pool.describe_dashboard()):
-        assert pool.operator_credential.token not in text
+        assert read_credential(pool.secrets.monitor_credential_path).token not in text
     assert not browser.get_cookies()
 
     browser.refresh()

@@ -9,6 +9,7 @@ import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from splittune.emulation.processes import PortReservation, ProcessGroup
+from splittune.protocol.credentials import read_credential
 from splittune.server.metrics import MAX_SITE_COUNT, encode_metrics
 from tests.support.programs import find_program, run_program
 from tests.support.raw_devices import TIMEOUT_SECONDS
@@ -65,7 +66,8 @@ def test_example_configuration_scrapes_a_pool_that_rejects_other_credentials(poo
 
     shutil.copytree(EXAMPLE_DIRECTORY, tmp_path, dirs_exist_ok=True)
     shutil.copy(pool.secrets.ca_certificate_path, tmp_path)
-    (tmp_path / "operator.token").write_text(f"{pool.operator_credential.token}\n")
+    credential = read_credential(pool.secrets.monitor_credential_path)
+    (tmp_path / "monitor.token").write_text(f"{credential.token}\n")
     config_path = tmp_path / "prometheus.yml"
     targets = [server.address for server in pool.servers]
     config, replacement_count = re.subn("targets: .*", f"targets: {targets}", config_path.read_text())

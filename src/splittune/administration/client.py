@@ -1,7 +1,7 @@
 """A synchronous client of the operator API (see `protocol.operator`)."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Self, TypeVar
 from urllib.parse import urlencode
 
@@ -9,7 +9,12 @@ import msgspec
 import numpy as np
 
 from splittune.protocol.access import AccessRules
-from splittune.protocol.connection import ConnectionFailedError, PoolConnection, UntrustedServerError
+from splittune.protocol.connection import (
+    PROGRESS_PREFERENCE,
+    ConnectionFailedError,
+    PoolConnection,
+    UntrustedServerError,
+)
 from splittune.protocol.control import Command, PinnedCheckpoint
 from splittune.protocol.credentials import Credential
 from splittune.protocol.errors import SplittuneError
@@ -26,6 +31,7 @@ from splittune.protocol.status import JobState, PoolStatus
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 
 _Reply = TypeVar("_Reply")
+_BodyConsumer = Callable[[Iterator[bytes]], None]
 _RETRY_SECONDS = 0.2
 
 
@@ -48,6 +54,7 @@ class _SafetensorsHeader(msgspec.Struct):
 class OperatorClient:
     """Retries each request on all of urls for timeout_seconds. Not thread-safe.
 
+    A request may last longer while its server reports progress or sends the body.
     Methods raise OperatorUnavailableError, OperatorRejectedError or UntrustedServerError.
     """
 
@@ -101,6 +108,10 @@ class OperatorClient:
         version = decode_checkpoint_metadata(msgspec.json.decode(header, type=_SafetensorsHeader).metadata)
         return Checkpoint(**msgspec.structs.asdict(version), safetensors=content)
 
+    def stream_body(self, path: str, consume_body: _BodyConsumer) -> None:
+        """Pass the body of `GET path` to consume_body in chunks. Each attempt calls it anew."""
+        self._send_request("GET", path, consume_body=consume_body)
+
     def pin_checkpoint(self) -> PinnedCheckpoint:
         """Pin the current version, which predictions use from then on."""
         return self._request_json("POST", "/checkpoint/pinned", PinnedCheckpoint, b"")
@@ -140,7 +151,9 @@ class OperatorClient:
     ) -> _Reply:
         return msgspec.json.decode(self._send_request(method, path, body), type=reply_type)
 
-    def _send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+    def _send_request(
+        self, method: str, path: str, body: bytes | None = None, consume_body: _BodyConsumer | None = None
+    ) -> bytes:
         deadline = time.monotonic() + self._timeout_seconds
         url_count = len(self._connection.urls)
         # An unresponsive server must leave time to try another. The timeout doubles for slow requests.
@@ -150,9 +163,12 @@ class OperatorClient:
             start_time = time.monotonic()
             try:
                 timeout_seconds = min(attempt_seconds, max(deadline - start_time, _RETRY_SECONDS))
-                return self._send_attempt(method, path, body, timeout_seconds)
+                return self._send_attempt(method, path, body, timeout_seconds, consume_body)
             except ConnectionFailedError as error:
                 failure_count += 1
+                if consume_body:  # A long download that breaks must leave time to try another server.
+                    excess_seconds = max(0, time.monotonic() - start_time - timeout_seconds)
+                    start_time, deadline = start_time + excess_seconds, deadline + excess_seconds
                 if isinstance(error, UntrustedServerError) and failure_count >= url_count:
                     raise
                 if time.monotonic() >= deadline:
@@ -163,11 +179,23 @@ class OperatorClient:
             if failure_count % url_count == 0:
                 time.sleep(_RETRY_SECONDS)
 
-    def _send_attempt(self, method: str, path: str, body: bytes | None, timeout_seconds: float) -> bytes:
+    def _send_attempt(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_seconds: float,
+        consume_body: _BodyConsumer | None,
+    ) -> bytes:
         url = self._connection.url
-        headers = {"Content-Type": "application/json"}
+        headers = {"Content-Type": "application/json", "Prefer": PROGRESS_PREFERENCE}
         response = self._connection.send_request(
-            method, OPERATOR_PREFIX + path, body, timeout_seconds=timeout_seconds, headers=headers
+            method,
+            OPERATOR_PREFIX + path,
+            body,
+            timeout_seconds=timeout_seconds,
+            headers=headers,
+            consume_body=consume_body,
         )
         if response.status == 200:
             return response.body

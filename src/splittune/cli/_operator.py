@@ -13,10 +13,17 @@ if TYPE_CHECKING:
 def add_operator_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", action="append", required=True, help="URL of a server; repeatable")
     parser.add_argument(
-        "--credential", type=Path, required=True, metavar="FILE", help="the job's secrets/operator.json"
+        "--credential",
+        type=Path,
+        required=True,
+        metavar="FILE",
+        help="the job's secrets/operator.json; monitor.json suffices for `status`",
     )
     parser.add_argument(
-        "--timeout-seconds", type=parse_positive_number, default=15.0, help="limit on retrying a request"
+        "--timeout-seconds",
+        type=parse_positive_number,
+        default=15.0,
+        help="limit on retries and on a server's silence",
     )
     parser.add_argument("--json", action="store_true", help="print the result as one JSON object")
 

@@ -1,7 +1,6 @@
 """A pool of real server processes on this machine, each with its own sockets and data directory."""
 
 import contextlib
-import http.client
 import logging
 import math
 import os
@@ -11,12 +10,14 @@ import sys
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from pathlib import Path
 from typing import Self
 
 from splittune.administration.client import OperatorClient
 from splittune.emulation.processes import PortReservation, ProcessGroup
-from splittune.protocol.credentials import create_client_context, read_credential
+from splittune.protocol.connection import ConnectionFailedError, PoolConnection
+from splittune.protocol.credentials import read_credential
 from splittune.protocol.errors import SplittuneError
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.machine import count_usable_cores
@@ -99,7 +100,6 @@ class LocalPool:
         self._is_single_server = server_count == 1
         self._etcd_endpoints = etcd_endpoints
         self._first_port = first_port
-        self._client_context = create_client_context(self.secrets.ca_certificate)
         directory.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as self._resources:
             self._group = self._resources.enter_context(ProcessGroup())
@@ -116,9 +116,11 @@ class LocalPool:
 
     def describe_dashboard(self) -> str:
         """Return instructions for opening the dashboard. They contain no secret."""
+        if not self.secrets.monitor_credential_path.exists():
+            self.secrets.write_monitor_credential()
         return (
             f"Dashboard: {self.urls[0]}/ (the browser warns until it trusts the pool's private CA)\n"
-            f"Sign in with the operator credential: {self.secrets.operator_credential_path.absolute()}"
+            f"Sign in with the read-only credential: {self.secrets.monitor_credential_path.absolute()}"
         )
 
     def add_server(self) -> int:
@@ -238,11 +240,10 @@ class LocalPool:
         return exit_code
 
     def _is_ready(self, server: LocalServer) -> bool:
-        connection = http.client.HTTPSConnection(server.address, context=self._client_context, timeout=5)
+        connection = PoolConnection([server.url], self.operator_credential)
         try:
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == http.HTTPStatus.OK
-        except (OSError, http.client.HTTPException):
+            return connection.send_request("GET", "/readyz", timeout_seconds=5).status == HTTPStatus.OK
+        except ConnectionFailedError:
             return False
         finally:
             connection.close()

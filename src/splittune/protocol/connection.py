@@ -4,15 +4,20 @@ import http.client
 import random
 import socket
 import ssl
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from http import HTTPStatus
 from urllib.parse import urlsplit
 
 from splittune.protocol.credentials import Credential, create_client_context
 from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import CONTENT_TYPE
+from splittune.protocol.proxy import find_proxy
 
+# As the `Prefer` header, asks for `102 Processing` responses until the final one is ready.
+PROGRESS_PREFERENCE = "processing"
 _CONNECT_TIMEOUT_SECONDS = 4.0  # Allows two retransmissions of a lost SYN.
+_CHUNK_SIZE_BYTES = 1 << 20
 
 
 class ConnectionFailedError(SplittuneError):
@@ -42,17 +47,31 @@ def normalize_url(url: str) -> str:
     raise InvalidInputError(f"url={url!r} must have the form https://HOST:PORT")
 
 
+class _FinalResponse(http.client.HTTPResponse):
+    """Skips `102 Processing`, which `http.client` takes for a final response."""
+
+    def begin(self) -> None:
+        super().begin()
+        while self.status == HTTPStatus.PROCESSING:
+            self.headers = None  # type: ignore[assignment]  # Otherwise begin returns at once.
+            super().begin()
+
+
 class _TlsConnection(http.client.HTTPConnection):
     """An HTTPS connection that can set TCP_MAXSEG, which takes effect only before `connect`."""
+
+    response_class = _FinalResponse
 
     def __init__(self, url: str, context: ssl.SSLContext, tcp_segment_bytes: int | None) -> None:
         parts = urlsplit(url)
         super().__init__(parts.hostname or "", parts.port or http.client.HTTPS_PORT)
+        self.proxy = find_proxy(self.host, self.port)
         self._tls_context = context
         self._tcp_segment_bytes = tcp_segment_bytes
 
     def connect(self) -> None:
-        addresses = socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)
+        next_hop = self.proxy or self
+        addresses = socket.getaddrinfo(next_hop.host, next_hop.port, type=socket.SOCK_STREAM)
         for index, (family, socket_type, _, _, address) in enumerate(addresses):
             with socket.socket(family, socket_type) as tcp_socket:  # wrap_socket detaches it.
                 tcp_socket.settimeout(min(self.timeout or _CONNECT_TIMEOUT_SECONDS, _CONNECT_TIMEOUT_SECONDS))
@@ -65,8 +84,18 @@ class _TlsConnection(http.client.HTTPConnection):
                     if index + 1 < len(addresses):
                         continue
                     raise
+                tcp_socket.settimeout(self.timeout)
+                if self.proxy:
+                    self.proxy.open_tunnel(tcp_socket, self.host, self.port)
                 self.sock = self._tls_context.wrap_socket(tcp_socket)
                 return
+
+
+def _read_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
+    while chunk := response.read(_CHUNK_SIZE_BYTES):
+        yield chunk
+    if response.length:  # read(size) reports a truncated body only if it is chunked.
+        raise http.client.HTTPException(f"the last {response.length} bytes are missing")
 
 
 class PoolConnection:
@@ -113,9 +142,12 @@ class PoolConnection:
         *,
         timeout_seconds: float,
         headers: Mapping[str, str] | None = None,
+        consume_body: Callable[[Iterator[bytes]], None] | None = None,
     ) -> Response:
         """Send an idempotent request to `url`. timeout_seconds limits each socket operation.
 
+        consume_body receives the body of a 200 response in place of the result. A call may be repeated
+        from the start of the body. It must not raise OSError for a failure of its own.
         On a timeout or connection error, fails over and raises ConnectionFailedError.
         """
         while True:
@@ -129,12 +161,17 @@ class PoolConnection:
                     connection.sock.settimeout(timeout_seconds)
                 connection.request(method, path, body, {**self._headers, **(headers or {})})
                 with connection.getresponse() as response:
+                    if consume_body and response.status == HTTPStatus.OK:
+                        consume_body(_read_chunks(response))
+                        return Response(response.status, response.headers, b"")
                     return Response(response.status, response.headers, response.read())
             except (OSError, UnicodeError, http.client.HTTPException) as error:
                 self.close()
                 if is_reused and not isinstance(error, TimeoutError):
                     continue  # The server may have closed the idle connection.
-                message = f"{method} {self.url}{path} failed: {error}"
+                proxy = connection.proxy
+                route = f" through the proxy {proxy.host}:{proxy.port}" if proxy else ""
+                message = f"{method} {self.url}{path}{route} failed: {error}"
                 self.fail_over()
                 if isinstance(error, ssl.SSLCertVerificationError):
                     hint = "check that the credential belongs to this pool, and this machine's clock"

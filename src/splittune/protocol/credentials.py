@@ -1,4 +1,4 @@
-"""The credential file of a device or operator, and the TLS context that trusts only its pool."""
+"""The credential file of a device, operator or monitor, and the TLS context that trusts only its pool."""
 
 import os
 import socket
@@ -19,6 +19,7 @@ SERVER_NAME = "pool.splittune.internal"
 class Role(StrEnum):
     DEVICE = "device"
     OPERATOR = "operator"
+    MONITOR = "monitor"  # Reads status and metrics only.
 
 
 class Credential(msgspec.Struct, frozen=True, kw_only=True):

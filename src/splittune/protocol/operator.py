@@ -16,6 +16,9 @@
 
 Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
 `GET /readyz` (the member is serving) have no prefix and need no credential.
+
+A monitor's token allows only `GET /metrics`, `GET /status` and `GET /device`, the last without acks.
+With `Prefer: processing`, a serving member sends `102 Processing` every second until its response starts.
 """
 
 from collections.abc import Mapping
@@ -48,8 +51,8 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True):
     device_id: str
     is_revoked: bool
     acked_step_count: int
-    recent_acks: list[Ack]  # Ascending sequences.
-    recent_loss: float | None  # Token-weighted mean over recent_acks.
+    recent_acks: list[Ack]  # Ascending sequences. Empty for a monitor.
+    recent_loss: float | None  # Token-weighted mean over the recent steps.
 
 
 def encode_checkpoint_metadata(version: PoolVersion) -> dict[str, str]:

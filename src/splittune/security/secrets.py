@@ -7,6 +7,7 @@
 | `server.pem`    | Server certificate and key        | servers                            |
 | `signing.json`  | Key that signs tokens and tickets | servers, `enroll`                  |
 | `operator.json` | Operator credential               | administration                     |
+| `monitor.json`  | Read-only credential              | Prometheus, the dashboard          |
 | `enrolled.json` | Ids of enrolled devices           | `enroll`                           |
 """
 
@@ -71,6 +72,7 @@ class SecretsDirectory:
         self.server_certificate_path = path / "server.pem"
         self.signing_key_path = path / "signing.json"
         self.operator_credential_path = path / "operator.json"
+        self.monitor_credential_path = path / "monitor.json"
         self.enrolled_devices_path = path / "enrolled.json"
 
     @cached_property
@@ -94,6 +96,9 @@ class SecretsDirectory:
             validate_name("site", site)
         token = self.signer.sign_token(Identity(role=role, id=holder_id, site=site))
         return Credential(id=holder_id, site=site, role=role, token=token, ca_certificate=self.ca_certificate)
+
+    def write_monitor_credential(self) -> None:
+        write_credential(self.monitor_credential_path, self.issue_credential("monitor", role=Role.MONITOR))
 
     def create_server_context(self) -> ssl.SSLContext:
         """Return the context of the HTTPS listener, whose clients authenticate with tokens."""
@@ -156,6 +161,7 @@ def create_secrets(path: Path) -> SecretsDirectory:
         staged.reissue_server_certificate()
         operator = staged.issue_credential("operator", role=Role.OPERATOR)
         write_credential(staged.operator_credential_path, operator)
+        staged.write_monitor_credential()
         for staged_path in (*staged.path.iterdir(), staged.path):
             sync_path(staged_path)
         staged.path.rename(path)

@@ -20,9 +20,8 @@ class BackupApi:
         self._export_lock = asyncio.Lock()  # Each export holds a copy of the state in memory.
 
     def build_routes(self) -> list[web.RouteDef]:
-        signer = self._services.secrets.signer
         return [
-            web.get(OPERATOR_PREFIX + path, require_operator(handler, signer), allow_head=False)
+            web.get(OPERATOR_PREFIX + path, require_operator(handler, self._services), allow_head=False)
             for path, handler in (("/state", self._get_state), ("/access-rules", self._get_access_rules))
         ]
 

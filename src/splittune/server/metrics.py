@@ -35,7 +35,7 @@ def build_metrics_route(services: Services) -> web.RouteDef:
         body = await asyncio.to_thread(encode_metrics, await services.status.collect_status())
         return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})
 
-    return web.get("/metrics", require_operator(get_metrics, services.secrets.signer))
+    return web.get("/metrics", require_operator(get_metrics, services, allows_monitor=True))
 
 
 def encode_metrics(status: PoolStatus) -> bytes:

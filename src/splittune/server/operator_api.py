@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -17,18 +18,20 @@ from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST, OPERATOR_PREFIX, DeviceStatus
 from splittune.protocol.step_records import build_ack
 from splittune.security.secrets import validate_name
-from splittune.security.signing import Signer
 from splittune.server.curves import compute_mean_loss
 from splittune.server.peers import REPLICA_PATH, REPORT_PATH
+from splittune.server.progress import report_progress, send_interim_response
 from splittune.server.responses import REQUEST_ERRORS, convert_error, encode_response, read_body
 from splittune.server.services import Services
 from splittune.server.sessions import authenticate_request
 
+_logger = logging.getLogger(__name__)
 _Query = TypeVar("_Query")
 _MAX_INTEGER = 2**53
 _MAX_COMMAND_BYTES = 8 << 20
 _MAX_SITE_STEPS_PER_SECOND = 1e9
 _RECENT_ACK_COUNT = 20
+_MONITOR_REQUESTS = {("GET", "/status"), ("GET", "/device")}
 _CHUNK_SIZE_BYTES = 1 << 20
 
 
@@ -42,13 +45,15 @@ class _DeviceQuery(msgspec.Struct):
     cursor: Annotated[int, msgspec.Meta(ge=1, le=_MAX_INTEGER)] | None = None
 
 
-def require_operator(handler: Handler, signer: Signer) -> Handler:
-    """Add operator authentication and JSON error responses to handler."""
+def require_operator(handler: Handler, services: Services, *, allows_monitor: bool = False) -> Handler:
+    """Add authentication, progress reports and JSON error responses to handler."""
+    roles = (Role.OPERATOR, Role.MONITOR) if allows_monitor else (Role.OPERATOR,)
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
-            authenticate_request(request, signer, Role.OPERATOR)
-            return await handler(request)
+            authenticate_request(request, services.secrets.signer, *roles)
+            async with report_progress(services, lambda: send_interim_response(request)):
+                return await handler(request)
         except REQUEST_ERRORS as error:
             return encode_response(convert_error(error), is_json=True)
 
@@ -100,12 +105,17 @@ class OperatorApi:
             ("GET", replica_path, self._get_replica),
             ("PUT", replica_path, self._create_replica),
         ]
-        signer = self._services.secrets.signer
         return [
             web.get("/healthz", self._get_liveness),
             web.get("/readyz", self._get_readiness),
             *(
-                web.route(method, OPERATOR_PREFIX + path, require_operator(handler, signer))
+                web.route(
+                    method,
+                    OPERATOR_PREFIX + path,
+                    require_operator(
+                        handler, self._services, allows_monitor=(method, path) in _MONITOR_REQUESTS
+                    ),
+                )
                 for method, path, handler in handlers
             ),
         ]
@@ -145,9 +155,21 @@ class OperatorApi:
     async def _get_replica(self, request: web.Request) -> web.FileResponse:
         return web.FileResponse(self._services.checkpoints.get_path(request.match_info["sha256"]))
 
-    async def _create_replica(self, request: web.Request) -> web.Response:
-        await self._services.checkpoints.fetch_verified_file(request.match_info["sha256"])
-        return web.Response(status=204)
+    async def _create_replica(self, request: web.Request) -> web.StreamResponse:
+        """Send a newline per progress report. Only a complete body confirms the copy.
+
+        aiohttp's client cancels its read timeout on an interim response, so the reports are in the body.
+        """
+        response = web.StreamResponse()
+        await response.prepare(request)
+        try:
+            async with report_progress(self._services, lambda: response.write(b"\n")):
+                await self._services.checkpoints.fetch_verified_file(request.match_info["sha256"])
+        except REQUEST_ERRORS as error:
+            _logger.warning("cannot store a copy of the pinned checkpoint: %s", error)
+            if request.transport is not None:
+                request.transport.abort()
+        return response
 
     async def _get_steps(self, request: web.Request) -> web.Response:
         query = _parse_query(request, _StepsQuery)
@@ -164,11 +186,12 @@ class OperatorApi:
         device_key = derive_device_key(device_id)
         records, _ = await services.reader.read_device_steps(device_key, 0, None, _RECENT_ACK_COUNT)
         acks = [build_ack(services.settings.job_id, record) for record in records]
+        identity = authenticate_request(request, services.secrets.signer, Role.OPERATOR, Role.MONITOR)
         status = DeviceStatus(
             device_id=device_id,
             is_revoked=device_id in services.member.ledger.control.revoked_device_ids,
             acked_step_count=acks[-1].sequence if acks else 0,
-            recent_acks=acks,
+            recent_acks=acks if identity.role is Role.OPERATOR else [],
             recent_loss=compute_mean_loss(records) if acks else None,
         )
         return encode_response(status, is_json=True)

@@ -1,6 +1,7 @@
 """Requests to the operator API of other servers, for status reports and pinned checkpoints."""
 
-from contextlib import AbstractAsyncContextManager
+import contextlib
+from collections.abc import AsyncIterator
 
 import aiohttp
 
@@ -27,11 +28,19 @@ class PeerClient:
     async def close(self) -> None:
         await self._session.close()
 
-    def send_request(
+    @contextlib.asynccontextmanager
+    async def send_request(
         self, method: str, peer: MemberInfo, path: str, timeout_seconds: float
-    ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
-        """timeout_seconds limits each read. Entering the result raises one of PEER_ERRORS on failure."""
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """timeout_seconds limits each read. Entering the result raises one of PEER_ERRORS on failure.
+
+        Only the body of a GET is left unread. Other requests have succeeded once their body is complete.
+        """
         timeout = aiohttp.ClientTimeout(
             connect=min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS), sock_read=timeout_seconds
         )
-        return self._session.request(method, peer.url + OPERATOR_PREFIX + path, timeout=timeout)
+        url = peer.url + OPERATOR_PREFIX + path
+        async with self._session.request(method, url, timeout=timeout) as response:
+            if method != "GET":
+                await response.read()
+            yield response

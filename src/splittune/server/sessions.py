@@ -38,8 +38,8 @@ class DeviceSession:
 _verify_token = functools.lru_cache(_MAX_CACHED_TOKEN_COUNT)(Signer.verify_token)
 
 
-def authenticate_request(request: web.Request, signer: Signer, role: Role) -> Identity:
-    """Return the identity in the request's bearer token. Raises RequestError unless it has role."""
+def authenticate_request(request: web.Request, signer: Signer, *roles: Role) -> Identity:
+    """Return the identity in the bearer token. Raises RequestError unless it has one of roles."""
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer":
         raise build_rejection(RejectionCause.UNAUTHORIZED, "the Authorization header has no bearer token")
@@ -47,9 +47,10 @@ def authenticate_request(request: web.Request, signer: Signer, role: Role) -> Id
         identity = _verify_token(signer, token)
     except InvalidTokenError as error:
         raise build_rejection(RejectionCause.UNAUTHORIZED, str(error)) from error
-    if identity.role is not role:
+    if identity.role not in roles:
         raise build_rejection(
-            RejectionCause.UNAUTHORIZED, f"the credential has role={identity.role}; expected {role}"
+            RejectionCause.UNAUTHORIZED,
+            f"the credential has role={identity.role}; expected {' or '.join(roles)}",
         )
     return identity
 

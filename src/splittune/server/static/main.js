@@ -3,7 +3,7 @@
 import { createElement } from "./elements.js";
 import { buildDevice, PANEL_BUILDERS } from "./panels.js";
 
-const TOKEN_KEY = "splittune-operator-token";
+const TOKEN_KEY = "splittune-token";
 const POLL_INTERVAL_MILLISECONDS = 2000;
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
 

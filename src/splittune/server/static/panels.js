@@ -45,7 +45,8 @@ export function buildDevice(device) {
     "Recent loss": formatNumber(device.recent_loss, 3),
     ...(device.is_revoked && { Credential: createBadge("revoked") }),
   });
-  if (device.recent_acks.length === 0) return [figures, createPlaceholder("No acked steps have this device id")];
+  if (device.acked_step_count === 0) return [figures, createPlaceholder("No acked steps have this device id")];
+  if (device.recent_acks.length === 0) return [figures, createPlaceholder("Only the operator credential shows acks")];
   const table = createTable(device.recent_acks.toReversed(), {
     Sequence: (ack) => formatNumber(ack.sequence),
     "Step number": (ack) => formatNumber(ack.step_number),
