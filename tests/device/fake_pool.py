@@ -16,8 +16,8 @@ from splittune.protocol.identifiers import (
     EMPTY_CHAIN_HASH,
     derive_device_key,
     derive_seed,
-    extend_chain_hash,
     hash_payload,
+    hash_steps,
 )
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause
@@ -28,6 +28,10 @@ _HISTORY_PAGE_SIZE = 7
 
 # A fault receives the function that executes the request. Returning None closes the connection.
 Fault = Callable[[Callable[[], object]], object]
+
+
+def hash_acks(acks):
+    return hash_steps(EMPTY_CHAIN_HASH, [(ack.seed, ack.scalar) for ack in acks])
 
 
 def pass_request(execute):
@@ -121,13 +125,10 @@ class FakePool:
         request = msgspec.msgpack.decode(body, type=messages.BeginRequest)
         if request.job_id != self.job_id:
             return Rejection(cause=RejectionCause.WRONG_JOB, message="wrong job")
-        chain_hash = EMPTY_CHAIN_HASH
-        for ack in self.acks[: request.sequence - 1]:
-            chain_hash = extend_chain_hash(chain_hash, ack.seed, ack.scalar)
-        if chain_hash != request.chain_hash:
-            return Rejection(cause=RejectionCause.DIVERGED, message="diverged")
-        if request.sequence < len(self.acks):
+        if request.sequence < len(self.acks):  # Like the pool, which keeps only the last chain hash.
             return Rejection(cause=RejectionCause.BEHIND, message="behind")
+        if hash_acks(self.acks[: request.sequence - 1]) != request.chain_hash:
+            return Rejection(cause=RejectionCause.DIVERGED, message="diverged")
         if request.sequence == len(self.acks):
             return self.acks[-1]
         seed = derive_seed(self.job_id, derive_device_key(request.device_id), request.sequence)
@@ -164,7 +165,11 @@ class FakePool:
         end = request.cursor or len(self.acks)
         start = max(end - _HISTORY_PAGE_SIZE, request.after_sequence)
         next_cursor = start if start > request.after_sequence else None
-        return messages.HistoryPage(acks=self.acks[start:end], next_cursor=next_cursor)
+        return messages.HistoryPage(
+            acks=self.acks[start:end],
+            next_cursor=next_cursor,
+            chain_hash=None if request.cursor else hash_acks(self.acks),
+        )
 
     def _handle_predict(self, body: bytes) -> object:
         self.predict_requests.append(msgspec.msgpack.decode(body, type=messages.PredictRequest))

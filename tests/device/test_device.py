@@ -161,7 +161,10 @@ def test_device_follows_new_job_and_keeps_old_state(pool, open_device, tmp_path,
         assert device.run_step().ack.sequence == 1
         assert (device.job_id, device.compute_digest()) == ("successor", pool.compute_expected_digest())
 
-        pool.start_job(old_job)  # Its history is empty, so the two steps can only come from the disk.
+        pool.start_job(old_job)
+        pool.acks = old_acks
+        # A history without acks shows that the two steps come from the disk.
+        pool.faults["history"].extend([lambda execute: msgspec.structs.replace(execute(), acks=[])] * 2)
         assert device.synchronize() == len(old_acks)
         assert device.compute_digest() == old_digest
 

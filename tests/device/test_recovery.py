@@ -3,10 +3,11 @@
 import shutil
 import time
 
+import msgspec
 import numpy as np
 import pytest
 
-from splittune.device import RejectedError, StepStatus, download
+from splittune.device import Device, RejectedError, StepStatus, download
 from splittune.device.files import DirectoryLockedError
 from splittune.protocol.errors import SplittuneError
 from splittune.protocol.events import AckEvent, RestoreEvent
@@ -128,6 +129,25 @@ def test_divergence_raises_until_reset(pool, open_device, tmp_path):
         assert device.run_step().ack.sequence == 4
         assert device.compute_digest() == pool.compute_expected_digest()
     assert find_file(tmp_path, "acks.diverged-*.log").read_bytes() == diverged_log
+
+
+@pytest.mark.parametrize("pool_step_count", [4, 6, 7, 20])
+@pytest.mark.parametrize("operation", [Device.synchronize, Device.run_step])
+def test_diverged_log_takes_no_ack_from_the_history(pool, open_device, tmp_path, pool_step_count, operation):
+    with open_device() as device:
+        device.train(6)
+    pool.acks[3:] = [msgspec.structs.replace(pool.acks[3], scalar=0.5)]  # Restored, then trained on.
+    with open_device("other") as other:
+        other.train(pool_step_count - 4)
+    log_content = find_file(tmp_path, "acks.log").read_bytes()
+
+    with open_device() as device, pytest.raises(RejectedError, match="--reset-on-divergence"):
+        operation(device)
+    assert find_file(tmp_path, "acks.log").read_bytes() == log_content
+
+    with open_device(reset_on_divergence=True) as device:
+        operation(device)
+        assert device.compute_digest() == pool.compute_expected_digest()
 
 
 def test_wall_clock_may_jump(pool, open_device, monkeypatch):

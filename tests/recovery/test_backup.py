@@ -88,6 +88,8 @@ def test_backup_under_load_is_consistent_and_a_later_device_keeps_its_list(deplo
 
         with open_device() as device, pytest.raises(RejectedError, match="--reset-on-divergence"):
             device.train(1)
+        with open_device() as device, pytest.raises(RejectedError, match="--reset-on-divergence"):
+            device.synchronize()
         assert log_path.read_bytes() == log_content
         with open_device(reset_on_divergence=True) as device:
             assert (device.train(1), device.step_count) == (1, 4)

@@ -27,6 +27,10 @@ export interface Ack {
 
 export type Payload = Record<"note_lengths" | "labels" | "plus" | "minus", Uint8Array>;
 
+export function extendChainHash(chainHash: Buffer, ack: Ack): Buffer {
+  return computeSha256([chainHash, encodeAck(ack)]).subarray(0, 16);
+}
+
 /** The trainable weights and the update rule's state after `sequence` acks. */
 export class Front {
   readonly tensors: (BaseTensor & { weights: Float32Array })[];
@@ -65,7 +69,7 @@ export class Front {
     if (coefficient !== 0) this.addDirection(ack.seed, Math.fround(coefficient));
     if (sequence % DECAY_INTERVAL_STEPS === 0 && sequence > settings.decay_start_steps) this.decayWeights(horizon);
     this.sequence = sequence;
-    this.chainHash = computeSha256([this.chainHash, encodeAck(ack)]).subarray(0, 16);
+    this.chainHash = extendChainHash(this.chainHash, ack);
     return coefficient;
   }
 

@@ -6,7 +6,7 @@ import { AckLog } from "./ack-log.js";
 import { loadBundle } from "./bundle.js";
 import { computePayload, createSession, packBatches } from "./forward.js";
 import { createResponseError, type Job, type Pool } from "./pool.js";
-import { type Ack, computePayloadHash, Front } from "./replay.js";
+import { type Ack, computePayloadHash, extendChainHash, Front } from "./replay.js";
 
 /** Takes up to `stepCount` steps. Stops early if the token budget or the notes' passes are exhausted. */
 export async function trainFront(pool: Pool, dataDirectory: string, texts: string[], stepCount: number): Promise<Front> {
@@ -51,7 +51,7 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
     } else if (response.type === "refusal") {
       if (response.cause === "finished" || (response.cause === "paused" && isDone)) return front;
     } else if (response.type === "rejection" && response.cause === "behind") {
-      commitAcks(await fetchHistory(pool, job_id, front.sequence));
+      commitAcks(await fetchHistory(pool, job_id, front));
     } else if (response.type === "rejection" && response.cause === "wrong_job") {
       return trainFront(pool, dataDirectory, texts, stepCount);
     } else if (response.type === "rejection" && response.cause === "invalid_payload") {
@@ -75,15 +75,20 @@ async function fetchJob(pool: Pool): Promise<Job> {
   }
 }
 
-async function fetchHistory(pool: Pool, jobId: string, afterSequence: number): Promise<Ack[]> {
+/** Returns the acks that `front` lacks, once they are shown to continue its list. */
+async function fetchHistory(pool: Pool, jobId: string, front: Front): Promise<Ack[]> {
   let acks: Ack[] = [];
   let cursor: number | null = null;
+  let poolChainHash: Uint8Array | null | undefined;
   for (;;) {
-    const response = await pool.sendMessage("history", { job_id: jobId, after_sequence: afterSequence, cursor });
+    const response = await pool.sendMessage("history", { job_id: jobId, after_sequence: front.sequence, cursor });
     if (response.type === "refusal") continue;
     if (response.type !== "history") throw createResponseError(response);
     acks = response.acks.concat(acks);
+    poolChainHash ??= response.chain_hash;
     cursor = response.next_cursor ?? null;
-    if (cursor === null) return acks;
+    if (cursor !== null) continue;
+    if (poolChainHash && acks.reduce(extendChainHash, front.chainHash).equals(poolChainHash)) return acks;
+    throw new Error(`diverged: the ${front.sequence} logged acks are not a prefix of the pool's list`);
   }
 }

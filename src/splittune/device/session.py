@@ -26,11 +26,12 @@ from splittune.notes.packer import NotePacker, PackedStep
 from splittune.protocol.credentials import Credential
 from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.events import AckEvent, DigestEvent, GrantEvent, RestoreEvent, StartEvent, SubmitEvent
-from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_payload
+from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_payload, hash_steps
 from splittune.protocol.messages import (
     Ack,
     BeginRequest,
     Grant,
+    HistoryPage,
     HistoryRequest,
     PredictRequest,
     RefusalCause,
@@ -77,8 +78,7 @@ class _PendingStep:
     sent_steps: dict[bytes, PackedStep] = field(default_factory=dict)  # By payload hash; any may commit.
     sent_bytes: int = 0
     rejected_upload_count: int = 0
-    history_pages: list[list[Ack]] = field(default_factory=list)  # Newest first.
-    history_cursor: int | None = None
+    history_pages: list[HistoryPage] = field(default_factory=list)  # Newest first.
 
 
 class JobSession:
@@ -146,19 +146,25 @@ class JobSession:
             self._client.raise_with_backoff(str(error))
 
     def restore_acks(self) -> None:
-        """Download and apply the acks that the pool has and the log lacks. A retry resumes the download."""
-        step_count = self.get_state().front.step_count
-        while True:
-            request = HistoryRequest(
-                job_id=self.job_id, after_sequence=step_count, cursor=self._pending.history_cursor
+        """Download and apply the acks that the pool has and the log lacks. A retry resumes the download.
+
+        Writes nothing unless the log followed by those acks has the pool's chain hash.
+        """
+        state, pages = self.get_state(), self._pending.history_pages
+        while not pages or pages[-1].next_cursor is not None:
+            cursor = pages[-1].next_cursor if pages else None
+            request = HistoryRequest(job_id=self.job_id, after_sequence=state.front.step_count, cursor=cursor)
+            pages.append(self._client.read_history(request))
+        acks = [ack for page in reversed(pages) for ack in page.acks]
+        pool_chain_hash = pages[0].chain_hash
+        pages.clear()
+        if pool_chain_hash is None:
+            raise SplittuneError("the pool's history has no chain_hash; upgrade the servers before devices")
+        if hash_steps(state.chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != pool_chain_hash:
+            self._reset_diverged_log(
+                f"diverged: the device's {state.front.step_count} acks are not a prefix of the pool's list"
             )
-            page = self._client.read_history(request)
-            self._pending.history_pages.append(page.acks)
-            self._pending.history_cursor = page.next_cursor
-            if page.next_cursor is None:
-                break
-        acks = [ack for page_acks in reversed(self._pending.history_pages) for ack in page_acks]
-        self._pending.history_pages.clear()
+            self._client.raise_with_backoff("the ack log was reset")
         if len(acks) == 1:
             self._finish_step(acks[0])
         elif acks:
@@ -300,18 +306,22 @@ class JobSession:
             **fields,
         )
 
+    def _reset_diverged_log(self, reason: str) -> None:
+        """Archive the log, so that the next attempt adopts the pool's list, or raise if not allowed."""
+        if not self._options.reset_on_divergence:
+            hint = "if the pool was restored from a backup, restart with --reset-on-divergence"
+            raise RejectedError(f"{reason}; {hint}", RejectionCause.DIVERGED) from None
+        logger.warning("%s; moved the ack log to %s", reason, self.get_state().archive_log())
+        self._state = None
+
     def _handle_rejection(self, error: RejectedError) -> None:
         """Change what the next attempt sends, or raise if the device cannot."""
         upload, self._pending.upload = self._pending.upload, None
         match error.cause:
             case RejectionCause.BEHIND:
                 self.restore_acks()
-            case RejectionCause.DIVERGED if self._options.reset_on_divergence:
-                logger.warning("%s; moved the ack log to %s", error, self.get_state().archive_log())
-                self._state = None
             case RejectionCause.DIVERGED:
-                hint = "if the pool was restored from a backup, restart with --reset-on-divergence"
-                raise RejectedError(f"{error}; {hint}", error.cause) from None
+                self._reset_diverged_log(str(error))
             case RejectionCause.INVALID_PAYLOAD | RejectionCause.INVALID_TICKET if upload is not None:
                 self._pending.rejected_upload_count += 1
                 if self._pending.rejected_upload_count >= _MAX_REJECTED_UPLOADS_PER_STEP:

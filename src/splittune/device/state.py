@@ -15,7 +15,7 @@ from splittune.device.runtime import FrontRuntime
 from splittune.notes.packer import NotePacker
 from splittune.protocol.durability import commit_file
 from splittune.protocol.errors import InvalidInputError
-from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.replay.front import Front
 
 SNAPSHOT_FORMAT_VERSION = 1
@@ -122,6 +122,4 @@ class JobState:
 
 
 def _hash_records(chain_hash: bytes, records: Iterable[AckRecord]) -> bytes:
-    for record in records:
-        chain_hash = extend_chain_hash(chain_hash, record.seed, record.scalar)
-    return chain_hash
+    return hash_steps(chain_hash, ((record.seed, record.scalar) for record in records))

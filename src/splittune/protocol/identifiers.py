@@ -2,6 +2,7 @@
 
 import hashlib
 import struct
+from collections.abc import Iterable
 
 from splittune.protocol.messages import StepPayload
 
@@ -24,6 +25,13 @@ def derive_seed(job_id: str, device_key: int, sequence: int) -> int:
 def extend_chain_hash(chain_hash: bytes, seed: int, scalar: float) -> bytes:
     """Return the hash of an acked list after (seed, scalar) is appended to it."""
     return hashlib.sha256(chain_hash + struct.pack("<Qf", seed, scalar)).digest()[:HASH_SIZE_BYTES]
+
+
+def hash_steps(chain_hash: bytes, steps: Iterable[tuple[int, float]]) -> bytes:
+    """Return the hash of an acked list after each (seed, scalar) of steps is appended to it."""
+    for seed, scalar in steps:
+        chain_hash = extend_chain_hash(chain_hash, seed, scalar)
+    return chain_hash
 
 
 def hash_payload(payload: StepPayload) -> bytes:

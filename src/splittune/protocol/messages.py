@@ -85,6 +85,7 @@ class Ack(msgspec.Struct, frozen=True, kw_only=True, tag="ack"):
 class HistoryPage(msgspec.Struct, frozen=True, kw_only=True, tag="history"):
     acks: list[Ack]  # Ascending sequences.
     next_cursor: int | None  # Selects the next older page; None on the oldest.
+    chain_hash: bytes | None = None  # On the newest page only: covers all acks of the device in the pool.
 
 
 class Prediction(msgspec.Struct, frozen=True, kw_only=True, tag="prediction"):

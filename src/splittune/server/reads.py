@@ -3,6 +3,8 @@
 import asyncio
 from dataclasses import dataclass
 
+import numpy as np
+
 from splittune.model.transformer import Weights
 from splittune.protocol.messages import HistoryPage
 from splittune.protocol.operator import PoolVersion
@@ -54,8 +56,17 @@ class PoolReader:
         return await self._member.history.read_device_steps(device_key, after_sequence, cursor, limit)
 
     async def read_history(self, device_key: int, after_sequence: int, cursor: int | None) -> HistoryPage:
-        records, cursor = await self.read_device_steps(device_key, after_sequence, cursor, _HISTORY_PAGE_SIZE)
-        return HistoryPage(acks=[build_ack(self._job_id, record) for record in records], next_cursor=cursor)
+        await self._member.wait_until_current()
+        # Nothing is awaited between here and the history's own lookup, so both read one session.
+        [session] = self._member.ledger.get_sessions(np.array([device_key], np.uint64))
+        records, next_cursor = await self._member.history.read_device_steps(
+            device_key, after_sequence, cursor, _HISTORY_PAGE_SIZE
+        )
+        return HistoryPage(
+            acks=[build_ack(self._job_id, record) for record in records],
+            next_cursor=next_cursor,
+            chain_hash=session["chain_hash"].tobytes() if cursor is None else None,
+        )
 
     def _get_local_version(self) -> PoolVersion:
         ledger = self._member.ledger
