@@ -28,8 +28,7 @@ def test_score_is_reproducible_from_the_exported_model(tmp_path: Path) -> None:
     write_model(job, back, tmp_path / "model", front)
     model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "model")
     tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "model")
-    delimiter = [tokenizer.eos_token_id]
-    notes = [torch.tensor(delimiter + tokenizer.encode(text) + delimiter) for text in texts]
+    notes = [torch.tensor(tokenizer.encode(text + tokenizer.eos_token)) for text in texts]
     with torch.no_grad():
         logits = torch.cat([model(note[None, :-1]).logits[0] for note in notes])
     labels = torch.cat([note[1:] for note in notes])

@@ -53,7 +53,7 @@ def test_job_and_export_predict_like_the_source_model(tmp_path, model_type, voca
 
     exported = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "export")
     tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "export")
-    token_ids = torch.tensor(tokenizer(TEXT).input_ids)
+    token_ids = torch.tensor(tokenizer(TEXT, add_special_tokens=False).input_ids)
     assert tokenizer.decode(token_ids) == TEXT
     assert (
         Tokenizer.from_file(str(job.bundle_directory / "tokenizer.json")).encode(TEXT).ids

@@ -6,16 +6,22 @@ Every public module of this package is a subcommand. Its docstring is the help t
 
 import argparse
 import ast
+import contextlib
 import importlib
 import logging
 import os
 import signal
 import sys
-from collections.abc import Sequence
+import threading
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from types import FrameType
 from typing import Any, NoReturn
 
 from splittune.protocol.errors import SplittuneError
+
+# Commands that remove their partial output when they are interrupted.
+_STAGING_COMMANDS = ("backup", "export", "prepare", "restore")
 
 
 class _HelpFormatter(argparse.ArgumentDefaultsHelpFormatter):
@@ -54,6 +60,22 @@ def _configure_logging() -> None:
     progress_logger.handlers, progress_logger.propagate = [logging.StreamHandler()], False
 
 
+@contextlib.contextmanager
+def _interrupt_on_signals() -> Iterator[None]:
+    """Make SIGHUP, SIGINT and SIGTERM raise KeyboardInterrupt, unless the process ignores them."""
+
+    def raise_interrupt(signal_number: int, frame: FrameType | None) -> None:
+        if not isinstance(sys.exception(), KeyboardInterrupt):  # A second signal must not abort the cleanup.
+            raise KeyboardInterrupt
+
+    with contextlib.ExitStack() as stack:
+        for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+            is_ignored = signal.getsignal(signal_number) == signal.SIG_IGN
+            if not is_ignored and threading.current_thread() is threading.main_thread():
+                stack.callback(signal.signal, signal_number, signal.signal(signal_number, raise_interrupt))
+        yield
+
+
 def _dispatch_command(argv: Sequence[str]) -> int:
     parser = _Parser(prog="splittune", description="Fine-tune a model split between devices and servers.")
     parser.add_argument("--version", action="store_true", dest="show_version", help="print the version")
@@ -83,7 +105,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     # Spinning OpenMP threads make PyTorch several times slower whenever another process uses their cores.
     os.environ.setdefault("OMP_WAIT_POLICY", "passive")
     try:
-        return _dispatch_command(argv)
+        with _interrupt_on_signals() if argv and argv[0] in _STAGING_COMMANDS else contextlib.nullcontext():
+            return _dispatch_command(argv)
     except KeyboardInterrupt:
         print("splittune: interrupted", file=sys.stderr)
         return 128 + signal.SIGINT

@@ -49,6 +49,7 @@ def read_architecture(config: ModelConfig) -> Architecture:
     family = _get_family(config)
     if getattr(config, "quantization_config", None) is not None:
         raise UnsupportedModelError("a model with quantization_config is not supported; use the original")
+    _check_option("is_causal", getattr(config, "is_causal", True), True)
     return family.read_architecture(config)
 
 
@@ -124,7 +125,8 @@ def _read_common_fields(config: ModelConfig, activation_option: str) -> dict[str
 
 def _read_rotary_frequencies(config: ModelConfig, embedding_class: Callable[..., Any]) -> tuple[float, ...]:
     _check_option("rope_type", config.rope_parameters["rope_type"], *_ROPE_TYPES)
-    return tuple(embedding_class(config).inv_freq.tolist())
+    # No frequencies would mean learned positions. For rotary_pct=0, one pair rotates by the angle 0 instead.
+    return tuple(embedding_class(config).inv_freq.tolist()) or (0.0,)
 
 
 def _read_gpt_neox_architecture(config: ModelConfig) -> Architecture:

@@ -27,7 +27,11 @@ def save_base_weights(
     embedding = weights["embedding.weight"]
     if torch.equal(embedding.half().float(), embedding):
         embedding = embedding.half()
-    np.save(job.bundle_directory / EMBEDDING_FILE_NAME, embedding.numpy())
+    array = embedding.contiguous().numpy()
+    # np.save writes through C stdio and does not report the errno of a failed write.
+    with (job.bundle_directory / EMBEDDING_FILE_NAME).open("wb") as file:
+        np.lib.format.write_array_header_1_0(file, np.lib.format.header_data_from_array_1_0(array))
+        file.write(array.data)
 
 
 def load_front_weights(job: JobDirectory) -> dict[str, Tensor]:

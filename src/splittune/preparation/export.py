@@ -1,6 +1,5 @@
 """Conversion of a job's weights into a directory that Transformers loads."""
 
-import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -8,16 +7,18 @@ import numpy as np
 import numpy.typing as npt
 import torch
 import transformers
+from tokenizers import processors
 from torch import Tensor
 
 from splittune.model.families import convert_from_canonical
 from splittune.model.job_weights import load_front_weights
-from splittune.preparation.source_model import load_config
+from splittune.preparation.model_card import MODEL_CARD_NAME, build_model_card
+from splittune.preparation.source_model import SourceTokenizer, load_config, load_tokenizer
 from splittune.preparation.staging import stage_directory
 from splittune.protocol.access import AccessRules, write_access_rules
 from splittune.protocol.architecture import WeightShapes
 from splittune.protocol.errors import InvalidInputError
-from splittune.protocol.job import JobDirectory
+from splittune.protocol.job import JobDirectory, JobSettings
 
 NamedArrays = Mapping[str, Tensor] | Mapping[str, npt.NDArray[np.float32]]
 
@@ -29,7 +30,7 @@ def write_model(
     front_weights: NamedArrays | None = None,
     access_rules: AccessRules | None = None,
 ) -> None:
-    """Write the unsplit model and its tokenizer, replacing files of the same names in output_directory.
+    """Write the unsplit model, its tokenizer and a model card, replacing files of the same names.
 
     front_weights holds the blocks of one device's front; None selects the base front. A successor job
     that is prepared from the model inherits access_rules.
@@ -43,15 +44,37 @@ def write_model(
         weights |= _convert_arrays("front_weights", front_weights, front_shapes)
 
     config = load_config(str(job.huggingface_directory))
+    config.bos_token_id = config.eos_token_id = settings.end_of_text_id
+    if hasattr(config, "is_causal"):  # Training is causal, also in a job that 0.1.0 prepared with false.
+        config.is_causal = True
+    tokenizer = _build_tokenizer(job, settings)
+    model_card = build_model_card(settings, config.model_type, tokenizer.special_tokens["eos_token"])
     with torch.device("meta"):
         model = transformers.AutoModelForCausalLM.from_config(config)
     model.load_state_dict(convert_from_canonical(config, weights), assign=True)
     transformers.logging.disable_progress_bar()
     with stage_directory(output_directory, transformers.CONFIG_NAME) as staging_directory:
-        shutil.copytree(job.huggingface_directory, staging_directory, dirs_exist_ok=True)
+        tokenizer.save_pretrained(staging_directory)
+        (staging_directory / MODEL_CARD_NAME).write_text(model_card, encoding="utf-8")
         model.save_pretrained(staging_directory)
         if access_rules is not None:
             write_access_rules(staging_directory, access_rules)
+
+
+def _build_tokenizer(job: JobDirectory, settings: JobSettings) -> SourceTokenizer:
+    """Return the job's tokenizer, changed to start each text with the end-of-text token as training does."""
+    source = load_tokenizer(str(job.huggingface_directory), vocabulary_size=None, texts=())
+    end_of_text = source.special_tokens["eos_token"]
+    # The template has a syntax of its own, so it refers to the token by a fixed name.
+    source.tokenizer.post_processor = processors.TemplateProcessing(
+        single="prefix $A",
+        pair="prefix $A prefix:1 $B:1",
+        special_tokens=[{"id": "prefix", "ids": [settings.end_of_text_id], "tokens": [end_of_text]}],
+    )
+    if "bos_token" not in str(source.chat_template):  # A chat template must render as it did.
+        source.special_tokens["bos_token"] = end_of_text
+    source.model_max_length = min(source.model_max_length, settings.architecture.max_position_count)
+    return source
 
 
 def _convert_arrays(parameter: str, arrays: NamedArrays, expected_shapes: WeightShapes) -> dict[str, Tensor]:

@@ -54,6 +54,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     config = source_model.load_config(options.model)
     read_architecture(config)  # Rejects an unsupported model before its other files are downloaded.
     source = source_model.load_tokenizer(options.model, options.vocabulary_size, options.texts)
+    source.check_round_trip()
     source_model.adapt_config(config, source)
     architecture = read_architecture(config)
     sections = apply_overrides(_get_default_sections(previous, architecture, cut_layer), options.overrides)

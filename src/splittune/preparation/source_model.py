@@ -1,5 +1,6 @@
 """Loading a Hugging Face model, and the changes that `prepare` makes to it."""
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -16,12 +17,16 @@ from splittune.model.families import ModelConfig, convert_to_canonical
 from splittune.preparation.vocabulary import trim_vocabulary
 from splittune.protocol.errors import InvalidInputError
 
+_ROUND_TRIP_TEXT = "short pick in aisle 12, asked for 4 more cases"
+
 
 @dataclass(kw_only=True)
 class SourceTokenizer:
     tokenizer: Tokenizer
     special_tokens: dict[str, str]  # By role, such as "eos_token".
     original_ids: list[int] | None  # The source model's id of each token; None if none was removed.
+    chat_template: str | dict[str, str] | None
+    model_max_length: int
 
     def get_special_token_id(self, role: str) -> int:
         token_id = self.tokenizer.token_to_id(self.special_tokens[role])
@@ -30,8 +35,23 @@ class SourceTokenizer:
 
     def save_pretrained(self, directory: Path) -> None:
         """Write files from which AutoTokenizer loads exactly this tokenizer."""
-        wrapper = transformers.PreTrainedTokenizerFast(tokenizer_object=self.tokenizer, **self.special_tokens)
+        wrapper = transformers.PreTrainedTokenizerFast(
+            tokenizer_object=self.tokenizer,
+            chat_template=self.chat_template,
+            model_max_length=self.model_max_length,
+            **self.special_tokens,
+        )
         wrapper.save_pretrained(directory)
+
+    def check_round_trip(self) -> None:
+        """Raise InvalidInputError if encoding loses characters of plain text, such as its spaces."""
+        token_ids = self.tokenizer.encode(_ROUND_TRIP_TEXT, add_special_tokens=False).ids
+        decoded_text = self.tokenizer.decode(token_ids)
+        if decoded_text.removeprefix(" ") != _ROUND_TRIP_TEXT:  # add_prefix_space adds one space.
+            raise InvalidInputError(
+                f"the tokenizer decodes {_ROUND_TRIP_TEXT!r} as {decoded_text!r} with transformers "
+                f"{transformers.__version__}; check the model's tokenizer.json and tokenizer_class"
+            )
 
 
 def load_config(model: str) -> ModelConfig:
@@ -52,12 +72,20 @@ def load_tokenizer(model: str, vocabulary_size: int | None, texts: Sequence[str]
     tokenizer, special_tokens = wrapper.backend_tokenizer, dict(wrapper.special_tokens_map)
     tokenizer.no_padding()
     tokenizer.no_truncation()
-    if vocabulary_size is None:
-        return SourceTokenizer(tokenizer=tokenizer, special_tokens=special_tokens, original_ids=None)
-    trimmed = trim_vocabulary(tokenizer, vocabulary_size, special_tokens.values(), texts)
-    return SourceTokenizer(
-        tokenizer=trimmed.tokenizer, special_tokens=special_tokens, original_ids=trimmed.original_ids
+    source = SourceTokenizer(
+        tokenizer=tokenizer,
+        special_tokens=special_tokens,
+        original_ids=None,
+        chat_template=wrapper.chat_template,
+        model_max_length=wrapper.model_max_length,
     )
+    if vocabulary_size is not None:
+        chat_tokens = [
+            token for token in wrapper.get_added_vocab() if token in str(source.chat_template or "")
+        ]
+        trimmed = trim_vocabulary(tokenizer, vocabulary_size, [*special_tokens.values(), *chat_tokens], texts)
+        source.tokenizer, source.original_ids = trimmed.tokenizer, trimmed.original_ids
+    return source
 
 
 def adapt_config(config: ModelConfig, source: SourceTokenizer) -> None:
@@ -79,6 +107,9 @@ def adapt_config(config: ModelConfig, source: SourceTokenizer) -> None:
 def load_weights(model: str, original_ids: list[int] | None) -> dict[str, Tensor]:
     """Return the canonical weights of model, restricted to original_ids, with a centered head."""
     transformers.logging.disable_progress_bar()
+    # For a model without safetensors weights, Transformers would send its name to an online conversion
+    # service and load the unreviewed result. No parameter disables that.
+    os.environ["DISABLE_SAFETENSORS_CONVERSION"] = "1"
     with _translate_errors(model):
         loaded: Any = transformers.AutoModelForCausalLM.from_pretrained(
             model, dtype="float32", use_safetensors=True, trust_remote_code=False, output_loading_info=True

@@ -14,6 +14,14 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def create_directory(directory: Path) -> None:
+    """Create directory and its missing ancestors, and make their entries durable."""
+    missing_directories = [path for path in (directory, *directory.parents) if not path.exists()]
+    directory.mkdir(parents=True, exist_ok=True)
+    for path in missing_directories:
+        sync_path(path.parent)
+
+
 def commit_file(temporary_path: Path, path: Path) -> None:
     """Rename temporary_path to path. After a power loss, path has either its old or its new content."""
     sync_path(temporary_path)
