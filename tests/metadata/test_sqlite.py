@@ -1,7 +1,9 @@
 import asyncio
+import functools
 import sqlite3
 import subprocess
 import sys
+import threading
 from contextlib import closing
 
 import pytest
@@ -74,3 +76,35 @@ def test_unknown_format_version_is_refused(tmp_path):
 
     with pytest.raises(InvalidInputError, match="format_version=2"):
         asyncio.run(read_value(tmp_path / "metadata.db", "key"))
+
+
+def test_commits_and_checkpoints_exclude_other_writers(tmp_path, monkeypatch):
+    """A writer is suspended outside SQLite's own write lock, as it is during an automatic checkpoint."""
+    is_suspended, may_return = threading.Event(), threading.Event()
+
+    class SuspendingConnection(sqlite3.Connection):
+        def execute(self, statement, parameters=()):
+            cursor = super().execute(statement, parameters)
+            if "suspended" in parameters:
+                is_suspended.set()
+                may_return.wait(60)
+            return cursor
+
+    monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, factory=SuspendingConnection))
+
+    async def run_scenario():
+        async with (
+            SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=60) as first,
+            SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=1) as second,
+        ):
+            write = asyncio.create_task(first.put("suspended", b"1"))
+            try:
+                assert await asyncio.to_thread(is_suspended.wait, 60)
+                assert await second.get_prefix("") == {"suspended": b"1"}
+                with pytest.raises(MetadataUnavailableError):
+                    await second.put("key", b"1")
+            finally:
+                may_return.set()
+                await write
+
+    asyncio.run(run_scenario())

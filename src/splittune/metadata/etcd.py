@@ -3,12 +3,18 @@
 A read goes to further endpoints while earlier ones are silent. A write is sent at most once: a second
 copy of a compare-and-swap could report False for a swap that the first copy made, and a delayed copy
 of a put could overwrite a later value.
+
+Before 3.4.42, 3.5.28 and 3.6.9, etcd can answer a linearizable range with an old value after one of its
+processes was paused (etcd issue 20418). `get` therefore reads inside a write transaction, which the Raft
+log orders after every completed write. `get_prefix` is a plain range, so polling with it writes nothing.
 """
 
 import asyncio
 import contextlib
+import itertools
 import ssl
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
@@ -48,6 +54,10 @@ class EtcdSettings:
                 raise InvalidInputError(f"etcd {endpoint=} must have the form {forms}")
 
 
+def build_default_prefix(job_id: str) -> str:
+    return f"/splittune/{job_id}/"
+
+
 def _is_valid_url(text: str, schemes: tuple[str, ...]) -> bool:
     try:
         url = URL(text)
@@ -76,12 +86,30 @@ class _Entry(msgspec.Struct):
     value: bytes = b""
 
 
+class _Range(msgspec.Struct):
+    kvs: list[_Entry] = msgspec.field(default_factory=list)
+
+
+class _OperationResponse(msgspec.Struct):
+    response_range: _Range = msgspec.field(default_factory=_Range)
+
+
 class _Response(msgspec.Struct):
     """The gateway omits fields with default values, and writes bytes as base64 and int64 as strings."""
 
     header: _Header
     kvs: list[_Entry] = msgspec.field(default_factory=list)
     succeeded: bool = False
+    responses: list[_OperationResponse] = msgspec.field(default_factory=list)
+
+
+@dataclass
+class _KeyRead:
+    """The latest read of one key. It answers every call that began before it was sent."""
+
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    sent_event_index: int = -1
+    value: bytes | None = None
 
 
 class _RequestError(Exception):
@@ -100,6 +128,8 @@ class EtcdMetadataStore:
         # In order of preference: a failure moves an endpoint to the end, a success to the start.
         self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
         self._revision = 0
+        self._event_indexes = itertools.count()  # Orders the calls of `get` and their requests.
+        self._key_reads: defaultdict[str, _KeyRead] = defaultdict(_KeyRead)
         connector = aiohttp.TCPConnector(ssl=create_tls_context(settings))
         timeout = aiohttp.ClientTimeout(connect=settings.timeout_seconds / len(self._endpoints))
         self._session = aiohttp.ClientSession(connector=connector, timeout=timeout, headers=_REQUEST_HEADERS)
@@ -117,13 +147,21 @@ class EtcdMetadataStore:
         await self._session.close()
 
     async def get(self, key: str) -> bytes | None:
-        entries = await self._read_range({"key": self._encode_key(key)})
-        return entries[0].value if entries else None
+        """Concurrent calls share requests, so that one read of key is in progress at a time."""
+        read, call_event_index = self._key_reads[key], next(self._event_indexes)
+        deadline = self._compute_deadline()
+        async with read.lock:  # Every earlier call releases it by an earlier deadline.
+            if read.sent_event_index < call_event_index:
+                sent_event_index = next(self._event_indexes)
+                read.value = await self._read_through_log(key, deadline)
+                read.sent_event_index = sent_event_index
+            return read.value
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         start = self._encode_key(prefix)
         # etcd refuses an empty key, and 0xff is greater than every byte of UTF-8.
-        entries = await self._read_range({"key": start or b"\0", "range_end": start + b"\xff"})
+        request = {"key": start or b"\0", "range_end": start + b"\xff"}
+        entries = (await self._send_read("range", request, self._compute_deadline())).kvs
         return {entry.key.decode().removeprefix(self._settings.prefix): entry.value for entry in entries}
 
     async def put(self, key: str, value: bytes) -> None:
@@ -145,24 +183,39 @@ class EtcdMetadataStore:
     def _encode_key(self, key: str) -> bytes:
         return (self._settings.prefix + key).encode()
 
-    async def _read_range(self, request: object) -> list[_Entry]:
-        """Return the first answer of any endpoint. Ranges are linearizable on every etcd member."""
+    def _compute_deadline(self) -> float:
+        return asyncio.get_running_loop().time() + self._settings.timeout_seconds
+
+    async def _read_through_log(self, key: str, deadline: float) -> bytes | None:
+        # Without comparisons the failure branch never runs, but it makes etcd treat the request as a write.
+        # Unlike a put, a deletion is also accepted while etcd is out of space.
+        target = {"key": self._encode_key(key)}
+        request = {"success": [{"request_range": target}], "failure": [{"request_delete_range": target}]}
+        (response,) = (await self._send_read("txn", request, deadline)).responses
+        entries = response.response_range.kvs
+        return entries[0].value if entries else None
+
+    async def _send_read(self, method: str, request: object, deadline: float) -> _Response:
+        """Return the first answer of any endpoint to a request that changes nothing."""
         remaining_endpoints = list(self._endpoints)
         tasks: set[asyncio.Task[_Response]] = set()
         failures: list[str] = []
         try:
-            async with asyncio.timeout(self._settings.timeout_seconds):
+            async with asyncio.timeout_at(deadline):
                 while remaining_endpoints or tasks:
                     if remaining_endpoints:
                         endpoint = remaining_endpoints.pop(0)
-                        tasks.add(asyncio.create_task(self._post_request(endpoint, "range", request)))
+                        tasks.add(asyncio.create_task(self._post_request(endpoint, method, request)))
                     completed_tasks, _ = await asyncio.wait(
                         tasks, timeout=self._settings.failover_seconds, return_when=asyncio.FIRST_COMPLETED
                     )
+                    if not completed_tasks and not remaining_endpoints and method == "txn":
+                        # etcd does not repeat a proposal that it forwarded to a failed leader.
+                        remaining_endpoints = list(self._endpoints)
                     for task in completed_tasks:
                         tasks.remove(task)
                         try:
-                            return task.result().kvs
+                            return task.result()
                         except _RequestError as error:
                             failures.append(str(error))
         except TimeoutError:

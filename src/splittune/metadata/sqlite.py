@@ -1,12 +1,19 @@
 """The embedded metadata store: one SQLite file, shared by the server processes of one machine.
 
 Every operation is a single statement, and so a transaction that is durable before it returns.
+
+Up to 3.51.2, SQLite can lose a commit that coincides with another connection's checkpoint
+(https://sqlite.org/wal.html#walresetbug). An automatic checkpoint runs inside the statement that triggers
+it, after SQLite has released its write lock, so every writing statement also holds a lock file. The
+checkpoint of a closing connection runs only if no other connection is open.
 """
 
 import asyncio
+import contextlib
+import fcntl
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
@@ -66,9 +73,20 @@ class SqliteMetadataStore:
 
     async def _change_rows(self, statement: str, *parameters: str | bytes) -> int:
         """Execute statement and return the number of changed rows."""
-        return await self._run_operation(
-            lambda connection: connection.execute(statement, parameters).rowcount
-        )
+
+        def execute_statement(connection: sqlite3.Connection) -> int:
+            with self._exclude_other_writers():
+                return connection.execute(statement, parameters).rowcount
+
+        return await self._run_operation(execute_statement)
+
+    @contextlib.contextmanager
+    def _exclude_other_writers(self) -> Iterator[None]:
+        """Raises BlockingIOError if another connection is writing."""
+        # Closing a second descriptor of the database file would release SQLite's own POSIX locks.
+        with open(f"{self._path.resolve()}-lock", "ab") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
 
     async def _run_operation(self, operation: Callable[[sqlite3.Connection], _Result]) -> _Result:
         deadline = time.monotonic() + self._timeout_seconds
@@ -94,7 +112,10 @@ class SqliteMetadataStore:
             except sqlite3.OperationalError as error:
                 if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY or time.monotonic() > deadline:
                     raise
-                time.sleep(_LOCK_RETRY_SECONDS)
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise TimeoutError from None
+            time.sleep(_LOCK_RETRY_SECONDS)
 
     def _open_connection(self) -> sqlite3.Connection:
         self._path.parent.mkdir(parents=True, exist_ok=True)
@@ -105,12 +126,13 @@ class SqliteMetadataStore:
                 raise InvalidInputError(f"{self._path} has {format_version=}; expected {_FORMAT_VERSION}")
             connection.executescript("PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL")
             if format_version == 0:
-                connection.executescript(
-                    "BEGIN IMMEDIATE;"
-                    "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);"
-                    f"PRAGMA user_version = {_FORMAT_VERSION};"
-                    "COMMIT"
-                )
+                with self._exclude_other_writers():
+                    connection.executescript(
+                        "BEGIN IMMEDIATE;"
+                        "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);"
+                        f"PRAGMA user_version = {_FORMAT_VERSION};"
+                        "COMMIT"
+                    )
         except BaseException:
             connection.close()
             raise

@@ -121,13 +121,16 @@ class MetadataUnavailableError(SplittuneError):
 
 
 class MetadataStore(Protocol):
-    """A linearizable key-value store. Calls raise MetadataUnavailableError after a bounded time."""
+    """A key-value store, linearizable except for `get_prefix`.
+
+    Calls raise MetadataUnavailableError after a bounded time.
+    """
 
     async def get(self, key: str) -> bytes | None:
         """Return the value of key, or None if it is absent."""
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
-        """Return all entries whose key starts with prefix."""
+        """Return all entries whose key starts with prefix. Cheaper than `get`, and may be stale."""
 
     async def put(self, key: str, value: bytes) -> None:
         """Set key unconditionally."""

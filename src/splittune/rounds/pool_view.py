@@ -104,7 +104,7 @@ class PoolView:
         while True:
             self._announced_epoch = 0
             try:
-                await self.read_record()
+                await self._poll_record()
                 if get_time() >= next_poll_time:
                     next_poll_time = get_time() + POLL_INTERVAL_SECONDS
                     await self._poll_registry()
@@ -119,6 +119,21 @@ class PoolView:
 
     async def deregister_member(self) -> None:
         await self._metadata.delete(REGISTRY_PREFIX + self._info.member_id)
+
+    async def _poll_record(self) -> None:
+        """Follow the record with reads that may be stale. Only a linearizable read can prove a rollback."""
+        known = self.record
+        value = (await self._metadata.get_prefix(POOL_KEY)).get(POOL_KEY)
+        record = None if value is None else decode_record(value)
+        if (
+            record is not None
+            and record.pool_id == known.pool_id
+            and record.epoch >= known.epoch
+            and record.version >= known.version
+        ):
+            self.observe_record(record)
+        else:
+            await self.read_record()
 
     async def _poll_registry(self) -> None:
         heartbeat = msgspec.json.encode(Registration(self._info, self._poll_count))
