@@ -62,10 +62,10 @@ def main() -> None:
     arguments = parser.parse_args()
     job = JobDirectory(arguments.job_directory)
     with tempfile.TemporaryDirectory() as name:
-        with LocalPool(job, Path(name, "old"), thread_count=2) as pool:
+        with LocalPool(job, Path(name, "old"), thread_count=2, is_temporary=True) as pool:
             pool.start_servers()
             measure_backups(pool, Path(name, "backup"), arguments.repeats)
-        with LocalPool(job, Path(name, "new"), thread_count=2) as pool:
+        with LocalPool(job, Path(name, "new"), thread_count=2, is_temporary=True) as pool:
             seconds = time_command(
                 "restore",
                 f"--backup-directory={name}/backup",

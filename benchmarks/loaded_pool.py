@@ -62,6 +62,7 @@ def start_loaded_pool(arguments: argparse.Namespace, duration_seconds: float) ->
                 server_count=arguments.servers,
                 thread_count=arguments.threads,
                 etcd_endpoints=etcd.endpoints,
+                is_temporary=True,
             ) as pool,
             OperatorClient(pool.urls, pool.operator_credential) as client,
             ProcessGroup() as group,

@@ -61,7 +61,9 @@ def measure_front_costs(job: JobDirectory, memory_cap_bytes: int) -> dict[str, A
 def measure_pool(job: JobDirectory, directory: Path, arguments: argparse.Namespace) -> dict[str, Any]:
     notes_path, event_path = directory / "notes.txt", directory / "events.jsonl"
     notes_path.write_text("\n".join(PickNoteGenerator(seed=0).generate_notes(0, 100)), encoding="utf-8")
-    with LocalPool(job, directory / "pool", server_count=1, thread_count=arguments.server_threads) as pool:
+    with LocalPool(
+        job, directory / "pool", server_count=1, thread_count=arguments.server_threads, is_temporary=True
+    ) as pool:
         start_time = time.perf_counter()
         pool.start_servers()
         start_seconds = time.perf_counter() - start_time

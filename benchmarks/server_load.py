@@ -231,7 +231,7 @@ def start_pool(job_directory, server_count, server_core_count, launcher=None):
         job = JobDirectory(shutil.copytree(job_directory, Path(directory, "job")))
         write_settings(job, apply_overrides(job.load_settings(), {"training": {"token_budget": 10**10}}))
         with LocalPool(
-            job, Path(directory), server_count=server_count, thread_count=server_core_count
+            job, Path(directory), server_count=server_count, thread_count=server_core_count, is_temporary=True
         ) as pool:
             for index, server in enumerate(pool.servers):
                 server.cores = cores[index * server_core_count :][:server_core_count]

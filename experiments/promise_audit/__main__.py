@@ -83,6 +83,7 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
 
     async def start_pool(workload: Workload) -> None:
         deployment.start_etcd()
+        await deployment.create_pool()
         deployment.start_servers(deployment.indexes)
         await workload.start_clients(*((24, 0.5, 8.0) if is_reference else (40, 0.3, 0.12)))
 
@@ -122,7 +123,7 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", *sys.orig_argv])
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     directory = arguments.output_directory.resolve()
-    shutil.copytree(arguments.job_directory, directory / "job")
+    shutil.copytree(arguments.job_directory, directory / "job", ignore=shutil.ignore_patterns("pool.json"))
     asyncio.run(record_suite(arguments.suite, directory, arguments.seed))
     os.execv(sys.executable, [sys.executable, "-m", "experiments.promise_audit.checker", str(directory)])
 

@@ -58,6 +58,17 @@ class Deployment:
             await asyncio.sleep(0.02)
         assert not exit_codes, f"unexpected exit_codes={exit_codes}"
 
+    async def create_pool(self) -> None:
+        """Wait until etcd has a leader, and create the job's pool."""
+        command = ["etcdctl", f"--endpoints=http://{ETCD_ADDRESS}:2370", "--command-timeout=60s"]
+        await asyncio.to_thread(
+            subprocess.run,
+            [*command, "--dial-timeout=60s", "endpoint", "health"],
+            check=True,
+            capture_output=True,
+        )
+        await self.run_command("create-pool", self.job_option, *self.etcd_options)
+
     def start_servers(self, indexes: Iterable[int]) -> None:
         for index in indexes:
             command = [*self._namespace_prefixes[index], *SPLITTUNE, "serve", self.job_option]

@@ -10,7 +10,7 @@ from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayl
 from splittune.protocol.step_records import build_ack
 from splittune.rounds.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
 from splittune.rounds.member import Member
-from splittune.rounds.records import POOL_KEY, decode_record
+from splittune.rounds.records import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.storage.round_log import EntryKind, LogEntry
 from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
 from tests.simulation.ports import (
@@ -146,7 +146,8 @@ class Simulation:
         self.zones = {name: f"zone{index % zone_count}" for index, name in enumerate(self.names)}
         self.disks = {name: DiskImage() for name in self.names}
         self.processes = {}
-        self.metadata_values = {}
+        first_record = PoolRecord(pool_id="simulated-pool", job_id=JOB_ID, base_digest=b"")
+        self.metadata_values = {POOL_KEY: encode_record(first_record)}
         self.errors = []
         # Faults in force.
         self.cut_links = Counter()  # (sender, receiver or "metadata")

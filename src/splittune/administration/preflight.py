@@ -118,7 +118,9 @@ def check_metadata_store(settings: EtcdSettings | Path) -> Finding:
                 durations.append(time.monotonic() - start_time)
             await metadata.delete(key)
         severity, message = _check_latency("write", durations)
-        pool = "no pool yet" if value is None else f"the pool is at version={decode_record(value).version}"
+        pool = "no pool yet (see `splittune create-pool`)"
+        if value is not None:
+            pool = f"the pool is at version={decode_record(value).version}"
         return severity, f"{pool}; {message}"
 
     return asyncio.run(measure_store())

@@ -33,12 +33,12 @@ def add_metadata_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def build_metadata_settings(arguments: argparse.Namespace, job_id: str) -> "EtcdSettings | Path":
-    from splittune.metadata.etcd import EtcdSettings
+    from splittune.metadata.etcd import EtcdSettings, build_default_prefix
 
     interval_seconds = None if arguments.no_etcd_compaction else EtcdSettings.compaction_interval_seconds
     return arguments.metadata_file or EtcdSettings(
         endpoints=arguments.etcd,
-        prefix=arguments.etcd_prefix or f"/splittune/{job_id}/",
+        prefix=arguments.etcd_prefix or build_default_prefix(job_id),
         ca_certificate_path=arguments.etcd_ca_file,
         certificate_path=arguments.etcd_certificate_file,
         key_path=arguments.etcd_key_file,

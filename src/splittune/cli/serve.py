@@ -13,6 +13,7 @@ from splittune.protocol.machine import count_usable_cores
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.epilog = "The pool must exist: see `splittune create-pool` and `splittune restore`."
     parser.add_argument("--job-directory", type=Path, required=True, help="output of `splittune prepare`")
     add_member_arguments(parser)
     parser.add_argument("--zone", default="", help="failure domain; copies are placed in different zones")

@@ -14,7 +14,7 @@ _MAX_PORT = 65_535
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--job-directory", type=Path, required=True, help="output of `splittune prepare`")
     parser.add_argument(
-        "--data-directory", type=Path, required=True, help="the servers' state and logs; reuse it to resume"
+        "--data-directory", type=Path, required=True, help="the servers' state and logs; one for each job"
     )
     parser.add_argument("--servers", type=parse_count, default=3, help="number of server processes")
     parser.add_argument("--port", type=parse_count, default=8470, help="first of consecutive HTTPS ports")

@@ -1,5 +1,6 @@
 """A pool of real server processes on this machine, each with its own sockets and data directory."""
 
+import asyncio
 import contextlib
 import logging
 import math
@@ -15,7 +16,9 @@ from pathlib import Path
 from typing import Self
 
 from splittune.administration.client import OperatorClient
+from splittune.administration.pool_creation import create_pool, mark_existing_pool, store_first_record
 from splittune.emulation.processes import PortReservation, ProcessGroup
+from splittune.metadata.etcd import EtcdSettings, build_default_prefix
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection
 from splittune.protocol.credentials import read_credential
 from splittune.protocol.errors import SplittuneError
@@ -77,7 +80,7 @@ class LocalPool:
     """Starts, kills, pauses and adds servers. Construction starts none, so fields can be changed first.
 
     Leaving the `with` block kills all servers; like a crash, that loses no acked step. A new pool on the
-    same directory recovers their state.
+    same directory recovers their state. The first start in an unused directory creates the job's pool.
     """
 
     def __init__(
@@ -89,8 +92,13 @@ class LocalPool:
         thread_count: int | None = None,
         etcd_endpoints: Sequence[str] = (),
         first_port: int | None = None,
+        is_temporary: bool = False,
     ) -> None:
-        """thread_count defaults to an equal share of the cores, and ports to unused ones."""
+        """thread_count defaults to an equal share of the cores, and ports to unused ones.
+
+        is_temporary is for a benchmark that discards the pool and its devices: it does not count as the
+        job's pool.
+        """
         self.job = job
         self.directory = directory
         self.thread_count = thread_count or min(8, math.ceil(count_usable_cores() / server_count))
@@ -100,6 +108,9 @@ class LocalPool:
         self._is_single_server = server_count == 1
         self._etcd_endpoints = etcd_endpoints
         self._first_port = first_port
+        self._is_temporary = is_temporary
+        self._is_store_initialized = False
+        self._metadata_path = directory / "metadata.sqlite"
         directory.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as self._resources:
             self._group = self._resources.enter_context(ProcessGroup())
@@ -150,6 +161,9 @@ class LocalPool:
         """Start or restart one server without waiting for it."""
         server = self.servers[index]
         assert server.process is None or server.process.poll() is not None, f"{server.member_id} is running"
+        if not self._is_store_initialized:
+            asyncio.run(self._initialize_store(server))
+            self._is_store_initialized = True
         command = [
             *server.launcher,
             "serve",
@@ -161,7 +175,7 @@ class LocalPool:
             f"--peer-listen={server.peer_address}",
             f"--threads={self.thread_count}",
             *(f"--etcd={endpoint}" for endpoint in server.etcd_endpoints),
-            *([] if server.etcd_endpoints else [f"--metadata-file={self.directory / 'metadata.sqlite'}"]),
+            *([] if server.etcd_endpoints else [f"--metadata-file={self._metadata_path}"]),
             *(["--single-server"] if self._is_single_server else []),
             *server.extra_arguments,
         ]
@@ -228,6 +242,20 @@ class LocalPool:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    async def _initialize_store(self, server: LocalServer) -> None:
+        """Create the job's pool, unless the store or a server's directory shows that it exists."""
+        job_id = self.job.load_settings().job_id
+        settings: EtcdSettings | Path = self._metadata_path
+        if server.etcd_endpoints:
+            prefix = build_default_prefix(job_id)
+            settings = EtcdSettings(endpoints=list(server.etcd_endpoints), prefix=prefix)
+        has_server_data = any(self.directory.glob("server-*/*"))
+        if self._is_temporary:
+            if not has_server_data:
+                await store_first_record(job_id, settings)
+        elif not await mark_existing_pool(self.job, settings) and not has_server_data:
+            await create_pool(self.job, settings)
 
     def _reserve_address(self, port: int) -> str:
         return self._resources.enter_context(contextlib.closing(PortReservation(port))).address

@@ -41,8 +41,7 @@ async def recover_record(
     if (value := await metadata.get(POOL_KEY)) is not None:
         stored = decode_record(value)
         epoch = max(epoch, stored.epoch)
-        # A server with an empty disk that finds an empty store creates a pool. It may be replaced until
-        # it has acked a step.
+        # A pool that was created after the store's data was lost may be replaced until it has acked a step.
         if stored.pool_id != pool_id and stored.step_count:
             raise InvalidInputError(
                 f"the metadata store holds pool_id={stored.pool_id} with step_count={stored.step_count}, "

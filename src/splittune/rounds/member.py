@@ -77,7 +77,6 @@ class Member:
             history=self.history,
         )
         self._metadata = metadata
-        self._rng = rng
         self._committed_log = CommittedLog(self._context.log)
         self._transfer = StateTransfer(self._context, self._committed_log)
         self._runner = EpochRunner(self._context, self._transfer)
@@ -220,16 +219,12 @@ class Member:
 
     async def _open_pool(self) -> None:
         context = self._context
-        new_record = PoolRecord(
-            pool_id=self._rng.randbytes(8).hex(),
-            job_id=context.settings.job_id,
-            base_digest=await context.replica.trainer.compute_digest(),
-        )
+        base_digest = await context.replica.trainer.compute_digest()
         while True:
             try:
                 await check_member_id_unused(context.info, self._metadata)
                 context.view.record = await open_pool(
-                    new_record, self._metadata, context.log, self._history_files
+                    context.settings.job_id, base_digest, self._metadata, context.log, self._history_files
                 )
                 return
             except (MetadataUnavailableError, OSError) as error:

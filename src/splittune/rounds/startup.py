@@ -13,26 +13,30 @@ from splittune.storage.round_log import RoundLog
 
 
 async def open_pool(
-    new_record: PoolRecord, metadata: MetadataStore, log: RoundLog, history_files: HistoryFiles
+    job_id: str, base_digest: bytes, metadata: MetadataStore, log: RoundLog, history_files: HistoryFiles
 ) -> PoolRecord:
-    """Return the pool's record, storing new_record if neither the store nor the disk names a pool.
+    """Return the pool's record. Never creates one: an empty store and disk do not show that a job is new.
 
     Raises PoolMismatchError instead of continuing from a state that would lose acked steps.
     """
     disk_pool_id = await log.read_pool_id()
     entries = await log.list_entries()
     last_step_number = await history_files.get_last_step_number()
-    while (value := await metadata.get(POOL_KEY)) is None:
+    if (value := await metadata.get(POOL_KEY)) is None:
         if disk_pool_id or entries or last_step_number:
             raise PoolMismatchError(
                 f"the metadata store is behind this server: it is empty, but the data directory belongs to "
                 f"pool_id={disk_pool_id}"
             )
-        await metadata.compare_and_swap(POOL_KEY, None, encode_record(new_record))
+        raise PoolMismatchError(
+            f"the metadata store has no pool for job_id={job_id}; check --etcd, --etcd-prefix or "
+            "--metadata-file. If the job has never run, use `splittune create-pool`; if the store's data "
+            "is lost, `splittune recover-metadata`"
+        )
     record = decode_record(value)
-    if record.job_id != new_record.job_id:
-        raise PoolMismatchError(f"the pool runs job_id={record.job_id}, not job_id={new_record.job_id}")
-    if record.base_digest != new_record.base_digest:
+    if record.job_id != job_id:
+        raise PoolMismatchError(f"the pool runs job_id={record.job_id}, not job_id={job_id}")
+    if record.base_digest not in (b"", base_digest):
         raise PoolMismatchError(f"this server's base weights differ from those of job_id={record.job_id}")
     if disk_pool_id not in (None, record.pool_id):
         raise PoolMismatchError(
@@ -47,6 +51,10 @@ async def open_pool(
             f"the metadata store is behind this server's log: it has epoch={record.epoch}, "
             f"version={record.version} and step_count={record.step_count}, as in an old backup"
         )
+    if not record.base_digest:  # The first server of a new pool records it, before any epoch starts.
+        record = msgspec.structs.replace(record, base_digest=base_digest)
+        if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
+            return await open_pool(job_id, base_digest, metadata, log, history_files)
     if disk_pool_id is None:
         await log.write_pool_id(record.pool_id)
     return record

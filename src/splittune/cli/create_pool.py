@@ -1,0 +1,28 @@
+"""Create a job's pool in the metadata store. Run it once, before the job's first `serve`."""
+
+import argparse
+import asyncio
+from pathlib import Path
+
+from splittune.cli._operator import print_result
+from splittune.cli._server_arguments import add_metadata_arguments, build_metadata_settings
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.epilog = (
+        "It adds pool.json to the job directory, and refuses a job that has had a pool. Copy the job "
+        "directory to the servers afterwards."
+    )
+    parser.add_argument("--job-directory", type=Path, required=True, help="output of `splittune prepare`")
+    parser.add_argument("--json", action="store_true", help="print pool.json")
+    add_metadata_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.administration.pool_creation import create_pool
+    from splittune.protocol.job import JobDirectory
+
+    job = JobDirectory(arguments.job_directory)
+    marker = asyncio.run(create_pool(job, build_metadata_settings(arguments, job.load_settings().job_id)))
+    print_result(arguments, marker, f"Created pool_id={marker.pool_id}. Start its servers.")
+    return 0
