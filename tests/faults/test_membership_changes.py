@@ -17,7 +17,7 @@ def test_rolling_restart(deployment: Deployment) -> None:
 
 
 def test_added_servers_replace_all_original_servers(deployment: Deployment) -> None:
-    new_indexes = [deployment.add_server(), deployment.add_server()]
+    new_indexes = [deployment.add_server() for _ in range(3)]
     deployment.start_servers()
     deployment.wait_for_progress()
 

@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.pool_settings import PoolSettings
 from splittune.protocol.status import HeldoutPoint, JobState, LossPoint, TrainingHealth
 from splittune.server.health import compute_agreement, find_warnings
@@ -18,6 +19,7 @@ def list_warning_kinds(
     stalled_seconds=0,
     size_limited_fraction=0,
     copy_count=3,
+    reset_versions=(),
 ):
     health = TrainingHealth(
         loss=losses[-1],
@@ -29,7 +31,16 @@ def list_warning_kinds(
     )
     servers = [SimpleNamespace(state="serving")] * 3
     status = SimpleNamespace(
-        state=state, health=health, servers=servers, step_count=1, token_budget=1, copy_count=copy_count
+        state=state,
+        health=health,
+        servers=servers,
+        step_count=1,
+        token_budget=1,
+        copy_count=copy_count,
+        version=2000,
+        optimizer_resets=[
+            OptimizerReset(version=v, update_count=v, tile_indexes=[0]) for v in reset_versions
+        ],
     )
     warnings = find_warnings(
         status,
@@ -52,6 +63,8 @@ def list_warning_kinds(
         ({"scalar_rms": 0.0}, ["noisy_scalars"]),
         ({"size_limited_fraction": 0.9}, ["round_size_limited"]),
         ({"copy_count": 2}, ["low_copy_count"]),
+        ({"reset_versions": (5, 1900)}, ["optimizer_reset"]),
+        ({"reset_versions": (5,)}, []),
     ],
 )
 def test_each_condition_gives_its_warning(changes, expected_kinds):

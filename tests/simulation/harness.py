@@ -149,6 +149,7 @@ class Simulation:
         first_record = PoolRecord(pool_id="simulated-pool", job_id=JOB_ID, base_digest=b"")
         self.metadata_values = {POOL_KEY: encode_record(first_record)}
         self.errors = []
+        self.peak_member_count = 0
         # Faults in force.
         self.cut_links = Counter()  # (sender, receiver or "metadata")
         self.crash_triggers = {}  # Crash point -> function of the name of the server that reaches it.
@@ -234,6 +235,9 @@ class Simulation:
     def check_record_change(self):
         """Check, at the moment of each compare-and-swap, that every holder has synced the committed log."""
         record = self.record
+        self.peak_member_count = max(self.peak_member_count, len(record.members))
+        if self.peak_member_count >= 5 and len(record.members) < 3:
+            self.errors.append(AssertionError(f"a large pool formed an epoch of {len(record.members)}"))
         entries = [LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.snapshot_version)]
         entries += [
             LogEntry(EntryKind.ROUND, record.commit_epoch, v)
@@ -247,7 +251,7 @@ class Simulation:
                         AssertionError(f"committed {entry.file_name} is not durable on {name}")
                     )
 
-    async def check_promises(self):
+    async def check_promises(self, expects_reset=False):
         """Check progress, stop the clients, and compare every member with a reference."""
         await self.wait_for_full_pool()
         await self.wait_for_acks()
@@ -271,14 +275,19 @@ class Simulation:
                 "P1: repeated step"
             )
             assert committed[: len(acks)] == acks, "P1: an acked step is lost or changed"
-        expected_weights = self._replay_records(records, version)
+        resets = processes[0].member.ledger.optimizer_resets
+        assert bool(resets) == expects_reset, f"optimizer_resets={resets}"
+        expected_weights = self._replay_records(records, version, resets)
         assert all(weights == expected_weights[version] for weights in final_weights), "P1: wrong weights"
         assert all(weights == expected_weights[v] for v, weights in self.checkpoints), "P4: torn checkpoint"
 
-    def _replay_records(self, records, final_version):
+    def _replay_records(self, records, final_version, resets):
         """Return the expected weights of every version, checking each scalar on the way."""
         weights_by_version = [[(0, 0)] * TILE_COUNT]
+        states = [0] * TILE_COUNT
+        reset_tiles = {reset.version: reset.tile_indexes for reset in resets}
         for version in range(final_version):
+            states = [0 if i in reset_tiles.get(version, ()) else state for i, state in enumerate(states)]
             weights, gradients = weights_by_version[-1], [0] * TILE_COUNT
             for record in records[records["scored_version"] == version]:
                 activations, ticket_version = self.uploads[record["payload_hash"].tobytes()]
@@ -288,7 +297,8 @@ class Simulation:
                 ), "P5"
                 gradients = [total + compute_gradient(activations, i) for i, total in enumerate(gradients)]
             if any(gradients):
-                weights = [(a + g, b + a + g) for (a, b), g in zip(weights, gradients, strict=True)]
+                states = [state + g for state, g in zip(states, gradients, strict=True)]
+                weights = [(a + g, b + s) for (a, b), g, s in zip(weights, gradients, states, strict=True)]
             weights_by_version.append(weights)
         return weights_by_version
 

@@ -193,14 +193,14 @@ def test_one_broken_link_causes_one_epoch_change():
 
 
 def test_minority_continues_once_the_majority_has_expired():
-    simulation = Simulation(11, server_count=5)
+    simulation = Simulation(11, server_count=7)
 
     @run_after_warm_up(simulation)
     async def isolate_majority():
-        majority = ["s0", "s2", "s3"]
+        majority = ["s0", "s2", "s3", "s5"]
         simulation.cut_links.update(product(majority, [*simulation.names, "metadata"]))
         await simulation.wait_for_acks(3)
-        assert get_member_ids(simulation) == ["s1", "s4"]
+        assert get_member_ids(simulation) == ["s1", "s4", "s6"]
         simulation.cut_links.clear()
 
 

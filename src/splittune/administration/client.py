@@ -24,7 +24,9 @@ from splittune.protocol.operator import (
     OPERATOR_PREFIX,
     Checkpoint,
     DeviceStatus,
+    PoolSize,
     PoolVersion,
+    ShrinkRequest,
     decode_checkpoint_metadata,
 )
 from splittune.protocol.status import JobState, PoolStatus
@@ -145,6 +147,11 @@ class OperatorClient:
     def execute_command(self, command: Command) -> PoolVersion:
         """Commit command and return a version in which it is in effect."""
         return self._request_json("POST", "/commands", PoolVersion, msgspec.json.encode(command))
+
+    def shrink_pool(self, server_count: int) -> PoolSize:
+        """Make the pool count as one that never had more than server_count members."""
+        request = ShrinkRequest(server_count=server_count, epoch=self.get_status().epoch)
+        return self._request_json("POST", "/shrink", PoolSize, msgspec.json.encode(request))
 
     def _request_json(
         self, method: str, path: str, reply_type: type[_Reply], body: bytes | None = None

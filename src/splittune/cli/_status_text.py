@@ -48,6 +48,10 @@ def format_pool_status(status: PoolStatus) -> str:
         f"{_format_bytes(counters.disk_written_bytes)} to disk",
         "Pinned": f"version {pinned.version:,}" if pinned else "none",
     }
+    if resets := status.optimizer_resets:
+        summary["Optimizer resets"] = ", ".join(
+            f"{len(reset.tile_indexes)} tiles at version {reset.version:,}" for reset in resets
+        )
     sections = [
         _format_table(list(summary.items())),
         _format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),

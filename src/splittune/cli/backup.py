@@ -27,5 +27,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"Saved version {manifest.version} ({manifest.step_count:,} steps) to {arguments.output_directory}. "
         "It contains the job's secrets."
     )
+    if manifest.reset_tiles:
+        text += f" No disk had the optimizer state of {len(manifest.reset_tiles)} tiles; a restore resets it."
     print_result(arguments, manifest, text)
     return 0

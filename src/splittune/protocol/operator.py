@@ -13,6 +13,7 @@
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
 | `GET /state`                                | the stream of `rounds.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
+| `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
 
 Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
 `GET /readyz` (the member is serving) have no prefix and need no credential.
@@ -22,11 +23,13 @@ With `Prefer: processing`, a serving member sends `102 Processing` every second 
 """
 
 from collections.abc import Mapping
+from typing import Annotated
 
 import msgspec
 
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.messages import Ack
+from splittune.protocol.optimizer_resets import OptimizerReset
 
 OPERATOR_PREFIX = "/v1/operator"
 MAX_STEP_RECORDS_PER_REQUEST = 131_072
@@ -41,10 +44,21 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int  # The version contains exactly the steps numbered 1 to step_count.
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
+    optimizer_resets: list[OptimizerReset] = []
 
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):
     safetensors: bytes  # The back in float32, with the tensor names of back.safetensors.
+
+
+class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):
+    server_count: Annotated[int, msgspec.Meta(ge=1)]
+    epoch: int  # From `PoolStatus`. A delayed duplicate is rejected in any later epoch.
+
+
+class PoolSize(msgspec.Struct, frozen=True, kw_only=True):
+    server_count: int  # The most members that the pool has had since it was created or shrunk.
+    min_member_count: int  # With fewer members, the pool refuses steps.
 
 
 class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True):

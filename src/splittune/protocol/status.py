@@ -9,6 +9,7 @@ from enum import StrEnum
 import msgspec
 
 from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.optimizer_resets import OptimizerReset
 
 
 class Distribution(msgspec.Struct, frozen=True, kw_only=True):
@@ -116,6 +117,7 @@ class WarningKind(StrEnum):
     ROUND_SIZE_LIMITED = "round_size_limited"
     SERVER_DOWN = "server_down"
     LOW_COPY_COUNT = "low_copy_count"
+    OPTIMIZER_RESET = "optimizer_reset"
 
 
 class PoolWarning(msgspec.Struct, frozen=True):
@@ -144,6 +146,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     pinned_checkpoint: PinnedCheckpoint | None
     max_staleness_versions: int
     copy_count: int
+    optimizer_resets: list[OptimizerReset] = []
     serving_server_count: int
     tokens_per_second: float
     rounds_per_second: float

@@ -42,6 +42,7 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int
     created_at: datetime
     sha256_by_path: dict[str, str]
+    reset_tiles: list[int] = []  # Tiles whose optimizer state the pool had lost.
 
 
 def create_backup(
@@ -72,6 +73,7 @@ def create_backup(
                 step_count=header.step_count,
                 created_at=created_at,
                 sha256_by_path=_hash_files(directory),
+                reset_tiles=header.reset_tiles,
             )
             if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:
                 raise SplittuneError(f"version={pinned.version} was unpinned during the backup; run it again")

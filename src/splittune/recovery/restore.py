@@ -86,7 +86,7 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, m
     blobs: dict[str, Buffer] = {}
     for index, optimizer_state in state.optimizer_states.items():
         blobs |= {get_part_blob_name(index): b"", get_optimizer_blob_name(index): optimizer_state}
-    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", []))
+    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [], state.header.reset_tiles))
     manifest = Manifest(
         parent_hash=b"",
         epoch=entry.epoch,

@@ -50,6 +50,14 @@ class CommittedLog:
             updates.append(update)
         return PartDelta(held_version, state, updates) if updates or state is not None else None
 
+    async def has_committed_rounds(self, record: PoolRecord) -> bool:
+        """Return whether this disk has the snapshot and all rounds that lead to record.version."""
+        try:
+            chain, entries = await self._open_chain(record), await self._log.list_entries()
+        except OSError:
+            return False
+        return len(chain) == record.version - record.snapshot_version + 2 and chain.keys() <= set(entries)
+
     async def read_optimizer_state(self, query: FetchOptimizerState) -> bytes | None:
         entry = LogEntry(EntryKind.ROUND, query.epoch, query.version)
         file = self._chain.get(entry) or await self._log.open_entry(entry)

@@ -1,6 +1,7 @@
 """Runs the rounds of an epoch on one member, and answers the steps and commands in them."""
 
 import asyncio
+import logging
 from collections.abc import Sequence
 
 from splittune.protocol.control import Command
@@ -21,18 +22,21 @@ _REFUSAL_CAUSES: dict[int, RefusalCause] = {
     Verdict.FINISHED: RefusalCause.FINISHED,
     Verdict.STALE: RefusalCause.STALE,
 }
+_logger = logging.getLogger(__name__)
 
 
 class EpochRunner:
     def __init__(self, context: MemberContext, transfer: StateTransfer) -> None:
         self.aborted_round_count = 0
         self.is_between_rounds = True
+        self.logged_epoch: int | None = None  # See `Heartbeat.logged_epoch`.
         self._context = context
         self._transfer = transfer
         self._is_suspended = False
         self._attempt: RoundAttempt | None = None  # Kept until its outcome is known.
         self._optimizer_states: dict[int, Buffer] = {}
         self._optimizer_version = 0
+        self._optimizer_wait_seconds = 0.0  # For the states of _optimizer_version, over all epochs.
         # A command's future receives the version that contains it, or None if the outcome is unknown.
         self._commands: dict[asyncio.Future[int | None], list[Command]] = {}
         self._proposed_commands: list[asyncio.Future[int | None]] = []
@@ -112,20 +116,36 @@ class EpochRunner:
             self._return_unanswered_steps(attempt.steps)
 
     async def _load_state(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> None:
-        """Wait until the replica and the owned tiles' optimizer states are at record.version."""
-        rank = record.members.index(self._context.info)
+        """Wait until the replica and the owned tiles' optimizer states are at record.version.
+
+        Weights are awaited without limit. An optimizer state is replaceable, so after a timeout it is left
+        out, and the next round resets it.
+        """
+        context, transfer = self._context, self._transfer
+        rank = record.members.index(context.info)
         owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == rank]
         if self._optimizer_version != record.version:
-            self._optimizer_states, self._optimizer_version = {}, record.version
+            self._set_optimizer_states({}, record.version)
         self.is_between_rounds = False
-        self._context.activity.record_progress()
-        while not (
-            (self._context.replica.version == record.version or await self._transfer.catch_up(record))
-            and await self._transfer.fetch_optimizer_states(record, owned_tiles, self._optimizer_states)
-            # A later version means that the epoch has ended, and this task is about to be cancelled.
-            and self._context.replica.version == record.version
-        ):
+        context.activity.record_progress()
+        # A later version means that the epoch has ended, and this task is about to be cancelled.
+        while context.replica.version != record.version:
+            if not await transfer.catch_up(record) or context.replica.version != record.version:
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        start_time = get_time()
+        while not await transfer.fetch_optimizer_states(record, owned_tiles, self._optimizer_states):
+            if self._optimizer_wait_seconds >= context.settings.optimizer_state_timeout_seconds:
+                transfer.missing_data = ""
+                return
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            # Holders cannot start without the metadata store, and nobody was asked while this process paused.
+            if context.view.is_settled:
+                elapsed_seconds = get_time() - start_time
+                self._optimizer_wait_seconds += min(elapsed_seconds, context.settings.lag_timeout_seconds)
+            start_time = get_time()
+
+    def _set_optimizer_states(self, states: dict[int, Buffer], version: int) -> None:
+        self._optimizer_states, self._optimizer_version, self._optimizer_wait_seconds = states, version, 0.0
 
     async def _wait_for_round(self, record: PoolRecord, earliest_start_time: float) -> None:
         context = self._context
@@ -146,7 +166,15 @@ class EpochRunner:
         async with replica.lock:
             records = await replica.apply_round(attempt.version, attempt.updates)
         self._attempt = None
-        self._optimizer_states, self._optimizer_version = attempt.optimizer_states, attempt.version
+        self._set_optimizer_states(attempt.optimizer_states, attempt.version)
+        self.logged_epoch = attempt.epoch
+        if attempt.reset_tiles:
+            _logger.warning(
+                "no disk had the optimizer state of version=%d for tiles %s; they continue with a fresh one, "
+                "and no acked step is lost",
+                attempt.version - 1,
+                attempt.reset_tiles,
+            )
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
         for step, verdict in zip(attempt.steps, attempt.verdicts, strict=True):
             answer = replica.ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)

@@ -40,10 +40,15 @@ class MemberSettings:
     max_staleness_versions: int
     min_round_seconds: float  # Minimum period between the starts of two rounds.
     access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
-    min_member_count: int = 2  # 1 only for a pool started as one server.
+    min_member_count: int = 2  # 1 only with --single-server. `PoolRecord` raises it for a large pool.
     snapshot_interval_versions: int = 32
     peer_timeout_seconds: float = 0.8  # Silence after which a peer counts as failed.
     lag_timeout_seconds: float = 4.0  # Duration after which one disk or model operation counts as lagging.
+
+    @property
+    def optimizer_state_timeout_seconds(self) -> float:
+        """How long a tile's owner asks for its optimizer state before it resets it (journal/0113)."""
+        return 5 * self.lag_timeout_seconds
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -113,6 +118,6 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_version: int
     members: list[MemberInfo]  # The epoch's members in rank order; the first is the coordinator.
     registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.
-    copy_count: int  # Copies of the last committed round on reachable members, at least.
+    copy_count: int  # Reachable disks that hold the last committed round, for the tile with the fewest.
     has_full_history: bool
     aborted_round_count: int

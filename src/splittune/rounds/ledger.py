@@ -12,6 +12,7 @@ from splittune.protocol.access import AccessRules
 from splittune.protocol.control import Command, JobControl, apply_command
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
+from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.ports import Buffer
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack
 from splittune.storage.blob_file import compute_checksum
@@ -24,6 +25,7 @@ Sessions = npt.NDArray[np.void]
 class LedgerUpdate(msgspec.Struct, frozen=True):
     sessions: bytes  # SESSION_DTYPE rows of the round's steps, by step number.
     commands: list[Command]
+    reset_tiles: list[int] = []  # Tiles whose optimizer state is the initial one before this round.
 
 
 class _Summary(msgspec.Struct, kw_only=True):
@@ -33,6 +35,7 @@ class _Summary(msgspec.Struct, kw_only=True):
     update_count: int = 0
     encoded_control: bytes
     budget_changes: list[tuple[int, int]]
+    optimizer_resets: list[OptimizerReset] = []
 
 
 class Ledger:
@@ -74,6 +77,10 @@ class Ledger:
         return self._summary.budget_changes
 
     @property
+    def optimizer_resets(self) -> list[OptimizerReset]:
+        return self._summary.optimizer_resets
+
+    @property
     def device_count(self) -> int:
         return len(self._row_indexes)
 
@@ -109,12 +116,18 @@ class Ledger:
             cause, reason = RejectionCause.DIVERGED, "the device's acked list is not a prefix of the pool's"
         return Rejection(cause=cause, message=f"sequence={sequence}, last_sequence={last_sequence}: {reason}")
 
+    def list_resets_with(self, reset_tiles: list[int]) -> list[OptimizerReset]:
+        """Return what optimizer_resets will be once the next round commits with reset_tiles."""
+        reset = OptimizerReset(version=self.version, update_count=self.update_count, tile_indexes=reset_tiles)
+        return [*self.optimizer_resets, reset] if reset_tiles else self.optimizer_resets
+
     def apply_update(self, encoded_update: Buffer) -> StepRecords:
         """Advance by one committed round and return its step records."""
         update = msgspec.msgpack.decode(encoded_update, type=LedgerUpdate)
         sessions = np.frombuffer(update.sessions, SESSION_DTYPE)
         records: StepRecords = sessions["record"].copy()
         summary = self._summary
+        summary.optimizer_resets = self.list_resets_with(update.reset_tiles)
         summary.version += 1
         if len(records):
             self._store_sessions(sessions)

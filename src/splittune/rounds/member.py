@@ -8,11 +8,13 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 from splittune.protocol.control import Command
+from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.protocol.ports import Disk, MetadataStore, MetadataUnavailableError, Network, Trainer
 from splittune.rounds.activity import ActivityMonitor
 from splittune.rounds.catch_up import StateTransfer
 from splittune.rounds.committed_log import CommittedLog
 from splittune.rounds.context import MemberContext
+from splittune.rounds.copies import count_copies, shrink_pool
 from splittune.rounds.epoch import RETRY_INTERVAL_SECONDS, EpochRunner
 from splittune.rounds.history import StepHistory
 from splittune.rounds.interface import (
@@ -26,7 +28,6 @@ from splittune.rounds.interface import (
 )
 from splittune.rounds.ledger import Ledger
 from splittune.rounds.peers import Peers
-from splittune.rounds.placement import COPY_COUNT
 from splittune.rounds.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.rounds.records import PoolRecord
 from splittune.rounds.replica import Replica
@@ -116,8 +117,8 @@ class Member:
             state = MemberState.SERVING
         else:
             state = MemberState.REGROUPING
-        reachable_ids = {context.info.member_id, *context.peers.get_heartbeats()}
-        lost_count = sum(holder.member_id not in reachable_ids for holder in record.holders)
+        heartbeats = context.peers.get_heartbeats()
+        heartbeats[context.info.member_id] = self._supervisor.build_heartbeat()
         return MemberStatus(
             member_id=context.info.member_id,
             pool_id=record.pool_id,
@@ -128,7 +129,7 @@ class Member:
             snapshot_version=record.snapshot_version,
             members=list(record.members),
             registered_members=context.view.get_registered_members(),
-            copy_count=max(0, min(COPY_COUNT, len(record.holders)) - lost_count),
+            copy_count=count_copies(record, heartbeats, context.replica.trainer.tile_sizes),
             has_full_history=self._supervisor.is_caught_up and self.history.is_complete,
             aborted_round_count=self._runner.aborted_round_count,
         )
@@ -172,6 +173,7 @@ class Member:
 
         Rounds wait only while the weights are copied in memory. Raises PoolUnavailableError, also if a
         commit or a log truncation coincides with the call; a retry then selects a later version.
+        Optimizer states that no disk has within the lag timeout are replaced with the initial one.
         """
         replica = self._context.replica
         tile_count = len(replica.trainer.tile_sizes)
@@ -193,9 +195,20 @@ class Member:
             state = ExportedState(header, dict(zip(replica.part_versions, contents, strict=True)), {})
         # A separate transfer, because a failure of the member's own would make it refuse steps.
         transfer = StateTransfer(self._context, self._committed_log)
-        if not await transfer.fetch_optimizer_states(record, range(tile_count), state.optimizer_states):
-            raise PoolUnavailableError(f"cannot read the optimizer state of version={version}")
+        deadline = get_time() + self._context.settings.lag_timeout_seconds
+        while not await transfer.fetch_optimizer_states(record, range(tile_count), state.optimizer_states):
+            if (await self._context.view.read_record()).version != version:
+                raise PoolUnavailableError(f"cannot read the optimizer state of version={version}")
+            if get_time() >= deadline:
+                state = state.reset_missing_optimizer_states()
+                _logger.warning("the backup lacks the optimizer state of tiles %s", state.header.reset_tiles)
+                break
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         return state
+
+    async def shrink_pool(self, request: ShrinkRequest) -> PoolSize:
+        """See `copies.shrink_pool`."""
+        return await shrink_pool(self._context, request)
 
     async def execute_command(self, command: Command) -> int:
         """Commit command and return the version that contains it."""
@@ -241,6 +254,12 @@ class Member:
             record = context.view.record
             context.peers.discard_mailboxes_before(record.epoch, 0)
             await self._runner.resolve_attempt(record)
+            if (
+                self._runner.logged_epoch != record.commit_epoch
+                and self._is_holder()
+                and await self._committed_log.has_committed_rounds(record)
+            ):
+                self._runner.logged_epoch = record.commit_epoch
             if context.info in record.members and supervisor.failed_epoch != record.epoch:
                 if supervisor.is_caught_up and not supervisor.disk_error:
                     await self._run_epoch(record)
@@ -317,6 +336,7 @@ class Member:
         while get_time() < deadline and (context.info in context.view.record.members or self._is_holder()):
             heartbeats = context.peers.get_heartbeats().values()
             successor_count = sum(peer.is_eligible and not peer.is_leaving for peer in heartbeats)
-            if successor_count < context.settings.min_member_count and self._runner.is_between_rounds:
+            min_member_count = context.view.record.get_min_member_count(context.settings)
+            if successor_count < min_member_count and self._runner.is_between_rounds:
                 return
             await self._wait_for_record_change(context.view.record, RETRY_INTERVAL_SECONDS / 4)

@@ -20,6 +20,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     busy_seconds: float = 0.0  # Age of the oldest running disk, model or commit operation.
     waiting_seconds: float | None = None  # Time without progress in the open round; None between rounds.
     missing_data: str = ""  # Describes committed data that the sender needs and cannot reach.
+    logged_epoch: int | None = None  # The last epoch whose committed rounds are on the sender's disk.
     load_report: bytes = b""
 
 
@@ -46,6 +47,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     state_digest: bytes
     identities: bytes
     commands: list[Command]
+    reset_tiles: list[int]  # The sender's own tiles whose optimizer state is lost.
 
 
 class FetchPart(msgspec.Struct, frozen=True, array_like=True, tag=0):

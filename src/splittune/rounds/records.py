@@ -4,7 +4,8 @@ import hashlib
 
 import msgspec
 
-from splittune.rounds.interface import MemberInfo, PoolMismatchError
+from splittune.rounds.interface import MemberInfo, MemberSettings, PoolMismatchError
+from splittune.rounds.placement import COPY_COUNT
 from splittune.storage.round_log import LogEntry
 
 FORMAT_VERSION = 1
@@ -14,6 +15,9 @@ REGISTRY_PREFIX = "pool/members/"
 # The replicated state is split into parts: the tiles, numbered from 0, and the ledger.
 LEDGER_PART = -1
 MANIFEST_BLOB = "manifest"
+
+# From this size on, a pool survives two failures and still has COPY_COUNT members (journal/0112).
+_LARGE_POOL_MEMBER_COUNT = 5
 
 
 def get_part_blob_name(part: int) -> str:
@@ -42,6 +46,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     holders: tuple[Holder, ...]  # In rank order; determines the placement.
     ledger_checksum: bytes
     tiles_checksum: bytes  # Covers every tile's update and optimizer state.
+    # Release 0.1.0 wrote no such field. UNSET is not encoded, so its manifests keep their hashes.
+    peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
 
     def compute_hash(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
@@ -66,11 +72,24 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     commit_epoch: int = 0
     snapshot_version: int = 0  # The truncation watermark.
     holders: tuple[Holder, ...] = ()
+    # UNSET is not encoded, so a compare-and-swap matches a record of release 0.1.0.
+    peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def position(self) -> tuple[int, int]:
         """Increases with every change."""
         return self.epoch, self.version
+
+    def get_peak_member_count(self) -> int:
+        """Return the size of the largest epoch since the pool was created or an operator shrank it."""
+        if self.peak_member_count is msgspec.UNSET:
+            return max(len(self.members), len(self.holders))
+        return self.peak_member_count
+
+    def get_min_member_count(self, settings: MemberSettings) -> int:
+        """Return the smallest size of the next epoch. All members of an epoch sync each of its rounds."""
+        is_large = self.get_peak_member_count() >= _LARGE_POOL_MEMBER_COUNT
+        return max(settings.min_member_count, COPY_COUNT if is_large else 0)
 
     def commit_round(self, manifest: Manifest) -> "PoolRecord":
         return msgspec.structs.replace(
@@ -81,10 +100,18 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             commit_epoch=manifest.epoch,
             snapshot_version=manifest.snapshot_version,
             holders=manifest.holders,
+            peak_member_count=manifest.peak_member_count,
         )
 
     def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":
-        return msgspec.structs.replace(self, epoch=self.epoch + 1, members=members)
+        peak_count = max(self.get_peak_member_count(), len(members))
+        return msgspec.structs.replace(
+            self, epoch=self.epoch + 1, members=members, peak_member_count=peak_count
+        )
+
+    def shrink_pool(self, member_count: int) -> "PoolRecord":
+        """Raise the epoch too, so that members of one epoch agree on peak_member_count."""
+        return msgspec.structs.replace(self, epoch=self.epoch + 1, peak_member_count=member_count)
 
     def is_entry_obsolete(self, entry: LogEntry) -> bool:
         """Return whether entry is below the watermark or belongs to an aborted round."""

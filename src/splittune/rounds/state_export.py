@@ -30,6 +30,7 @@ class StateHeader(msgspec.Struct, frozen=True, kw_only=True):
     state_digest: bytes
     tile_count: int
     pinned_checkpoint: PinnedCheckpoint | None
+    reset_tiles: list[int] = []  # Tiles whose optimizer state was lost. The stream holds the initial one.
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,11 @@ class ExportedState:
     header: StateHeader
     parts: dict[int, Buffer]
     optimizer_states: dict[int, Buffer]
+
+    def reset_missing_optimizer_states(self) -> "ExportedState":
+        tiles = [index for index in range(self.header.tile_count) if index not in self.optimizer_states]
+        header = msgspec.structs.replace(self.header, reset_tiles=tiles)
+        return ExportedState(header, self.parts, self.optimizer_states | dict.fromkeys(tiles, b""))
 
 
 def encode_state(state: ExportedState) -> Iterator[Buffer]:

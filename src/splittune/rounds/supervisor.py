@@ -63,10 +63,10 @@ class Supervisor:
             Observation(
                 member_id=context.info.member_id,
                 record=record,
-                heartbeats=heartbeats | {context.info.member_id: self._build_heartbeat()},
+                heartbeats=heartbeats | {context.info.member_id: self.build_heartbeat()},
                 overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(0.5).keys()),
                 live_ids=context.view.get_live_member_ids(),
-                min_member_count=context.settings.min_member_count,
+                min_member_count=record.get_min_member_count(context.settings),
                 lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
             )
         )
@@ -111,7 +111,7 @@ class Supervisor:
             else:
                 await asyncio.sleep(self._interval_seconds * 0.6)
 
-    def _build_heartbeat(self) -> Heartbeat:
+    def build_heartbeat(self) -> Heartbeat:
         context = self._context
         return Heartbeat(
             info=context.info,
@@ -125,6 +125,7 @@ class Supervisor:
             busy_seconds=context.activity.busy_seconds,
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,
             missing_data=self._transfer.missing_data,
+            logged_epoch=None if self.disk_error else self._runner.logged_epoch,
             load_report=context.step_source.get_load_report(),
         )
 
@@ -134,7 +135,7 @@ class Supervisor:
         recipients = [info for info in context.view.get_registered_members() if info.member_id in live_ids]
         recipients += [heartbeat.info for heartbeat in context.peers.get_heartbeats().values()]
         addresses = sorted({info.peer_address for info in recipients})
-        context.peers.send_message(addresses, self._build_heartbeat())
+        context.peers.send_message(addresses, self.build_heartbeat())
 
     def _find_unavailable_reason(self) -> str:
         context = self._context
@@ -145,9 +146,12 @@ class Supervisor:
             return reason
         if not self.is_caught_up:
             return "copying the committed state"
-        min_count = context.settings.min_member_count
+        min_count = context.view.record.get_min_member_count(context.settings)
+        remedy = ""
+        if min_count > context.settings.min_member_count:
+            remedy = f"; this pool acks only with {min_count} copies: add servers, or run `splittune shrink`"
         if context.info not in members:
-            return f"waiting to join a pool of at least {min_count} mutually connected members"
+            return f"waiting to join a pool of at least {min_count} mutually connected members{remedy}"
         heartbeats = context.peers.get_heartbeats()
         peers = [
             heartbeat
@@ -156,5 +160,7 @@ class Supervisor:
             and context.info.member_id in heartbeat.heard_member_ids
         ]
         if len(peers) + 1 < max(min_count, len(members) / 2):
-            return f"connected to only {len(peers)} of the other {len(members) - 1} members"
+            return f"connected to only {len(peers)} of the other {len(members) - 1} members" + (
+                remedy if len(peers) + 1 < min_count else ""
+            )
         return next((peer.missing_data for peer in peers if peer.missing_data and peer.info in members), "")

@@ -11,6 +11,7 @@ import msgspec
 from splittune.protocol.control import Command
 from splittune.protocol.diversity import compute_device_diversity
 from splittune.protocol.messages import Rejection, RejectionCause
+from splittune.protocol.optimizer_resets import compute_tile_progress
 from splittune.protocol.ports import Buffer, NonFiniteStepsError, RoundProgress
 from splittune.rounds.computation import Computation
 from splittune.rounds.context import MemberContext
@@ -64,6 +65,7 @@ class RoundAttempt:
         self.verdicts: list[int] = []
         self.admitted_steps: list[PendingStep] = []
         self.is_size_limited = False
+        self.reset_tiles: list[int] = []  # Of all members.
         self.updates: dict[int, Buffer] = {}  # By part.
         self.optimizer_states: dict[int, Buffer] = {}  # Of the tiles that this member holds.
         self.manifest_hash: bytes | None = None
@@ -74,6 +76,7 @@ class RoundAttempt:
         self._commands = commands
         self._rank = record.members.index(context.info)
         self._ranks = range(len(record.members))
+        self._owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == self._rank]
         self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
         self._mailbox = context.peers.get_mailbox(self.epoch, self.version)
         self._tile_checksums: list[bytes] = []
@@ -85,11 +88,12 @@ class RoundAttempt:
         )
 
     async def run(self, optimizer_states: Mapping[int, Buffer]) -> None:
-        """Return once the round is committed. optimizer_states covers the tiles that this member owns."""
+        """Return once the round is committed. Resets this member's tiles that optimizer_states lacks."""
         context = self._context
         digest = await context.activity.track_operation(context.replica.compute_digest())
         identities = encode_identities(self.steps)
-        proposal = Proposal(digest, identities, self._commands)
+        reset_tiles = [index for index in self._owned_tiles if index not in optimizer_states]
+        proposal = Proposal(digest, identities, self._commands, reset_tiles)
         self._send(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
         # Other proposals change this member's verdicts only through a duplicate or a full round, so
         # computing starts without them (journal/0006).
@@ -137,10 +141,15 @@ class RoundAttempt:
                 previous_records["step_number"].tolist(), ledger.step_count, ledger.device_count
             ),
         )
+        resets = ledger.list_resets_with(self.reset_tiles)
         reductions = [
-            self._reduce_tile(index, computing_ranks, optimizer_states[index], progress)
-            for index, holders in enumerate(self._placement)
-            if holders[0] == self._rank
+            self._reduce_tile(
+                index,
+                computing_ranks,
+                b"" if index in self.reset_tiles else optimizer_states[index],
+                compute_tile_progress(progress, resets, index),
+            )
+            for index in self._owned_tiles
         ]
         await run_all(
             [
@@ -159,6 +168,7 @@ class RoundAttempt:
         if agreeing_count < len(proposals):
             error_type = RoundAbortedError if 2 * agreeing_count > len(proposals) else StateDigestError
             raise error_type(f"{agreeing_count} of {len(proposals)} members have this member's state digest")
+        self.reset_tiles = sorted(index for proposal in proposals for index in proposal.reset_tiles)
         identities = [proposal.identities for proposal in proposals]
         plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
         self.verdicts = plan.verdicts[self._rank].tolist()
@@ -217,7 +227,7 @@ class RoundAttempt:
     ) -> None:
         scores = await self._receive_values(Topic.SCORES, computing_ranks)
         sessions = build_sessions(plan, scores, self._context.replica.ledger)
-        self.updates[LEDGER_PART] = msgspec.msgpack.encode(LedgerUpdate(sessions, commands))
+        self.updates[LEDGER_PART] = msgspec.msgpack.encode(LedgerUpdate(sessions, commands, self.reset_tiles))
 
     async def _persist_parent_state(self) -> None:
         """Write what depends only on the previous version, concurrently with the computation."""
@@ -245,6 +255,7 @@ class RoundAttempt:
             holders=tuple(Holder(member.member_id, member.zone) for member in self._record.members),
             ledger_checksum=compute_checksum(self.updates[LEDGER_PART]),
             tiles_checksum=compute_checksum(b"".join(self._tile_checksums)),
+            peak_member_count=max(self._record.get_peak_member_count(), len(self._ranks)),
         )
 
     async def _persist_round(self, manifest: Manifest) -> None:

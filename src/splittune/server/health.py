@@ -13,6 +13,7 @@ _MIN_SCALAR_AGREEMENT = 0.7
 _DIVERGENCE_RATIO = 1.2
 _DIVERGENCE_MARGIN_NATS = 0.1
 _SMOOTHING_POINT_COUNT = 4
+_RESET_WARNING_VERSION_COUNT = 1000
 
 
 def compute_agreement(samples: Sequence[tuple[float, float]]) -> float | None:
@@ -62,6 +63,13 @@ def find_warnings(
     if status.step_count and status.copy_count < expected_copy_count:
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, message)
+    for reset in status.optimizer_resets[-1:]:
+        if status.version - reset.version <= _RESET_WARNING_VERSION_COUNT:
+            message = (
+                f"{len(reset.tile_indexes)} tiles lost all copies of their optimizer state at "
+                f"version={reset.version}, and continue with a fresh one; no acked step is lost"
+            )
+            yield PoolWarning(WarningKind.OPTIMIZER_RESET, message)
 
 
 def _smooth_losses(losses: Sequence[float]) -> list[float]:

@@ -15,7 +15,12 @@ from splittune.protocol.control import Command, SetPinnedCheckpoint, SetRevoked,
 from splittune.protocol.credentials import Role
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.identifiers import derive_device_key
-from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST, OPERATOR_PREFIX, DeviceStatus
+from splittune.protocol.operator import (
+    MAX_STEP_RECORDS_PER_REQUEST,
+    OPERATOR_PREFIX,
+    DeviceStatus,
+    ShrinkRequest,
+)
 from splittune.protocol.step_records import build_ack
 from splittune.security.secrets import validate_name
 from splittune.server.curves import compute_mean_loss
@@ -101,6 +106,7 @@ class OperatorApi:
             ("GET", "/acks", self._get_acks),
             ("GET", "/device", self._get_device),
             ("POST", "/commands", self._execute_command),
+            ("POST", "/shrink", self._shrink_pool),
             ("GET", REPORT_PATH, self._get_report),
             ("GET", replica_path, self._get_replica),
             ("PUT", replica_path, self._create_replica),
@@ -201,6 +207,15 @@ class OperatorApi:
             command = decode_command(await read_body(request, _MAX_COMMAND_BYTES))
             await self._services.member.execute_command(command)
         return await self._get_version(request)
+
+    async def _shrink_pool(self, request: web.Request) -> web.Response:
+        async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
+            body = await read_body(request, _MAX_COMMAND_BYTES)
+            try:
+                shrink_request = msgspec.json.decode(body, type=ShrinkRequest)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise InvalidInputError(f"the body is not a valid shrink request: {error}") from error
+            return encode_response(await self._services.member.shrink_pool(shrink_request), is_json=True)
 
 
 def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:

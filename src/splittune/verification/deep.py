@@ -5,7 +5,7 @@ separates a correct run from a faulty one (journal/0070). The reference therefor
 arithmetic exactly: the same batches and the same order of summation.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +20,7 @@ from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.machine import count_usable_cores
 from splittune.protocol.messages import StepPayload
+from splittune.protocol.optimizer_resets import OptimizerReset, compute_tile_progress
 from splittune.protocol.ports import Buffer, RoundProgress
 from splittune.protocol.step_records import StepRecords
 from splittune.training.engine import Engine
@@ -58,8 +59,9 @@ class _Scores:
 class Reference:
     """The back and its optimizer state, with one level of undo."""
 
-    def __init__(self, engine: Engine) -> None:
+    def __init__(self, engine: Engine, resets: Sequence[OptimizerReset] = ()) -> None:
         self._engine = engine
+        self._resets = resets
         self._tile_indexes = range(len(engine.tiles))
         self._states: list[Buffer] = [b""] * len(engine.tiles)
         self._previous_states = self._states
@@ -79,7 +81,9 @@ class Reference:
     def apply_gradients(self, scores: _Scores, progress: RoundProgress) -> None:
         def reduce_tile(index: int) -> tuple[Buffer, Buffer]:
             gradients = [gradient[index] for gradient in scores.gradients]
-            return engine.reduce_tile(index, gradients, self._states[index], progress)
+            tile_progress = compute_tile_progress(progress, self._resets, index)
+            state = self._states[index] if tile_progress.update_count else b""
+            return engine.reduce_tile(index, gradients, state, tile_progress)
 
         engine = self._engine
         results = engine.workers.run_tasks(reduce_tile, self._tile_indexes)
@@ -109,7 +113,7 @@ class RoundChecker:
         """Add to the findings of P1 (gradients), P2 (scalars) and P4 (the contents of checkpoints)."""
         with closing(load_engine(self.job, min(count_usable_cores(), _MAX_THREAD_COUNT))) as engine:
             try:
-                self._compare_rounds(Reference(engine))
+                self._compare_rounds(Reference(engine, self.pool.summary.optimizer_resets))
             except _MissingPayloadError as error:
                 self._mark_incomplete(f"{error}; run every device with --keep-payloads")
 

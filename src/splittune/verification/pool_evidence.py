@@ -9,6 +9,7 @@ import numpy as np
 
 from splittune.administration.client import OperatorClient
 from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 from splittune.verification.read_recorder import (
     PoolReader,
@@ -25,6 +26,7 @@ class PoolSummary(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
+    optimizer_resets: list[OptimizerReset] = []
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ def fetch_pool_evidence(client: OperatorClient) -> PoolEvidence:
         step_count=version.step_count,
         token_count=version.token_count,
         budget_changes=version.budget_changes,
+        optimizer_resets=version.optimizer_resets,
     )
     return PoolEvidence(summary, client.read_steps(1, version.step_count))
 

@@ -1,0 +1,142 @@
+"""The minimum copy count of a large pool, and the loss of every disk that holds a tile."""
+
+import asyncio
+
+import pytest
+
+from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.operator import ShrinkRequest
+from tests.simulation.harness import Simulation
+from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
+
+
+async def assert_no_commit(simulation, duration_seconds):
+    await asyncio.sleep(1)
+    version = simulation.record.version
+    await asyncio.sleep(duration_seconds)
+    assert simulation.record.version == version
+
+
+async def kill_in_turn(simulation, names):
+    for name in names:
+        await simulation.wait_for_acks()
+        simulation.cut_power([name])
+
+
+def get_copy_counts(simulation):
+    return {p.member.get_status().copy_count for p in simulation.processes.values() if p.is_alive}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_large_pool_never_acks_with_two_copies(is_restarted):
+    simulation = Simulation(20, server_count=5)
+
+    @run_after_warm_up(simulation)
+    async def lose_last_two_disks():
+        await kill_in_turn(simulation, ["s0", "s1", "s2"])
+        if is_restarted:
+            simulation.cut_power(["s3", "s4"])
+            simulation.start_server("s3")
+            simulation.start_server("s4")
+        await assert_no_commit(simulation, 60)
+        assert "acks only with 3 copies" in simulation.processes["s3"].member.get_status().detail
+        simulation.replace_disk("s3")
+        simulation.replace_disk("s4")
+        restart_pool(simulation)
+
+
+def test_pool_of_four_continues_with_two_copies():
+    simulation = Simulation(21, server_count=4)
+
+    @run_after_warm_up(simulation)
+    async def kill_two_members():
+        await kill_in_turn(simulation, ["s0", "s1"])
+        await simulation.wait_for_acks(3)
+        assert get_copy_counts(simulation) == {2}
+
+
+def test_shrunk_pool_acks_with_two_copies_until_it_grows_again():
+    simulation = Simulation(22, server_count=5)
+
+    @run_after_warm_up(simulation)
+    async def shrink_pool():
+        member = simulation.processes["s4"].member
+        with pytest.raises(InvalidInputError, match="5 running servers"):
+            await member.shrink_pool(ShrinkRequest(server_count=2, epoch=simulation.record.epoch))
+        simulation.cut_power(["s0", "s1", "s3"])
+        await assert_no_commit(simulation, 10)
+        request = ShrinkRequest(server_count=2, epoch=simulation.record.epoch)
+        size = await member.shrink_pool(request)
+        assert (size.server_count, size.min_member_count) == (2, 2)
+        simulation.peak_member_count = 2
+        assert await member.shrink_pool(request) == size
+        await simulation.wait_for_acks()
+        assert get_member_ids(simulation) == ["s2", "s4"]
+
+        for name in simulation.names:
+            simulation.start_server(name)
+        await simulation.wait_for_full_pool()
+        await kill_in_turn(simulation, ["s0", "s1", "s2"])
+        await assert_no_commit(simulation, 10)
+        with pytest.raises(InvalidInputError, match="epoch"):
+            await member.shrink_pool(request)  # A delayed duplicate.
+        simulation.start_server("s0")
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(
+    ("server_count", "lost_names", "is_replaced"),
+    [(5, ["s0", "s1", "s2"], True), (6, ["s0", "s2", "s4"], False), (6, ["s1", "s3", "s5"], True)],
+)
+def test_pool_resets_the_optimizer_state_of_tiles_without_a_disk(server_count, lost_names, is_replaced, seed):
+    simulation = Simulation(seed, server_count=server_count)
+
+    async def lose_disks():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        for name in lost_names:
+            simulation.replace_disk(name)
+            if is_replaced:
+                simulation.start_server(name)
+        await assert_no_commit(simulation, 8)
+        assert get_copy_counts(simulation) == {0}
+        version = simulation.record.version
+        survivor = simulation.processes[min(set(simulation.names) - set(lost_names))].member
+        state = await survivor.export_state()
+        assert state.header.version == version
+
+        await simulation.wait_until(lambda: simulation.record.version > version, 20)
+        await simulation.wait_for_acks()
+        [reset] = survivor.ledger.optimizer_resets
+        assert (reset.version, reset.tile_indexes) == (version, state.header.reset_tiles)
+        assert 0 < len(reset.tile_indexes) < state.header.tile_count
+        assert get_copy_counts(simulation) == {3}
+        restart_pool(simulation)
+        await simulation.check_promises(expects_reset=True)
+
+    simulation.run(lose_disks)
+
+
+def test_optimizer_state_is_kept_if_a_holder_returns_within_the_timeout():
+    simulation = Simulation(23, server_count=6)
+
+    @run_after_warm_up(simulation)
+    async def restart_holder_late():
+        simulation.cut_power(["s0", "s2", "s4"])
+        await assert_no_commit(simulation, 15)
+        assert get_member_ids(simulation) == ["s1", "s3", "s5"]
+        simulation.start_server("s2")
+
+
+def test_copy_count_includes_restarted_holders_only_if_their_disks_have_the_round():
+    simulation = Simulation(24, min_member_count=3)
+
+    @run_after_warm_up(simulation)
+    async def restart_with_empty_disk():
+        simulation.cut_power(simulation.names)
+        simulation.replace_disk("s1")
+        simulation.start_server("s0")
+        simulation.start_server("s1")
+        await asyncio.sleep(5)
+        assert get_copy_counts(simulation) == {1}
+        simulation.start_server("s2")
