@@ -121,3 +121,22 @@ def test_restore_refuses_existing_data_and_damaged_backups(deployment, tmp_path,
     manifest_path = backup_directory / "backup.json"
     manifest_path.write_text(json.dumps(json.loads(manifest_path.read_text()) | {"format_version": 2}))
     assert_refused("format_version", *arguments)
+
+
+def test_backup_without_the_optimizer_state_of_some_tiles_is_restored(create_deployment, tmp_path):
+    deployment = create_deployment(server_count=5, device_count=3)
+    deployment.start_training()
+    deployment.wait_for_members(range(5))
+    deployment.kill_servers(range(3))
+    backup = run_backup(deployment, tmp_path / "backup")
+
+    destroy_pool(deployment)
+    assert run_restore(deployment, tmp_path / "backup") == 0
+    for index in range(2):  # A restored pool is new, so the old one's size does not apply.
+        deployment.pool.start_server(index)
+    deployment.wait_for_members(range(2))
+
+    with deployment.create_client([0]) as client:
+        [reset] = client.get_version().optimizer_resets
+    assert (reset.version, reset.tile_indexes) == (backup.version, backup.reset_tiles)
+    deployment.assert_promises_hold()
