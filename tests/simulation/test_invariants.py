@@ -120,13 +120,13 @@ def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
 
 
 def collect_memberships_during_partition(seed):
-    simulation = Simulation(seed, server_count=5)
+    simulation = Simulation(seed, server_count=7)
     memberships = set()
 
     async def partition_pool():
         await simulation.wait_for_full_pool()
         epoch = simulation.record.epoch
-        for link in product(["s0", "s1"], ["s2", "s3", "s4"]):
+        for link in product(["s0", "s1", "s2"], ["s3", "s4", "s5", "s6"]):
             simulation.cut_links.update([link, link[::-1]])
         for _ in range(500):
             await asyncio.sleep(0.02)
@@ -139,10 +139,10 @@ def collect_memberships_during_partition(seed):
 
 def test_only_a_majority_evicts_live_members(monkeypatch):
     # Without the rule the two sides race, so one seed may not show it.
-    assert all(collect_memberships_during_partition(seed) == {("s2", "s3", "s4")} for seed in range(10))
+    assert all(collect_memberships_during_partition(seed) == {("s3", "s4", "s5", "s6")} for seed in range(10))
 
     monkeypatch.setattr(membership, "_has_quorum", lambda _: True)
-    assert any(("s0", "s1") in collect_memberships_during_partition(seed) for seed in range(10))
+    assert any(("s0", "s1", "s2") in collect_memberships_during_partition(seed) for seed in range(10))
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
