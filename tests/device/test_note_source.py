@@ -3,7 +3,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from splittune.device import FrontRuntime, StepStatus, note_source
+from splittune.device import FrontRuntime, NotesFormat, StepStatus, note_source
 from splittune.device.note_source import NoteSource
 from splittune.protocol.errors import InvalidInputError
 
@@ -11,6 +11,11 @@ from splittune.protocol.errors import InvalidInputError
 def append_text(path, text):
     with path.open("a") as file:
         file.write(text)
+
+
+def list_texts(source):
+    texts = source.get_texts()
+    return [texts[index] for index in range(len(texts))]
 
 
 def count_trained_notes(pool):
@@ -46,10 +51,10 @@ def test_half_written_line_waits_until_file_is_unchanged(tmp_path, monkeypatch):
     path.write_text("first\n")
     source = NoteSource(path)
     append_text(path, "second\nthi")
-    assert source.get_texts() == ["first", "second"]
+    assert list_texts(source) == ["first", "second"]
     append_text(path, "rd")
-    assert source.get_texts() == ["first", "second"]
-    assert source.get_texts() == ["first", "second", "third"]
+    assert list_texts(source) == ["first", "second"]
+    assert list_texts(source) == ["first", "second", "third"]
 
 
 def test_invalid_append_is_logged_and_keeps_notes(tmp_path, caplog):
@@ -57,7 +62,7 @@ def test_invalid_append_is_logged_and_keeps_notes(tmp_path, caplog):
     path.write_text('{"text": "first"}\n')
     source = NoteSource(path)
     append_text(path, "not json\n")
-    assert source.get_texts() == ["first"]
+    assert list_texts(source) == ["first"]
     assert f"{path}, line 2" in caplog.text
 
 
@@ -65,3 +70,58 @@ def test_invalid_append_is_logged_and_keeps_notes(tmp_path, caplog):
 def test_invalid_texts_raise(texts):
     with pytest.raises(InvalidInputError):
         NoteSource([]).add_texts(texts)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+@pytest.mark.parametrize("delay_seconds", [0, 1000])
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("notes.csv", 'Export\r\nsite,Remark\r\nx,"größe\r\n箱"\r\ny,second\r\n'),
+        ("notes.jsonl", '{"remark": "größe\\n箱"}\n{"remark": "second"}\n'),
+        ("notes.json", '["größe\\n箱", "second"]'),
+    ],
+)
+def test_file_written_byte_by_byte_gives_its_notes(
+    tmp_path, monkeypatch, name, content, delay_seconds, encoding
+):
+    monkeypatch.setattr(note_source, "UNTERMINATED_LINE_DELAY_SECONDS", delay_seconds)
+    path = tmp_path / name
+    path.touch()
+    source = NoteSource(path, NotesFormat(text_column="remark"))
+    encoded = content.encode(encoding)
+    with path.open("ab", buffering=0) as file:
+        file.write(encoded[:2])
+        for offset in range(2, len(encoded)):
+            source.get_texts()
+            source.get_texts()
+            file.write(encoded[offset : offset + 1])
+    source.get_texts()
+    assert list_texts(source) == ["größe\n箱", "second"]
+
+
+def test_append_parses_only_new_rows_and_rewrite_replaces_notes(tmp_path, monkeypatch):
+    path = tmp_path / "notes.txt"
+    texts = [f"{index} {'x' * 300}" for index in range(10_000)]  # More than a TextList keeps in memory.
+    path.write_text("\n".join(texts))
+    source = NoteSource(path, temporary_directory=tmp_path)
+    source.add_texts(["added"])
+    parsed_texts = []
+    monkeypatch.setattr("splittune.notes.reader.validate_note_text", parsed_texts.append)
+    append_text(path, "\nappended\n")
+    assert list_texts(source) == [*texts, "appended", "added"]
+    assert parsed_texts == ["appended"]
+
+    path.write_text("\n".join(["new first line", *texts, "appended\n"]))
+    assert list_texts(source) == ["new first line", *texts, "appended", "added"]
+
+
+def test_corrected_file_is_read_again(tmp_path):
+    path = tmp_path / "notes.jsonl"
+    path.write_text('{"text": "first"}\n')
+    source = NoteSource(path)
+    for line in ("not json\n", '{"text": "third"}\n'):
+        append_text(path, line)
+        assert list_texts(source) == ["first"]
+    path.write_text(path.read_text().replace("not json", '{"text": "second"}'))
+    assert list_texts(source) == ["first", "second", "third"]

@@ -1,6 +1,9 @@
+import hashlib
 import itertools
 import random
+import struct
 from collections import Counter
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -64,3 +67,42 @@ def test_pass_counts_follow_notes_when_file_is_rewritten(tokenizer):
     pack_all_steps(packer)
     packer.set_notes(["c", "new", "a"])
     assert [tokenizer.decode_tokens(step.labels.tolist()) for step in pack_all_steps(packer)] == ["new"]
+
+
+def test_segment_keys_equal_those_in_released_ack_logs(tokenizer):
+    def compute_hash(content):
+        return int.from_bytes(hashlib.blake2b(content, digest_size=8).digest(), "little")
+
+    def compute_key(text, occurrence, index):
+        return compute_hash(struct.pack("<QQQ", compute_hash(text.encode()), occurrence, index))
+
+    long_text, repeat_count = "~" * 300, 20_000  # The repeats span several batches.
+    packer = NotePacker(tokenizer, DeviceSettings(max_passes_per_note=1), ["a"] * repeat_count + [long_text])
+    packer.record_passes(compute_key("a", occurrence, 0) for occurrence in range(1, repeat_count))
+    packer.record_passes([compute_key(long_text, 1, 0)])
+    keys = [key for step in pack_all_steps(packer) for key in step.segment_keys]
+    assert sorted(keys) == sorted([compute_key("a", repeat_count, 0), compute_key(long_text, 1, 1)])
+
+
+def test_first_step_tokenizes_a_bounded_number_of_notes(tokenizer, monkeypatch):
+    encode_text = Mock(wraps=tokenizer.encode_text)
+    monkeypatch.setattr(tokenizer, "encode_text", encode_text)
+    packer = NotePacker(tokenizer, DeviceSettings(), [f"bin {index} empty" for index in range(20_000)])
+    assert packer.pack_step(0) is not None
+    assert encode_text.call_count < 1000
+
+
+def test_restarted_packer_selects_the_same_step(tokenizer):
+    settings, texts, acked_keys = DeviceSettings(mean_step_tokens=200), [], []
+    packer = NotePacker(tokenizer, settings)
+    for seed in range(600):
+        if seed % 100 == 0:
+            texts += [f"bin {index}" for index in range(1500)]
+            packer.set_notes(texts)
+        step = packer.pack_step(seed)
+        if seed % 75 == 0:
+            restarted_packer = NotePacker(tokenizer, settings, texts)
+            restarted_packer.record_passes(acked_keys)
+            assert restarted_packer.pack_step(seed).segment_keys == step.segment_keys
+        packer.record_passes(step.segment_keys)
+        acked_keys += step.segment_keys

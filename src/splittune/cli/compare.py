@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from splittune.cli._model_choice import add_model_arguments, get_model_choice
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_positive_number
 from splittune.evaluation.corpus import read_corpus
 from splittune.evaluation.options import Arm, ComparisonOptions, FullTrainingSettings
@@ -43,10 +44,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="receives comparison.json, comparison.txt and learning-curves.svg",
     )
     add("--json", action="store_true", help="print one JSON object instead of the table")
+    add_notes_arguments(parser, uses_devices=True, uses_sites=True)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    train_notes, heldout_notes = read_corpus(arguments.train), read_corpus(arguments.heldout)
+    notes_format = get_notes_format(arguments)
+    train_notes = read_corpus(arguments.train, notes_format)
+    heldout_notes = read_corpus(arguments.heldout, notes_format)
     options = ComparisonOptions(
         arms=tuple(map(Arm, arguments.arms or Arm)),
         seed_count=arguments.seeds,

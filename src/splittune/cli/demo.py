@@ -6,7 +6,9 @@ from pathlib import Path
 import msgspec
 
 from splittune.cli._model_choice import add_model_arguments, get_model_choice
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_index
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.machine import count_usable_cores
 
@@ -45,6 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=parse_index, default=0, help="seed of generated notes and of their assignment")
     add("--keep-payloads", action="store_true", help="keep uploads for `splittune verify --deep`")
     add("--json", action="store_true", help="print the result as one JSON object")
+    add_notes_arguments(parser, uses_devices=True, uses_sites=True)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -68,6 +71,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         model=get_model_choice(arguments),
         train_path=arguments.train,
         heldout_path=arguments.heldout,
+        notes_format=get_notes_format(arguments) if arguments.train else DEFAULT_NOTES_FORMAT,
         seed=arguments.seed,
         keep_payloads=arguments.keep_payloads,
     )

@@ -6,6 +6,7 @@ import signal
 from pathlib import Path
 
 from splittune.cli._device_arguments import add_device_arguments
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_index
 from splittune.protocol.errors import InvalidInputError
 
@@ -17,7 +18,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--notes",
         type=Path,
         metavar="FILE",
-        help="text, CSV or JSON Lines; may be appended to",
+        help="text, CSV or JSON; may be appended to",
     )
     parser.add_argument("--data-directory", type=Path, required=True, help="holds bundle, acks and snapshots")
     parser.add_argument(
@@ -37,6 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="adopt the pool's list of acks if it differs, as after restoring the pool from a backup",
     )
+    add_notes_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -56,6 +58,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         arguments.credential,
         arguments.data_directory,
         arguments.notes or (),
+        notes_format=get_notes_format(arguments),
         runtime=runtime,
         options=options,
     ) as device:

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import msgspec
 
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     source = parser.add_mutually_exclusive_group(required=True)
@@ -12,12 +14,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     source.add_argument("--job-directory", type=Path, help="evaluate this job's base model")
     parser.add_argument("--heldout", type=Path, required=True, metavar="FILE", help="notes to evaluate on")
     parser.add_argument("--json", action="store_true", help="print one JSON object")
+    add_notes_arguments(parser, uses_sites=True)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.evaluation.corpus import read_corpus
 
-    notes = read_corpus(arguments.heldout)
+    notes = read_corpus(arguments.heldout, get_notes_format(arguments))
 
     from splittune.evaluation.models import score_base_model, score_exported_model
     from splittune.evaluation.scores import compute_site_scores

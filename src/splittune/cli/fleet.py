@@ -5,6 +5,7 @@ import contextlib
 import json
 from pathlib import Path
 
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_duration, parse_index, parse_positive_number
 from splittune.emulation.pick_notes import DEFAULT_SITE_COUNT
 from splittune.emulation.workload import LATENCY_TARGET_SECONDS, REFERENCE_INTERVAL_SECONDS, Workload
@@ -57,6 +58,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--shard-count", type=parse_count, default=1, help="number of machines")
     add("--shard-index", type=parse_index, default=0, help="index of this machine")
     add("--start-time", type=parse_positive_number, metavar="UNIX_SECONDS", help="(default: when ready)")
+    add_notes_arguments(parser, uses_devices=True, uses_sites=True)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -88,6 +90,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         start_time=arguments.start_time,
         load_source="precomputed_activations" if arguments.load_generator else "device_processes",
         notes_path=arguments.notes and str(arguments.notes),
+        notes_format=get_notes_format(arguments),
         first_device_index=arguments.first_device,
         site_count=arguments.sites,
         seed=arguments.seed,

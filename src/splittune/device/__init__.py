@@ -5,5 +5,14 @@ from splittune.device.device import Device
 from splittune.device.options import DeviceOptions
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import StepResult, StepStatus
+from splittune.notes.formats import NotesFormat
 
-__all__ = ["Device", "DeviceOptions", "FrontRuntime", "RejectedError", "StepResult", "StepStatus"]
+__all__ = [
+    "Device",
+    "DeviceOptions",
+    "FrontRuntime",
+    "NotesFormat",
+    "RejectedError",
+    "StepResult",
+    "StepStatus",
+]

@@ -19,6 +19,7 @@ from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import JobSession, StepResult, StepStatus
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.protocol.credentials import Credential, Role, read_credential
 from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import RefusalCause, RejectionCause
@@ -59,6 +60,7 @@ class Device:
         data_directory: str | os.PathLike[str],
         notes: str | os.PathLike[str] | Iterable[str] = (),
         *,
+        notes_format: NotesFormat = DEFAULT_NOTES_FORMAT,
         runtime: FrontRuntime | None = None,
         options: DeviceOptions | None = None,
     ) -> None:
@@ -70,7 +72,6 @@ class Device:
         self._credential = credential
         self._options = options or DeviceOptions()
         self._directory = DataDirectory(Path(data_directory))
-        self._notes = NoteSource(notes)
         self._lock = threading.RLock()  # Held during each attempt.
         self._is_paused = self._is_stopped = self._is_closed = self._has_job_changed = False
         self._next_job_poll_time = 0.0
@@ -79,6 +80,7 @@ class Device:
         self._session: JobSession | None = None
         with contextlib.ExitStack() as resources:
             resources.enter_context(lock_directory(self._directory.path))
+            self._notes = NoteSource(notes, notes_format, self._directory.path)
             self._recorder = EventRecorder(credential.id, self._options)
             resources.callback(self._recorder.close)
             urls = [urls] if isinstance(urls, str) else urls

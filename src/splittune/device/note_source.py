@@ -5,30 +5,47 @@ import os
 import time
 from collections.abc import Iterable
 from pathlib import Path
+from typing import BinaryIO
 
-from splittune.notes.reader import parse_notes
+from splittune.notes.compact import TextList
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.notes.reader import NotesReader, validate_note_text
+from splittune.notes.text_files import LineExtendedError, open_input_file
 from splittune.protocol.errors import InvalidInputError
 
 # A last line with no newline may be half written. It is read once the file is unchanged for this long.
 UNTERMINATED_LINE_DELAY_SECONDS = 2.0
+# A larger file counts as appended to if this much at each end of its earlier content is unchanged.
+_FINGERPRINT_BYTES = 2**16
 
 logger = logging.getLogger(__name__)
 
 
 class NoteSource:
-    def __init__(self, notes: str | os.PathLike[str] | Iterable[str]) -> None:
+    def __init__(
+        self,
+        notes: str | os.PathLike[str] | Iterable[str],
+        notes_format: NotesFormat = DEFAULT_NOTES_FORMAT,
+        temporary_directory: Path | None = None,
+    ) -> None:
         """notes is a path or the texts. Raises InvalidInputError or OSError if the file is unreadable."""
+        self._notes_format = notes_format
+        self._temporary_directory = temporary_directory
         self._path: Path | None = None
-        self._file_texts: list[str] = []
+        self._texts = TextList(temporary_directory)
         self._added_texts: list[str] = []
-        self._texts: list[str] = []
+        self._copied_count = 0  # Of _added_texts that are in _texts.
+        self._reader: NotesReader | None = None  # None after an error.
+        self._offset = self._fingerprint = 0  # The size and fingerprint of the content that was read.
+        self._is_content_invalid = False  # No append can correct it.
+        self._completion_time: float | None = None
         if isinstance(notes, str | os.PathLike):
-            self._path = Path(notes)
-            self._file_state = _get_file_state(self._path)
-            self._reload_time: float | None = None
-            self._set_file_content(self._path, self._path.read_bytes())
-            if not self._file_texts:
-                logger.warning("%s has no notes yet", self._path)
+            self._path = path = Path(notes)
+            self._file_state = _get_file_state(path)
+            with open_input_file(path) as file:
+                self._read_whole_file(path, file, is_complete=True)
+            if not self._texts:
+                logger.warning("%s has no notes yet", path)
         else:
             self.add_texts(notes)
 
@@ -41,44 +58,80 @@ class NoteSource:
             validate_text(text)
         self._added_texts.extend([text.strip() for text in texts if text.strip()])
 
-    def get_texts(self) -> list[str]:
-        """Return the current notes: the same list object for as long as they are unchanged."""
+    def get_texts(self) -> TextList:
+        """Return the current notes: the same object for as long as notes are only appended."""
         if self._path is not None:
             try:
-                self._reload_file(self._path)
+                self._follow_file(self._path)
             except FileNotFoundError:
                 pass  # The writer is rotating the file.
             except (InvalidInputError, OSError) as error:
                 logger.error("Keeping the notes read earlier until the file is corrected: %s", error)
-        if len(self._texts) != len(self._file_texts) + len(self._added_texts):
-            self._texts = self._file_texts + self._added_texts
+        for text in self._added_texts[self._copied_count :]:
+            self._texts.append_text(text)
+            self._copied_count += 1
         return self._texts
 
-    def _reload_file(self, path: Path) -> None:
-        if (file_state := _get_file_state(path)) != self._file_state:
-            self._file_state = file_state
-            complete_lines, newline, last_line = path.read_bytes().rpartition(b"\n")
-            self._reload_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS if last_line else None
-            self._set_file_content(path, complete_lines + newline)
-        elif self._reload_time is not None and time.monotonic() >= self._reload_time:
-            self._reload_time = None
-            self._set_file_content(path, path.read_bytes())
+    def _follow_file(self, path: Path) -> None:
+        previous_state, self._file_state = self._file_state, _get_file_state(path)
+        if self._file_state == previous_state:
+            if self._completion_time is None or time.monotonic() < self._completion_time:
+                return
+            self._completion_time = None
+            may_be_appended = True
+        else:
+            self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
+            (inode, size_bytes, _), (previous_inode, previous_bytes, _) = self._file_state, previous_state
+            may_be_appended = inode == previous_inode and size_bytes > previous_bytes
+        is_complete = self._completion_time is None
+        with open_input_file(path) as file:
+            if may_be_appended and _compute_fingerprint(file, self._offset) == self._fingerprint:
+                if self._is_content_invalid:
+                    return
+                if self._reader is not None and (self._reader.is_appendable or is_complete):
+                    try:
+                        file.seek(self._offset)
+                        self._read_notes(self._reader, file, self._texts, is_complete=is_complete)
+                        return
+                    except LineExtendedError:
+                        file.seek(0)
+            self._read_whole_file(path, file, is_complete=is_complete)
 
-    def _set_file_content(self, path: Path, content: bytes) -> None:
-        self._file_texts = [note.text for note in parse_notes(content, path)]
-        self._texts = self._file_texts + self._added_texts
+    def _read_whole_file(self, path: Path, file: BinaryIO, *, is_complete: bool) -> None:
+        texts = TextList(self._temporary_directory)
+        self._read_notes(NotesReader(path, self._notes_format), file, texts, is_complete=is_complete)
+        self._texts, self._copied_count = texts, 0
+
+    def _read_notes(self, reader: NotesReader, file: BinaryIO, texts: TextList, *, is_complete: bool) -> None:
+        self._reader, self._is_content_invalid = None, False
+        try:
+            for note in reader.read_notes(file, is_complete=is_complete):
+                texts.append_text(note.text)
+            self._reader = reader
+        except InvalidInputError:
+            self._is_content_invalid = reader.is_appendable and not is_complete
+            raise
+        finally:
+            if file.seekable():
+                self._offset = file.tell()
+                self._fingerprint = _compute_fingerprint(file, self._offset)
+            else:
+                self._path = None  # A pipe is read once.
 
 
 def validate_text(text: object) -> None:
-    """Raise InvalidInputError unless text is a string that can be encoded as UTF-8."""
+    """Raise InvalidInputError unless text is a string that is valid as a note."""
     if not isinstance(text, str):
         raise InvalidInputError(f"text={text!r:.60} must be a string")
-    try:
-        text.encode()
-    except UnicodeEncodeError as error:
-        raise InvalidInputError(f"text={text!r:.60} is not valid Unicode: {error.reason}") from error
+    validate_note_text(text)
 
 
 def _get_file_state(path: Path) -> tuple[int, int, int]:
     status = path.stat()
     return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def _compute_fingerprint(file: BinaryIO, size_bytes: int) -> int:
+    """Return a hash of both ends of the first size_bytes of file."""
+    length = min(size_bytes, _FINGERPRINT_BYTES)
+    return hash((os.pread(file.fileno(), length, 0), os.pread(file.fileno(), length, size_bytes - length)))

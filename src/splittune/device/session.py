@@ -102,7 +102,6 @@ class JobSession:
         self._recorder = recorder
         self._options = options
         self._state: JobState | None = None
-        self._packed_texts: list[str] | None = None
         self._pending = _PendingStep()
         self.get_state()
 
@@ -110,7 +109,6 @@ class JobSession:
         """Return the local state, loading it from disk at first and after a failed commit."""
         if self._state is None:
             self._state = JobState(self._directory, self.runtime, self._credential.id, self._options)
-            self._packed_texts = None
             self._pending = _PendingStep()
             step_count = self._state.front.step_count
             self._recorder.record_event(
@@ -202,9 +200,7 @@ class JobSession:
 
     def _update_packer(self) -> NotePacker:
         packer = self.get_state().packer
-        if (texts := self._notes.get_texts()) is not self._packed_texts:
-            packer.set_notes(texts)
-            self._packed_texts = texts
+        packer.set_notes(self._notes.get_texts())
         return packer
 
     def _begin_step(self, state: JobState) -> Grant | Ack:

@@ -1,7 +1,6 @@
 """A device's local state in one job. The ack log defines it; the snapshot only shortens replay."""
 
 import logging
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -54,8 +53,8 @@ class JobState:
         self.front = self._load_snapshot(records) or Front(manifest, runtime.base_weights_path)
         self._snapshot_step_count = self.front.step_count
         self.front.apply_steps((record.seed, record.scalar) for record in records[self.front.step_count :])
-        pass_counts = Counter(key for record in records for key in record.segment_keys)
-        self.packer = NotePacker(runtime.tokenizer, manifest.device, pass_counts=pass_counts)
+        self.packer = NotePacker(runtime.tokenizer, manifest.device, temporary_directory=directory)
+        self.packer.record_passes(key for record in records for key in record.segment_keys)
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""

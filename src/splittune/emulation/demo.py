@@ -58,7 +58,7 @@ def run_demo(options: DemoOptions) -> DemoResult:
         if options.train_path is None:
             directory.write_generated_notes()
         devices = _load_devices(options, directory)
-        heldout_texts = [note.text for note in read_corpus(directory.heldout_path)]
+        heldout_texts = [note.text for note in read_corpus(directory.heldout_path, options.notes_format)]
         if not directory.job.path.exists():
             directory.create_job(devices)
 
@@ -97,7 +97,8 @@ def run_demo(options: DemoOptions) -> DemoResult:
 
 
 def _load_devices(options: DemoOptions, directory: DemoDirectory) -> list[DeviceNotes]:
-    devices = assign_devices(read_corpus(directory.train_path), options.device_count, options.seed)
+    notes = read_corpus(directory.train_path, options.notes_format)
+    devices = assign_devices(notes, options.device_count, options.seed)
     for device in devices:
         validate_name(f"{directory.train_path}: device_id", device.device_id)
         if device.site:
@@ -140,6 +141,7 @@ def _train_devices(
             device_count=options.device_count,
             step_count=total_count,
             notes_path=str(directory.train_path),
+            notes_format=options.notes_format,
             max_passes_per_note=planner.compute_pass_limit(total_count) + len(reports),
             seed=options.seed,
             keep_payloads=options.keep_payloads,

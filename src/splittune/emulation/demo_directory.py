@@ -14,6 +14,7 @@ from splittune.emulation.assignment import DeviceNotes
 from splittune.emulation.demo_budget import BudgetPlanner
 from splittune.emulation.model_choice import ModelChoice
 from splittune.emulation.pick_notes import DEFAULT_NOTE_COUNT, PickNoteGenerator
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.preparation.settings_files import write_settings
 from splittune.protocol.credentials import write_private_file
 from splittune.protocol.errors import InvalidInputError
@@ -33,6 +34,7 @@ class DemoOptions:
     model: ModelChoice
     train_path: Path | None = None  # Both paths or neither; None selects generated notes.
     heldout_path: Path | None = None
+    notes_format: NotesFormat = DEFAULT_NOTES_FORMAT
     seed: int = 0
     keep_payloads: bool = False
 
@@ -67,6 +69,9 @@ class DemoDirectory:
             "--model": options.model.name,
             "--vocabulary-size": options.model.vocabulary_size,
         }
+        for name in ("text_column", "device_column", "site_column", "encoding"):
+            if (value := getattr(options.notes_format, name)) != getattr(DEFAULT_NOTES_FORMAT, name):
+                values["--train"] = f"{values['--train']} --{name.replace('_', '-')} {value}"
         path = self.path / "demo.json"
         if not path.exists():
             names = ["job", "servers", "model", "devices", "history", *([] if train_digest else ["notes"])]

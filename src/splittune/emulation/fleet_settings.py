@@ -8,6 +8,7 @@ import msgspec
 from splittune.emulation.fleet_report import LoadSource
 from splittune.emulation.pick_notes import DEFAULT_SITE_COUNT
 from splittune.emulation.workload import Workload
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.protocol.errors import InvalidInputError
 
 
@@ -26,6 +27,7 @@ class FleetSettings(msgspec.Struct, frozen=True, kw_only=True):
     start_time: float | None = None  # Unix seconds. None: as soon as the shard's devices are ready.
     load_source: LoadSource = "device_processes"
     notes_path: str | None = None  # None: generated notes.
+    notes_format: NotesFormat = DEFAULT_NOTES_FORMAT
     max_passes_per_note: int | None = None  # Replaces the job's pass limit, on which replay does not depend.
     first_device_index: int = 0
     site_count: int = DEFAULT_SITE_COUNT

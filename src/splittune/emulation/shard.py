@@ -43,7 +43,8 @@ def plan_devices(settings: FleetSettings, device_settings: DeviceSettings) -> li
         indexes = range(settings.first_device_index, settings.first_device_index + settings.device_count)
         identities = [(format_device_id(index), generator.get_site(index)) for index in indexes]
     else:
-        assigned = assign_devices(read_notes(Path(settings.notes_path)), settings.device_count, settings.seed)
+        notes = read_notes(Path(settings.notes_path), settings.notes_format)
+        assigned = assign_devices(notes, settings.device_count, settings.seed)
         identities = [(entry.device_id, entry.site) for entry in assigned]
     if len(identities) < settings.shard_count:
         raise InvalidInputError(

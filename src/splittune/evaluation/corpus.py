@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.notes.reader import Note, read_notes
 from splittune.protocol.errors import InvalidInputError
 
@@ -12,9 +13,9 @@ _VALIDATION_FRACTION = 0.15
 _MAX_VALIDATION_NOTE_COUNT = 1500
 
 
-def read_corpus(path: Path) -> list[Note]:
+def read_corpus(path: Path, notes_format: NotesFormat = DEFAULT_NOTES_FORMAT) -> list[Note]:
     """Return the notes in path, of which there must be at least one."""
-    if notes := read_notes(path):
+    if notes := read_notes(path, notes_format):
         return notes
     raise InvalidInputError(f"{path} contains no notes")
 

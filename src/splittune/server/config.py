@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from splittune.metadata.etcd import EtcdSettings
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.protocol.job import JobDirectory
 
 
@@ -21,3 +22,4 @@ class ServerConfig:
     thread_count: int = 1
     is_single_server: bool = False
     heldout_path: Path | None = None
+    heldout_format: NotesFormat = DEFAULT_NOTES_FORMAT

@@ -102,7 +102,7 @@ def build_application(services: Services) -> web.Application:
 def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:
     if config.heldout_path is None:
         return None
-    if not (texts := [note.text for note in read_notes(config.heldout_path)]):
+    if not (texts := [note.text for note in read_notes(config.heldout_path, config.heldout_format)]):
         raise InvalidInputError(f"heldout_path={config.heldout_path} contains no notes")
     return HeldoutEvaluator(config.job, texts)
 

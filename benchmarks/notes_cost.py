@@ -1,0 +1,84 @@
+"""Measure a device's start time, append time and peak memory with a large notes file. Needs no pool."""
+
+import argparse
+import json
+import multiprocessing
+import resource
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+from splittune.device import DeviceOptions, FrontRuntime
+from splittune.device.note_source import NoteSource
+from splittune.device.state import JobState
+from splittune.protocol.errors import InvalidInputError
+
+_APPEND_COUNT = 5
+_LONG_LINE_BYTES = 43_000_000
+_LINE_TEMPLATES = {"txt": "{}\n", "csv": "d17,north,{}\n", "jsonl": '{{"device_id": "d17", "text": "{}"}}\n'}
+
+
+def format_line(extension: str, index: int) -> str:
+    return _LINE_TEMPLATES[extension].format(f"short pick in aisle {index % 97} bin {index} recount")
+
+
+def measure_device(bundle_directory: Path, path: Path, step_count: int) -> None:
+    runtime = FrontRuntime(bundle_directory)
+    state = JobState(path.with_name(f"{path.name}.state"), runtime, "device", DeviceOptions())
+    result: dict[str, object] = {"file": path.name, "file_megabytes": path.stat().st_size // 10**6}
+    start_time = time.perf_counter()
+    try:
+        source = NoteSource(path)
+    except InvalidInputError as error:
+        result |= {"refusal_seconds": round(time.perf_counter() - start_time, 3), "error": str(error)}
+    else:
+        state.packer.set_notes(source.get_texts())
+        step = state.packer.pack_step(0)
+        assert step is not None
+        result["start_seconds"] = round(time.perf_counter() - start_time, 2)
+        runtime.compute_payload(state.front, step, 0)
+        append_seconds = []
+        for index in range(_APPEND_COUNT):
+            with path.open("a") as file:
+                file.write(format_line(path.suffix[1:], -index))
+            start_time = time.perf_counter()
+            state.packer.set_notes(source.get_texts())
+            state.packer.pack_step(index)
+            append_seconds.append(time.perf_counter() - start_time)
+        result["append_milliseconds"] = round(1000 * statistics.median(append_seconds), 1)
+        start_time = time.perf_counter()
+        for seed in range(step_count):
+            if step := state.packer.pack_step(seed):
+                state.packer.record_passes(step.segment_keys)
+        result["step_milliseconds"] = round(1000 * (time.perf_counter() - start_time) / step_count, 2)
+    result["peak_megabytes"] = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 // 10**6
+    print(json.dumps(result), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--job-directory", type=Path, required=True)
+    parser.add_argument("--lines", type=int, default=1_000_000)
+    parser.add_argument("--steps", type=int, default=3000, help="steps over which to average packing")
+    cases = [*_LINE_TEMPLATES, "long-line"]
+    parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        for case in arguments.cases:
+            path = Path(directory, "long-line.txt" if case == "long-line" else f"notes.{case}")
+            with path.open("w") as file:
+                if case == "long-line":
+                    file.writelines("bin empty " for _ in range(_LONG_LINE_BYTES // 10))
+                else:
+                    file.write("device_id,site,text\n" if case == "csv" else "")
+                    file.writelines(format_line(case, index) for index in range(arguments.lines))
+            process = multiprocessing.get_context("spawn").Process(
+                target=measure_device, args=(arguments.job_directory / "bundle", path, arguments.steps)
+            )
+            process.start()
+            process.join()
+
+
+if __name__ == "__main__":
+    main()
