@@ -59,3 +59,14 @@ def test_empty_heldout_file_is_rejected(command: list[str], capsys: pytest.Captu
 
     assert main(command) != 0
     assert "heldout.jsonl contains no notes" in capsys.readouterr().err
+
+
+def test_evaluate_reads_named_columns_in_a_named_encoding(capsys: pytest.CaptureFixture[str]) -> None:
+    Path("heldout.jsonl").write_text(json.dumps({"text": "5 € fee", "site": "Malmö"}))
+    Path("export.txt").write_bytes("Depot;Remark\nMalmö;5 € fee\n".encode("cp1252"))
+    assert main(EVALUATE) == 0
+    expected_output = capsys.readouterr().out
+    options = ["--notes-format=csv", "--encoding=cp1252", "--text-column=Remark", "--site-column=Depot"]
+
+    assert main([*EVALUATE[:-1], "export.txt", *options]) == 0
+    assert capsys.readouterr().out == expected_output

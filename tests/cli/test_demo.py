@@ -59,9 +59,9 @@ def test_tiny_uneven_corpus_gives_exact_step_counts_when_extended(
     demo_arguments: list[object], tmp_path: Path
 ) -> None:
     rows = [
-        {"text": "bin 7 empty " * 40, "device_id": "../a", "site": "north"},
-        {"text": "ok"},
-        {"text": "缺货"},
+        {"remark": "bin 7 empty " * 40, "scanner": "../a", "site": "north"},
+        {"remark": "ok"},
+        {"remark": "缺货"},
     ]
     notes_path = tmp_path / "notes.jsonl"
     notes_path.write_text("\n".join(map(json.dumps, rows)))
@@ -71,6 +71,8 @@ def test_tiny_uneven_corpus_gives_exact_step_counts_when_extended(
         notes_path,
         "--heldout",
         notes_path,
+        "--text-column=remark",
+        "--device-column=scanner",
         "--servers",
         1,
         "--devices",

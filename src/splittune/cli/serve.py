@@ -3,6 +3,7 @@
 import argparse
 from pathlib import Path
 
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._server_arguments import (
     add_member_arguments,
     add_metadata_arguments,
@@ -40,6 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--advertise-peer", metavar="HOST:PORT", help="address at which other servers reach --peer-listen"
     )
     add_metadata_arguments(parser)
+    add_notes_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -66,6 +68,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         thread_count=arguments.threads,
         is_single_server=arguments.single_server,
         heldout_path=arguments.heldout,
+        heldout_format=get_notes_format(arguments),
     )
 
     from splittune.server.process import run_server_process  # Imports PyTorch, so it follows validation.

@@ -5,6 +5,7 @@ import contextlib
 import time
 from pathlib import Path
 
+from splittune.cli._notes_arguments import add_notes_arguments, format_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count
 from splittune.protocol.errors import InvalidInputError
 
@@ -31,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--heldout", type=Path, metavar="FILE", help="notes on which the pool tracks its loss"
     )
+    add_notes_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -56,8 +58,10 @@ def run_command(arguments: argparse.Namespace) -> int:
             first_port=arguments.port,
         ) as pool,
     ):
+        notes_arguments = format_notes_arguments(get_notes_format(arguments))
+        heldout_arguments = [f"--heldout={arguments.heldout}", *notes_arguments]
         for server in pool.servers:
-            server.extra_arguments = [f"--heldout={arguments.heldout}"] if arguments.heldout else []
+            server.extra_arguments = heldout_arguments if arguments.heldout else []
         pool.start_servers()
         for server in pool.servers:
             print(f"{server.member_id}  {server.url}  pid {server.get_process().pid}  {server.log_path}")
