@@ -3,13 +3,16 @@
 import argparse
 import json
 import multiprocessing
+import random
 import resource
 import statistics
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from splittune.device import DeviceOptions, FrontRuntime
+from splittune.device.ack_log import AckRecord
 from splittune.device.note_source import NoteSource
 from splittune.device.state import JobState
 from splittune.protocol.errors import InvalidInputError
@@ -23,9 +26,29 @@ def format_line(extension: str, index: int) -> str:
     return _LINE_TEMPLATES[extension].format(f"short pick in aisle {index % 97} bin {index} recount")
 
 
+def open_state(runtime: FrontRuntime, path: Path) -> JobState:
+    return JobState(path.with_name(f"{path.name}.state"), runtime, "device", DeviceOptions())
+
+
+def write_history(bundle_directory: Path, path: Path, ack_count: int) -> None:
+    """Log and snapshot ack_count steps of three passes each."""
+    state = open_state(FrontRuntime(bundle_directory), path)
+    keys = [random.getrandbits(64) for _ in range(3 * ack_count)]
+    state.commit_records(
+        [AckRecord(index + 1, index, 0.5, tuple(keys[index::ack_count])) for index in range(ack_count)]
+    )
+    state.save_snapshot_if_due()
+
+
+def run_process(target: Callable[..., None], *arguments: object) -> None:
+    process = multiprocessing.get_context("spawn").Process(target=target, args=arguments)
+    process.start()
+    process.join()
+
+
 def measure_device(bundle_directory: Path, path: Path, step_count: int) -> None:
     runtime = FrontRuntime(bundle_directory)
-    state = JobState(path.with_name(f"{path.name}.state"), runtime, "device", DeviceOptions())
+    state = open_state(runtime, path)
     result: dict[str, object] = {"file": path.name, "file_megabytes": path.stat().st_size // 10**6}
     start_time = time.perf_counter()
     try:
@@ -61,6 +84,7 @@ def main() -> None:
     parser.add_argument("--job-directory", type=Path, required=True)
     parser.add_argument("--lines", type=int, default=1_000_000)
     parser.add_argument("--steps", type=int, default=3000, help="steps over which to average packing")
+    parser.add_argument("--acks", type=int, default=0, help="steps that the device has already taken")
     cases = [*_LINE_TEMPLATES, "long-line"]
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
     arguments = parser.parse_args()
@@ -73,11 +97,8 @@ def main() -> None:
                 else:
                     file.write("device_id,site,text\n" if case == "csv" else "")
                     file.writelines(format_line(case, index) for index in range(arguments.lines))
-            process = multiprocessing.get_context("spawn").Process(
-                target=measure_device, args=(arguments.job_directory / "bundle", path, arguments.steps)
-            )
-            process.start()
-            process.join()
+            run_process(write_history, arguments.job_directory / "bundle", path, arguments.acks)
+            run_process(measure_device, arguments.job_directory / "bundle", path, arguments.steps)
 
 
 if __name__ == "__main__":

@@ -30,7 +30,7 @@ def test_damage_at_any_offset_keeps_every_earlier_record(tmp_path, damage):
         intact_count = sum(end <= offset for end in end_offsets)
 
         log = open_log(path)
-        assert log.read_records() == RECORDS[:intact_count]
+        assert list(log.read_records()) == RECORDS[:intact_count]
         log.append_records(RECORDS[intact_count:])
         assert path.read_bytes() == content
 
@@ -40,4 +40,4 @@ def test_log_of_another_device_is_rejected_and_unchanged(tmp_path):
     open_log(path).append_records(RECORDS)
     with pytest.raises(InvalidInputError, match="device_id='device'; expected 'other'"):
         open_log(path, "other")
-    assert open_log(path).read_records() == RECORDS
+    assert list(open_log(path).read_records()) == RECORDS

@@ -5,6 +5,7 @@ first frame is the header; frame n holds sequence n. The pool has every ack too,
 everything from the first damaged frame, and the device downloads it again.
 """
 
+import itertools
 import logging
 import os
 import struct
@@ -38,27 +39,28 @@ class AckLog:
         self._sync_writes = sync_writes
         header = {"format_version": ACK_LOG_FORMAT_VERSION, "job_id": job_id, "device_id": device_id}
         content = path.read_bytes() if path.exists() else b""
-        bodies = list(_read_frames(content))
-        stored_header = msgspec.msgpack.decode(bodies[0]) if bodies else header
+        header_body = next(_read_frames(content), None)
+        stored_header = header if header_body is None else msgspec.msgpack.decode(header_body)
         for name, expected in header.items():
             if (actual := stored_header.get(name)) != expected:
                 raise InvalidInputError(f"{path} has {name}={actual!r}; expected {expected!r}")
 
-        self._size_bytes = sum(_FRAME_PREFIX.size + len(body) for body in bodies)
+        self._size_bytes = sum(_FRAME_PREFIX.size + len(body) for body in _read_frames(content))
         if self._size_bytes < len(content):
             logger.warning("%s is damaged at offset %d; dropping the rest", path, self._size_bytes)
             os.truncate(path, self._size_bytes)
-        if not bodies:
+        if header_body is None:
             path.touch()
             self._append_frames([header])
             if sync_writes:
                 sync_path(path.parent)
                 sync_path(path.parent.parent)
 
-    def read_records(self) -> list[AckRecord]:
-        decoder = msgspec.msgpack.Decoder(AckRecord)
-        _, *bodies = _read_frames(self._path.read_bytes()[: self._size_bytes])
-        return [decoder.decode(body) for body in bodies]
+    def read_records(self) -> Iterator[AckRecord]:
+        """Decode lazily: a record in memory is several times larger than its frame."""
+        with self._path.open("rb") as file:
+            bodies = _read_frames(file.read(self._size_bytes))
+        return map(msgspec.msgpack.Decoder(AckRecord).decode, itertools.islice(bodies, 1, None))
 
     def append_records(self, records: Sequence[AckRecord]) -> None:
         """Append records. With sync_writes, they are durable on return."""

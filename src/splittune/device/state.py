@@ -1,8 +1,10 @@
 """A device's local state in one job. The ack log defines it; the snapshot only shortens replay."""
 
+import itertools
 import logging
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 from safetensors import SafetensorError, safe_open
@@ -26,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 class _SnapshotMetadata(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
-    step_count: int
+    step_count: Annotated[int, msgspec.Meta(ge=0)]
     chain_hash: str
     digest: str
 
@@ -48,13 +50,13 @@ class JobState:
             device_id=device_id,
             sync_writes=options.sync_writes,
         )
-        records = self._log.read_records()
-        self.chain_hash = _hash_records(EMPTY_CHAIN_HASH, records)
-        self.front = self._load_snapshot(records) or Front(manifest, runtime.base_weights_path)
+        self.chain_hash = _hash_records(EMPTY_CHAIN_HASH, self._log.read_records())
+        self.front = self._load_snapshot() or Front(manifest, runtime.base_weights_path)
         self._snapshot_step_count = self.front.step_count
-        self.front.apply_steps((record.seed, record.scalar) for record in records[self.front.step_count :])
+        later_records = itertools.islice(self._log.read_records(), self.front.step_count, None)
+        self.front.apply_steps((record.seed, record.scalar) for record in later_records)
         self.packer = NotePacker(runtime.tokenizer, manifest.device, temporary_directory=directory)
-        self.packer.record_passes(key for record in records for key in record.segment_keys)
+        self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""
@@ -93,8 +95,8 @@ class JobState:
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
         return path
 
-    def _load_snapshot(self, records: list[AckRecord]) -> Front | None:
-        """Return the snapshot's front if it is intact and covers a prefix of records."""
+    def _load_snapshot(self) -> Front | None:
+        """Return the snapshot's front if it is intact and covers a prefix of the ack log."""
         path = self._directory / SNAPSHOT_FILE_NAME
         if not path.exists():
             return None
@@ -103,9 +105,10 @@ class JobState:
                 metadata = msgspec.convert(file.metadata(), _SnapshotMetadata, strict=False)
             if metadata.format_version != SNAPSHOT_FORMAT_VERSION:
                 raise InvalidInputError(f"format_version={metadata.format_version} is not supported")
-            prefix = records[: metadata.step_count]
+            prefix = itertools.islice(self._log.read_records(), metadata.step_count)
             if _hash_records(EMPTY_CHAIN_HASH, prefix).hex() != metadata.chain_hash:
                 raise InvalidInputError(f"its {metadata.step_count} steps are not a prefix of the ack log")
+            prefix = itertools.islice(self._log.read_records(), metadata.step_count)
             front = Front(
                 self._runtime.manifest,
                 self._runtime.base_weights_path,
