@@ -120,6 +120,7 @@ async def restore_backup(workload: Workload, record: Record) -> None:
     )
     deployment.start_servers(deployment.indexes)
     await workload.wait_for_all_servers()
+    await workload.run_operator_command("confirm-access")
     restored = await workload.call_operator("checkpoint")
     assert restored["step_count"] == backup["step_count"]
     for checkpoint in (restored, await workload.call_operator("checkpoint/pinned")):

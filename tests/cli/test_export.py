@@ -15,7 +15,7 @@ from splittune.emulation.local_pool import LocalPool
 from splittune.model.families import convert_to_canonical
 from splittune.model.job_weights import load_base_weights
 from splittune.protocol.access import read_access_rules
-from splittune.protocol.control import SetRevoked, SetSiteLimit
+from splittune.protocol.control import SetAccessConfirmed, SetRevoked, SetSiteLimit
 from splittune.protocol.job import JobDirectory
 from splittune.replay.front import replay_front
 from tests.support.jobs import copy_tiny_job
@@ -120,6 +120,7 @@ def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
     pinned_back["head.weight"] -= pinned_back["head.weight"].mean(0)
     torch.testing.assert_close(safetensors.torch.load(checkpoint.safetensors), pinned_back, atol=0, rtol=0)
     assert client.get_access_rules().site_steps_per_second == {"north": 0.0}
+    client.execute_command(SetAccessConfirmed())
     stolen = Device(pool.urls, pool.secrets.issue_credential("stolen"), tmp_path / "stolen", SAMPLE_NOTES)
     with stolen, pytest.raises(RejectedError, match="revoked"):
         stolen.train(1)
@@ -132,7 +133,7 @@ def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
 
 def test_successor_job_from_another_model_needs_the_revocations_of_the_pool(tmp_path, pool, client, capsys):
     assert run_export(pool.job, pool, tmp_path / "model") == 0
-    (tmp_path / "model" / "access.json").unlink()
+    (pool.job.secrets_directory / "access.json").unlink()
     client.execute_command(SetRevoked(["stolen"]))
     command = ["prepare", f"--model={tmp_path / 'model'}", f"--job-directory={tmp_path / 'successor'}"]
     command.append(f"--previous-job-directory={pool.job.path}")

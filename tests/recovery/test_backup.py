@@ -8,7 +8,7 @@ import pytest
 from splittune.cli.main import main
 from splittune.device import Device, DeviceOptions
 from splittune.device.client import RejectedError
-from splittune.protocol.control import SetPaused, SetRevoked
+from splittune.protocol.control import SetAccessConfirmed, SetPaused, SetRevoked
 from splittune.recovery.backup import verify_backup
 from splittune.replay.front import replay_front
 from splittune.rounds.state_export import read_state
@@ -61,6 +61,7 @@ def test_restored_pool_continues_as_if_it_had_not_stopped(create_deployment, tmp
         assert all(state for _, state in tiles) and read_tiles(tmp_path / "second-backup") == tiles
         assert client.download_checkpoint(is_pinned=True) == pinned
         assert client.get_device_status("stolen").is_revoked
+        client.execute_command(SetAccessConfirmed())
         client.execute_command(SetPaused(False))
     deployment.assert_promises_hold()
 
@@ -85,6 +86,7 @@ def test_backup_under_load_is_consistent_and_a_later_device_keeps_its_list(deplo
         assert run_restore(deployment, tmp_path / "backup") == 0
         deployment.start_servers()
         assert client.read_steps(1, len(records)).tobytes() == expected_records.tobytes()
+        client.execute_command(SetAccessConfirmed())
 
         with open_device() as device, pytest.raises(RejectedError, match="--reset-on-divergence"):
             device.train(1)
@@ -138,5 +140,6 @@ def test_backup_without_the_optimizer_state_of_some_tiles_is_restored(create_dep
 
     with deployment.create_client([0]) as client:
         [reset] = client.get_version().optimizer_resets
+        client.execute_command(SetAccessConfirmed())
     assert (reset.version, reset.tile_indexes) == (backup.version, backup.reset_tiles)
     deployment.assert_promises_hold()

@@ -119,7 +119,7 @@ def test_commands_change_the_status(operator, run_cli, tmp_path):
     csv_path = tmp_path / "lost.csv"
     csv_path.write_bytes(b"\xef\xbb\xbfDevice ID;Site\r\nlost-1;a\r\nlost/2 &x=;b\r\n")
     run_cli("pause")
-    run_cli("limit-site", "dock", "--steps-per-second=2.5")
+    run_cli("limit-site", "dock", "--steps-per-second=2.5", "--allow-unknown-site")
     run_cli("revoke", "--device-id=lost-3", f"--csv={csv_path}")
     status = operator.get_status()
     run_cli("resume")

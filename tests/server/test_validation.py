@@ -89,5 +89,5 @@ def test_arbitrary_map_is_rejected_as_invalid_input(entry, message_type):
 )
 def test_accepted_command_survives_replication(tag, fields):
     with contextlib.suppress(InvalidInputError):
-        command = decode_command(msgspec.json.encode({"type": tag, **fields}))
+        command = decode_command(msgspec.json.encode({"type": tag, "after_version": 0, **fields}))
         assert msgspec.msgpack.decode(msgspec.msgpack.encode(command), type=type(command)) == command

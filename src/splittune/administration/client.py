@@ -116,7 +116,8 @@ class OperatorClient:
 
     def pin_checkpoint(self) -> PinnedCheckpoint:
         """Pin the current version, which predictions use from then on."""
-        return self._request_json("POST", "/checkpoint/pinned", PinnedCheckpoint, b"")
+        query = urlencode({"after_version": self.get_version().version})
+        return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
 
     def read_steps(self, first_step_number: int, count: int) -> StepRecords:
         """Return count consecutive records, or fewer at the end of the history."""
@@ -145,7 +146,12 @@ class OperatorClient:
         return self._request_json("GET", "/access-rules", AccessRules)
 
     def execute_command(self, command: Command) -> PoolVersion:
-        """Commit command and return a version in which it is in effect."""
+        """Commit command and return a version in which it is in effect.
+
+        command.after_version defaults to the current version. Every attempt carries the same one.
+        """
+        if command.after_version is None:
+            command = msgspec.structs.replace(command, after_version=self.get_version().version)
         return self._request_json("POST", "/commands", PoolVersion, msgspec.json.encode(command))
 
     def shrink_pool(self, server_count: int) -> PoolSize:

@@ -1,20 +1,15 @@
 """Reads a CSV file with a `device_id` column and an optional `site` column."""
 
 import re
-import unicodedata
 from pathlib import Path
 
-from splittune.notes.tables import build_line_error, read_csv_rows
+from splittune.notes.tables import read_csv_rows
+from splittune.notes.text_files import build_line_error
 from splittune.protocol.errors import InvalidInputError
-from splittune.security.secrets import validate_name
+from splittune.security.secrets import parse_name
 
 # How a spreadsheet saves a long number, such as an IMEI, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
-
-
-def normalize_name(value: str) -> str:
-    """Return value as an operator would type it: with composed accents and ordinary spaces."""
-    return unicodedata.normalize("NFC", value).replace("\N{NO-BREAK SPACE}", " ")
 
 
 def read_device_ids(path: Path) -> list[str]:
@@ -51,9 +46,7 @@ def _read_devices(path: Path) -> list[tuple[int, str, str | None]]:
 
 
 def _parse_name(column: str, value: str, path: Path, line_number: int) -> str:
-    name = normalize_name(value)
     try:
-        validate_name(column, name)
+        return parse_name(column, value)
     except InvalidInputError as error:
         raise build_line_error(path, line_number, str(error)) from error
-    return name

@@ -5,13 +5,19 @@ import json
 from collections import Counter
 from pathlib import Path
 
+from splittune.protocol.names import normalize_name
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--job-directory", type=Path, required=True, help="the output of `prepare`")
     source = parser.add_mutually_exclusive_group(required=True)
-    source.add_argument("--device-id", action="append", help="a device to enroll; repeatable")
+    source.add_argument(
+        "--device-id", type=normalize_name, action="append", help="a device to enroll; repeatable"
+    )
     source.add_argument("--csv", type=Path, metavar="FILE", help="columns: device_id and optionally site")
-    parser.add_argument("--site", help="site of the devices for which no CSV row gives one")
+    parser.add_argument(
+        "--site", type=normalize_name, help="site of the devices for which no CSV row gives one"
+    )
     parser.add_argument(
         "--output-directory", type=Path, required=True, help="receives one DEVICE_ID.json per device"
     )

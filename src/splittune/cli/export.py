@@ -1,11 +1,14 @@
 """Save a running pool's model as a directory that Transformers loads."""
 
 import argparse
+import logging
 import tempfile
 from pathlib import Path
 
 from splittune.cli._operator import print_result
 from splittune.protocol.errors import InvalidInputError
+
+_logger = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,6 +29,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.administration.downloads import download_file
     from splittune.preparation.export import write_model
     from splittune.preparation.staging import STAGING_PREFIX, check_directory_is_empty
+    from splittune.protocol.access import write_access_rules
     from splittune.protocol.credentials import read_credential
     from splittune.protocol.job import JobDirectory
     from splittune.protocol.operator import decode_checkpoint_metadata
@@ -60,7 +64,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     # Later steps are excluded, so that the front and the back are from the same version.
     steps = [(ack.seed, ack.scalar) for ack in acks if ack.step_number <= checkpoint.step_count]
     front = replay_front(job.bundle_directory, steps)
-    write_model(job, back_weights, output_directory, front.weights, access_rules)
+    write_model(job, back_weights, output_directory, front.weights)
+    try:
+        write_access_rules(job.secrets_directory, access_rules)
+    except OSError as error:  # The job directory may be read-only.
+        _logger.warning("cannot save the access rules, so a successor job needs --previous-url: %s", error)
 
     summary = {
         "version": checkpoint.version,

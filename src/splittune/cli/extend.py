@@ -18,12 +18,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     token_budget = arguments.token_budget
     with open_client(arguments) as client:
-        _, current_budget = client.get_version().budget_changes[-1]
+        current = client.get_version()
+        _, current_budget = current.budget_changes[-1]
         if token_budget < current_budget:
             raise InvalidInputError(
                 f"token_budget={token_budget} is a total and must be at least the current {current_budget}"
             )
-        result = client.execute_command(SetTokenBudget(token_budget))
+        result = client.execute_command(SetTokenBudget(token_budget, after_version=current.version))
     print_result(
         arguments, result, f"The budget is {token_budget:,} tokens; {result.token_count:,} are spent."
     )

@@ -62,7 +62,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--previous-url",
         action="append",
         metavar="URL",
-        help="read the revocations and site limits from this server, not from the exported --model",
+        help="read the revocations and site limits from this server, not as of the job's last export",
     )
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
 

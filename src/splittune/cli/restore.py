@@ -38,7 +38,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     text = (
         f"Restored version {manifest.version} ({manifest.step_count:,} steps).\n"
         "Start this server, and the others with empty data directories. Then repeat the revocations and "
-        f"site limits made after {manifest.created_at:%Y-%m-%d %H:%M} UTC."
+        f"site limits made after {manifest.created_at:%Y-%m-%d %H:%M} UTC. "
+        "No device is served until you run `splittune confirm-access`."
     )
     print_result(arguments, manifest, text)
     return 0

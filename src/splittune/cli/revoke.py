@@ -6,6 +6,7 @@ from pathlib import Path
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.protocol.control import SetRevoked
 from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.names import normalize_name
 
 _DEVICES_PER_COMMAND = 20_000
 
@@ -18,7 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.cli._device_list import normalize_name, read_device_ids
+    from splittune.cli._device_list import read_device_ids
 
     listed_ids = read_device_ids(arguments.csv) if arguments.csv else []
     named_ids = list(dict.fromkeys(map(normalize_name, arguments.device_id)))
@@ -26,9 +27,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     if not device_ids:
         raise InvalidInputError("no device is named; pass --device-id or --csv")
     with open_client(arguments) as client:
+        version = client.get_version().version
         for offset in range(0, len(device_ids), _DEVICES_PER_COMMAND):
             batch = device_ids[offset : offset + _DEVICES_PER_COMMAND]
-            client.execute_command(SetRevoked(batch, is_revoked=not arguments.restore))
+            client.execute_command(SetRevoked(batch, is_revoked=not arguments.restore, after_version=version))
         # The pool has no list of enrolled devices, so it accepts a misspelled id.
         unseen_ids = [name for name in named_ids if not client.get_device_status(name).acked_step_count]
     result = {

@@ -15,7 +15,6 @@ from splittune.model.job_weights import load_front_weights
 from splittune.preparation.model_card import MODEL_CARD_NAME, build_model_card
 from splittune.preparation.source_model import SourceTokenizer, load_config, load_tokenizer
 from splittune.preparation.staging import stage_directory
-from splittune.protocol.access import AccessRules, write_access_rules
 from splittune.protocol.architecture import WeightShapes
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.job import JobDirectory, JobSettings
@@ -28,12 +27,10 @@ def write_model(
     back_weights: NamedArrays,
     output_directory: Path,
     front_weights: NamedArrays | None = None,
-    access_rules: AccessRules | None = None,
 ) -> None:
     """Write the unsplit model, its tokenizer and a model card, replacing files of the same names.
 
-    front_weights holds the blocks of one device's front; None selects the base front. A successor job
-    that is prepared from the model inherits access_rules.
+    front_weights holds the blocks of one device's front; None selects the base front.
     """
     settings = job.load_settings()
     architecture = settings.architecture
@@ -57,8 +54,6 @@ def write_model(
         tokenizer.save_pretrained(staging_directory)
         (staging_directory / MODEL_CARD_NAME).write_text(model_card, encoding="utf-8")
         model.save_pretrained(staging_directory)
-        if access_rules is not None:
-            write_access_rules(staging_directory, access_rules)
 
 
 def _build_tokenizer(job: JobDirectory, settings: JobSettings) -> SourceTokenizer:

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from splittune.model.families import read_architecture
 from splittune.model.job_weights import save_base_weights
 from splittune.preparation import source_model
@@ -23,7 +25,7 @@ from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.job import JobDirectory, JobSettings, TunableSettings, apply_overrides, validate_split
 from splittune.protocol.pool_settings import PoolSettings
 from splittune.replay.step_rule import COEFFICIENT_QUANTUM
-from splittune.security.secrets import create_secrets
+from splittune.security.secrets import SecretsDirectory, create_secrets
 
 DEFAULT_CUT_LAYER = 2
 _REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default round time was chosen.
@@ -39,7 +41,7 @@ class PrepareOptions:
     device_memory_bytes: int | None = None
     # The new job starts from this job's settings and copies its secrets, so credentials stay valid.
     previous_job: JobDirectory | None = None
-    # The revocations and site limits of previous_job. None selects those that `export` saved with model.
+    # The revocations and site limits of previous_job. None selects those that `export` saved in it.
     access_rules: AccessRules | None = None
 
 
@@ -47,7 +49,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     """Create a job in job_directory, which must be absent or empty. A failure leaves no file in it."""
     check_directory_is_empty("job_directory", job_directory)
     previous = None if options.previous_job is None else options.previous_job.load_settings()
-    access_rules = AccessRules() if previous is None else _select_access_rules(options, previous.job_id)
+    access_rules = _select_access_rules(options)
     default_cut_layer = DEFAULT_CUT_LAYER if previous is None else previous.cut_layer
     cut_layer = default_cut_layer if options.cut_layer is None else options.cut_layer
 
@@ -76,6 +78,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             create_secrets(staged.secrets_directory)
         else:
             shutil.copytree(options.previous_job.secrets_directory, staged.secrets_directory)
+            SecretsDirectory(staged.secrets_directory).write_monitor_credential()
         write_access_rules(staging_directory, access_rules)
         config.save_pretrained(staged.huggingface_directory)
         source.save_pretrained(staged.huggingface_directory)
@@ -98,16 +101,22 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     return job
 
 
-def _select_access_rules(options: PrepareOptions, previous_job_id: str) -> AccessRules:
+def _select_access_rules(options: PrepareOptions) -> AccessRules:
     """Reusing a job's secrets without its revocations would make revoked credentials valid again."""
-    rules = options.access_rules or read_access_rules(Path(options.model))
+    if options.previous_job is None:
+        return AccessRules()
+    previous_job_id = options.previous_job.load_settings().job_id
+    rules = options.access_rules or read_access_rules(options.previous_job.secrets_directory)
+    if rules.source_job_id != previous_job_id and options.access_rules is None:
+        rules = read_access_rules(Path(options.model))  # Release 0.1.0 saved them with the exported model.
     if rules.source_job_id != previous_job_id:
-        source = "the pool" if options.access_rules else f"model={options.model}"
+        source = "the pool" if options.access_rules else f"previous_job={options.previous_job.path}"
         raise InvalidInputError(
-            f"{source} does not have the revocations of job_id={previous_job_id}; use a model exported "
-            "from that job, or pass --previous-url with a server that runs it"
+            f"{source} does not have the revocations of job_id={previous_job_id}; run `splittune export` "
+            "with that job directory, or pass --previous-url with a server that runs it"
         )
-    return rules
+    # The previous pool may revoke more devices before it stops.
+    return msgspec.structs.replace(rules, format_version=2, is_confirmed=False)
 
 
 def _get_default_sections(

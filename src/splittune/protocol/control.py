@@ -1,24 +1,44 @@
-"""Operator commands and the replicated job state that they change."""
+"""Operator commands and the replicated job state that they change.
+
+Each value (the pause, the budget, one device's revocation, ...) records the version of its last command. A
+command sets only the values that no command has set since its after_version, so a duplicate has no effect
+however late it arrives, and a client may retry a command whose outcome is unknown.
+"""
+
+import math
 
 import msgspec
+from msgspec.structs import replace
+
+from splittune.protocol.names import normalize_name
 
 
-class SetPaused(msgspec.Struct, frozen=True, tag="set_paused"):
+class _Command(msgspec.Struct, frozen=True, kw_only=True):
+    # A version that the client read before its first attempt. The operator API requires it. None, as in the
+    # logs of release 0.1.0, applies the command unconditionally.
+    after_version: int | None = None
+
+
+class SetPaused(_Command, frozen=True, tag="set_paused"):
     is_paused: bool
 
 
-class SetTokenBudget(msgspec.Struct, frozen=True, tag="set_token_budget"):
+class SetTokenBudget(_Command, frozen=True, tag="set_token_budget"):
     token_budget: int
 
 
-class SetRevoked(msgspec.Struct, frozen=True, tag="set_revoked"):
+class SetRevoked(_Command, frozen=True, tag="set_revoked"):
     device_ids: list[str]
     is_revoked: bool = True
 
 
-class SetSiteLimit(msgspec.Struct, frozen=True, tag="set_site_limit"):
+class SetSiteLimit(_Command, frozen=True, tag="set_site_limit"):
     site: str
     steps_per_second: float | None  # 0 pauses the site; None removes the limit.
+
+
+class SetAccessConfirmed(_Command, frozen=True, tag="set_access_confirmed"):
+    is_confirmed: bool = True
 
 
 class PinnedCheckpoint(msgspec.Struct, frozen=True):
@@ -26,12 +46,11 @@ class PinnedCheckpoint(msgspec.Struct, frozen=True):
     sha256: str
 
 
-class SetPinnedCheckpoint(msgspec.Struct, frozen=True, tag="set_pinned_checkpoint"):
+class SetPinnedCheckpoint(_Command, frozen=True, tag="set_pinned_checkpoint"):
     checkpoint: PinnedCheckpoint | None
 
 
-# Every command is idempotent, so a client may retry one whose outcome is unknown.
-Command = SetPaused | SetTokenBudget | SetRevoked | SetSiteLimit | SetPinnedCheckpoint
+Command = SetPaused | SetTokenBudget | SetRevoked | SetSiteLimit | SetAccessConfirmed | SetPinnedCheckpoint
 
 
 class JobControl(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,11 +59,54 @@ class JobControl(msgspec.Struct, frozen=True, kw_only=True):
     revoked_device_ids: frozenset[str] = frozenset()
     site_steps_per_second: dict[str, float] = msgspec.field(default_factory=dict)
     pinned_checkpoint: PinnedCheckpoint | None = None
+    # The revocations come from a backup or a previous job and may be incomplete, so no device is served.
+    is_access_unconfirmed: bool = False
+    command_versions: dict[str, int] = msgspec.field(default_factory=dict)  # By `_get_value_keys`.
 
 
-def apply_command(control: JobControl, command: Command) -> JobControl:
-    """Return the job state after command."""
-    replace = msgspec.structs.replace
+def normalize_control(control: JobControl) -> JobControl:
+    """Return control with normalized names. Of several spellings of one site, the lowest limit holds."""
+    limits: dict[str, float] = {}
+    for stored_site, rate in control.site_steps_per_second.items():
+        site = normalize_name(stored_site)
+        limits[site] = min(rate, limits.get(site, math.inf))
+    revoked_device_ids = frozenset(map(normalize_name, control.revoked_device_ids))
+    return replace(control, revoked_device_ids=revoked_device_ids, site_steps_per_second=limits)
+
+
+def apply_command(control: JobControl, command: Command, version: int) -> JobControl:
+    """Return the job state after command, which the round that produces version contains."""
+    if command.after_version is None:
+        return _set_values(control, command)
+    if command.after_version >= version:  # It was read from another pool, such as the one before a restore.
+        return control
+    command_versions = control.command_versions
+    keys = {key for key in _get_value_keys(command) if command_versions.get(key, 0) <= command.after_version}
+    if not keys:
+        return control
+    if isinstance(command, SetRevoked):
+        pairs = zip(command.device_ids, _get_value_keys(command), strict=True)
+        command = replace(command, device_ids=[device_id for device_id, key in pairs if key in keys])
+    control = _set_values(normalize_control(control), command)
+    return replace(control, command_versions=command_versions | dict.fromkeys(keys, version))
+
+
+def is_command_in_effect(control: JobControl, command: Command) -> bool:
+    """Return whether control has every value that command sets."""
+    return _set_values(control, command) == control
+
+
+def _get_value_keys(command: Command) -> list[str]:
+    match command:
+        case SetRevoked(device_ids):
+            return [f"device:{device_id}" for device_id in device_ids]
+        case SetSiteLimit(site):
+            return [f"site:{site}"]
+        case _:
+            return [str(command.__struct_config__.tag)]
+
+
+def _set_values(control: JobControl, command: Command) -> JobControl:
     match command:
         case SetPaused(is_paused):
             return replace(control, is_paused=is_paused)
@@ -58,5 +120,7 @@ def apply_command(control: JobControl, command: Command) -> JobControl:
             if steps_per_second is not None:
                 limits[site] = steps_per_second
             return replace(control, site_steps_per_second=limits)
+        case SetAccessConfirmed(is_confirmed):
+            return replace(control, is_access_unconfirmed=not is_confirmed)
         case SetPinnedCheckpoint(checkpoint):
             return replace(control, pinned_checkpoint=checkpoint)

@@ -132,6 +132,7 @@ class RejectionCause(StrEnum):
     WRONG_BASE = "wrong_base"
     BEHIND = "behind"  # The device downloads its history and replays it.
     DIVERGED = "diverged"  # The device's list is not a prefix of the pool's.
+    CONFLICT = "conflict"  # Operator API only: another command has set the same value.
 
 
 class Rejection(msgspec.Struct, frozen=True, kw_only=True, tag="rejection"):

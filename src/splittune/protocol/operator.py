@@ -6,7 +6,7 @@
 | `GET /version`                              | `PoolVersion`, linearizable                          |
 | `GET /checkpoint`                           | the back as safetensors, linearizable                |
 | `GET /checkpoint/pinned`                    | the pinned back as safetensors                       |
-| `POST /checkpoint/pinned`                   | `PinnedCheckpoint`; pins the current version         |
+| `POST /checkpoint/pinned?after_version=N`   | `PinnedCheckpoint`; pins the current version         |
 | `GET /steps?first_step_number=N&count=N`    | `STEP_RECORD_DTYPE` records as bytes, linearizable   |
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
 | `GET /device?device_id=ID`                  | `DeviceStatus`                                       |
@@ -14,6 +14,9 @@
 | `GET /state`                                | the stream of `rounds.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
+
+A command and a pin carry after_version, which the client reads from `GET /version` before its first attempt.
+They get the rejection `conflict` if another command has since set the same value differently.
 
 Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
 `GET /readyz` (the member is serving) have no prefix and need no credential.

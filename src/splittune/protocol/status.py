@@ -118,6 +118,7 @@ class WarningKind(StrEnum):
     SERVER_DOWN = "server_down"
     LOW_COPY_COUNT = "low_copy_count"
     OPTIMIZER_RESET = "optimizer_reset"
+    ACCESS_UNCONFIRMED = "access_unconfirmed"
 
 
 class PoolWarning(msgspec.Struct, frozen=True):

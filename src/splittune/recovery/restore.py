@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from splittune.preparation.staging import check_directory_is_empty, stage_directory
+from splittune.protocol.control import SetAccessConfirmed
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.ports import Buffer, MetadataStore
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
@@ -86,7 +87,9 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, m
     blobs: dict[str, Buffer] = {}
     for index, optimizer_state in state.optimizer_states.items():
         blobs |= {get_part_blob_name(index): b"", get_optimizer_blob_name(index): optimizer_state}
-    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [], state.header.reset_tiles))
+    # The backup lacks the revocations made after it.
+    command = SetAccessConfirmed(False, after_version=state.header.version)
+    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command], state.header.reset_tiles))
     manifest = Manifest(
         parent_hash=b"",
         epoch=entry.epoch,

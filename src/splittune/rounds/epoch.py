@@ -5,7 +5,7 @@ import logging
 from collections.abc import Sequence
 
 from splittune.protocol.control import Command
-from splittune.protocol.messages import RefusalCause
+from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
 from splittune.protocol.ports import Buffer
 from splittune.rounds.catch_up import StateTransfer
 from splittune.rounds.context import MemberContext
@@ -17,10 +17,11 @@ from splittune.rounds.transaction import RoundAttempt
 from splittune.rounds.waiting import get_time, run_until_first
 
 RETRY_INTERVAL_SECONDS = 0.2
-_REFUSAL_CAUSES: dict[int, RefusalCause] = {
+_VERDICT_OUTCOMES: dict[int, RefusalCause | Rejection] = {
     Verdict.PAUSED: RefusalCause.PAUSED,
     Verdict.FINISHED: RefusalCause.FINISHED,
     Verdict.STALE: RefusalCause.STALE,
+    Verdict.REVOKED: Rejection(cause=RejectionCause.REVOKED, message="the device is revoked"),
 }
 _logger = logging.getLogger(__name__)
 
@@ -178,7 +179,7 @@ class EpochRunner:
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
         for step, verdict in zip(attempt.steps, attempt.verdicts, strict=True):
             answer = replica.ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
-            if outcome := answer or _REFUSAL_CAUSES.get(verdict):
+            if outcome := answer or _VERDICT_OUTCOMES.get(verdict):
                 step.set_outcome(outcome)
         self._return_unanswered_steps(attempt.steps)
         for future in self._proposed_commands:

@@ -62,6 +62,7 @@ class PendingStep:
     payload: StepPayload
     payload_hash: bytes
     outcome: asyncio.Future[StepOutcome]
+    site: str = ""
 
     def set_outcome(self, outcome: StepOutcome) -> None:
         """Answer the step, unless it is already answered or its request was cancelled."""

@@ -9,8 +9,8 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.protocol.access import AccessRules
-from splittune.protocol.control import Command, JobControl, apply_command
-from splittune.protocol.identifiers import HASH_SIZE_BYTES, extend_chain_hash
+from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
+from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
 from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.ports import Buffer
@@ -42,14 +42,16 @@ class Ledger:
     def __init__(self, job_id: str, token_budget: int, access_rules: AccessRules | None = None) -> None:
         self.job_id = job_id
         rules = access_rules or AccessRules()
-        self.control = JobControl(
+        control = JobControl(
             token_budget=token_budget,
             revoked_device_ids=rules.revoked_device_ids,
             site_steps_per_second=rules.site_steps_per_second,
+            is_access_unconfirmed=not rules.is_confirmed,
         )
         # The steps of the last round that had any. The history files may not hold them yet.
         self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)
-        self._summary = _Summary(encoded_control=self._encode_control(), budget_changes=[(0, token_budget)])
+        self._summary = _Summary(encoded_control=b"", budget_changes=[(0, token_budget)])
+        self._store_control(control)
         # Row 0 stays zero: it is the session of every device that has no committed step.
         self._sessions: Sessions = np.zeros(1, SESSION_DTYPE)
         self._row_indexes: dict[int, int] = {}
@@ -135,9 +137,11 @@ class Ledger:
             summary.step_count += len(records)
             summary.token_count += int(records["token_count"].sum())
             summary.update_count += 1
-        for command in update.commands:
-            self.control = apply_command(self.control, command)
-            summary.encoded_control = self._encode_control()
+        if update.commands:
+            control = self._stored_control
+            for command in update.commands:
+                control = apply_command(control, command, summary.version)
+            self._store_control(control)
         if self.control.token_budget != summary.budget_changes[-1][1]:
             summary.budget_changes.append((summary.version, self.control.token_budget))
         return records
@@ -148,7 +152,7 @@ class Ledger:
     def import_state(self, state: Buffer) -> None:
         """Replace the contents with the result of export_state."""
         self._summary, session_bytes = msgspec.msgpack.decode(state, type=tuple[_Summary, bytes])
-        self.control = msgspec.msgpack.decode(self._summary.encoded_control, type=JobControl)
+        self._store_control(msgspec.msgpack.decode(self._summary.encoded_control, type=JobControl))
         sessions = np.frombuffer(session_bytes, SESSION_DTYPE)
         self._row_indexes = {}
         self._store_sessions(sessions)
@@ -172,5 +176,9 @@ class Ledger:
     def _get_session_bytes(self) -> memoryview:
         return self._sessions[1 : self.device_count + 1].view(np.uint8).data
 
-    def _encode_control(self) -> bytes:
-        return msgspec.msgpack.encode(self.control, order="deterministic")
+    def _store_control(self, control: JobControl) -> None:
+        # Release 0.1.0 stored names as given, and replaying its log must give the state in its snapshots.
+        self._stored_control = control
+        self._summary.encoded_control = msgspec.msgpack.encode(control, order="deterministic")
+        self.control = normalize_control(control)
+        self.revoked_device_keys = frozenset(map(derive_device_key, self.control.revoked_device_ids))

@@ -1,14 +1,15 @@
 """The pure function by which every member selects the same steps for a round."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import lru_cache
 from itertools import accumulate
 
 import numpy as np
 import numpy.typing as npt
 
-from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash
+from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
 from splittune.protocol.ports import StepScore
 from splittune.rounds.interface import MemberSettings, PendingStep
 from splittune.rounds.ledger import SESSION_DTYPE, Ledger
@@ -17,6 +18,7 @@ _HASH = f"V{HASH_SIZE_BYTES}"
 _IDENTITY_DTYPE = np.dtype(
     [
         ("device_key", "<u8"),
+        ("site_key", "<u8"),
         ("sequence", "<i8"),
         ("ticket_version", "<i8"),
         ("token_count", "<i8"),
@@ -26,6 +28,7 @@ _IDENTITY_DTYPE = np.dtype(
 )
 _SCORE_DTYPE = np.dtype([("scalar", "<f4"), ("loss", "<f4"), ("chain_hash", _HASH)])
 _MAX_RECORDED_STALENESS = np.iinfo(np.uint16).max
+_derive_site_key = lru_cache(4_096)(derive_device_key)
 
 
 class Verdict(IntEnum):
@@ -36,6 +39,7 @@ class Verdict(IntEnum):
     STALE = 4
     DUPLICATE = 5
     DEFERRED = 6  # The round is full.
+    REVOKED = 7
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,7 +58,15 @@ class RoundPlan:
 def encode_identities(steps: Sequence[PendingStep]) -> bytes:
     """Return what the other members need to know about steps in order to plan a round."""
     rows = [
-        (s.device_key, s.sequence, s.ticket_version, s.payload.token_count, s.chain_hash, s.payload_hash)
+        (
+            s.device_key,
+            _derive_site_key(s.site),
+            s.sequence,
+            s.ticket_version,
+            s.payload.token_count,
+            s.chain_hash,
+            s.payload_hash,
+        )
         for s in steps
     ]
     return np.array(rows, _IDENTITY_DTYPE).tobytes()
@@ -71,10 +83,16 @@ def plan_round(proposals: Sequence[bytes], ledger: Ledger, settings: MemberSetti
     verdicts = np.full(len(steps), Verdict.ADMITTED, np.uint8)
     max_staleness = min(settings.max_staleness_versions, _MAX_RECORDED_STALENESS)
     verdicts[(staleness < 0) | (staleness > max_staleness)] = Verdict.STALE
-    if ledger.control.is_paused:
+    control = ledger.control
+    paused_keys = {
+        _derive_site_key(site) for site, rate in control.site_steps_per_second.items() if rate == 0
+    }
+    verdicts[_find_indexes(steps["site_key"], paused_keys)] = Verdict.PAUSED
+    if control.is_paused or control.is_access_unconfirmed:
         verdicts[:] = Verdict.PAUSED
     if ledger.is_finished:
         verdicts[:] = Verdict.FINISHED
+    verdicts[_find_indexes(steps["device_key"], ledger.revoked_device_keys)] = Verdict.REVOKED
     verdicts[steps["sequence"] != sessions["record"]["sequence"] + 1] = Verdict.OUT_OF_ORDER
     verdicts[steps["chain_hash"] != sessions["chain_hash"]] = Verdict.OUT_OF_ORDER
 
@@ -94,6 +112,10 @@ def plan_round(proposals: Sequence[bytes], ledger: Ledger, settings: MemberSetti
         verdicts=np.split(verdicts, list(accumulate(step_counts[:-1]))),
         admitted=steps[verdicts == Verdict.ADMITTED.value],
     )
+
+
+def _find_indexes(keys: npt.NDArray[np.uint64], selected_keys: Set[int]) -> list[int]:
+    return [index for index, key in enumerate(keys.tolist()) if key in selected_keys] if selected_keys else []
 
 
 def encode_scores(job_id: str, steps: Sequence[PendingStep], scores: Sequence[StepScore]) -> bytes:

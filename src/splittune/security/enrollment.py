@@ -2,7 +2,7 @@
 
 import fcntl
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 from urllib.parse import quote
@@ -18,6 +18,7 @@ from splittune.security.secrets import SecretsDirectory
 class _EnrolledDevices(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     device_ids: list[str]
+    sites: list[str] = msgspec.field(default_factory=list)  # Release 0.1.0 recorded none.
 
 
 def get_credential_path(directory: Path, device_id: str) -> Path:
@@ -42,25 +43,27 @@ def enroll_devices(
             if (existing.role, existing.id) != (credential.role, credential.id):
                 raise InvalidInputError(f"{path} holds the credential of {existing.role} {existing.id!r}")
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    _register_device_ids(secrets, device_sites)
+    _register_devices(secrets, device_sites)
     for credential in credentials:
         write_credential(paths[credential.id], credential)
     return paths
 
 
-def _register_device_ids(secrets: SecretsDirectory, device_ids: Iterable[str]) -> None:
-    """Add device_ids to the enrolled ids, unless two ids would share a device key and so a step history."""
+def _register_devices(secrets: SecretsDirectory, device_sites: Mapping[str, str]) -> None:
+    """Record the device ids and sites, unless two ids would share a device key and so a step history."""
     lock_descriptor = os.open(secrets.path, os.O_RDONLY)
     try:
         fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
         ids_by_key: dict[int, str] = {}
-        for device_id in (*read_enrolled_device_ids(secrets), *device_ids):
+        previous = _read_enrolled_devices(secrets)
+        for device_id in (*previous.device_ids, *device_sites):
             other_id = ids_by_key.setdefault(derive_device_key(device_id), device_id)
             if other_id != device_id:
                 raise InvalidInputError(
                     f"device_id={device_id!r} has the same device key as {other_id!r}; choose another id"
                 )
-        enrolled = _EnrolledDevices(format_version=1, device_ids=list(ids_by_key.values()))
+        sites = sorted({*previous.sites, *device_sites.values()})
+        enrolled = _EnrolledDevices(format_version=1, device_ids=list(ids_by_key.values()), sites=sites)
         write_private_file(secrets.enrolled_devices_path, msgspec.json.encode(enrolled), is_durable=True)
     finally:
         os.close(lock_descriptor)
@@ -68,10 +71,19 @@ def _register_device_ids(secrets: SecretsDirectory, device_ids: Iterable[str]) -
 
 def read_enrolled_device_ids(secrets: SecretsDirectory) -> list[str]:
     """Return the ids that enroll_devices has issued from this copy of the secrets, oldest first."""
+    return _read_enrolled_devices(secrets).device_ids
+
+
+def read_enrolled_sites(secrets: SecretsDirectory) -> list[str]:
+    """Return the sites that enroll_devices has issued from this copy of the secrets."""
+    return _read_enrolled_devices(secrets).sites
+
+
+def _read_enrolled_devices(secrets: SecretsDirectory) -> _EnrolledDevices:
     path = secrets.enrolled_devices_path
     if not path.exists():
-        return []
+        return _EnrolledDevices(format_version=1, device_ids=[])
     try:
-        return msgspec.json.decode(path.read_bytes(), type=_EnrolledDevices).device_ids
+        return msgspec.json.decode(path.read_bytes(), type=_EnrolledDevices)
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"{path} is not a list of enrolled devices: {error}") from error

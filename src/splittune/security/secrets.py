@@ -8,7 +8,8 @@
 | `signing.json`  | Key that signs tokens and tickets | servers, `enroll`                  |
 | `operator.json` | Operator credential               | administration                     |
 | `monitor.json`  | Read-only credential              | Prometheus, the dashboard          |
-| `enrolled.json` | Ids of enrolled devices           | `enroll`                           |
+| `enrolled.json` | Enrolled device ids and sites     | `enroll`, `limit-site`             |
+| `access.json`   | Access rules at the last `export` | `prepare` of a successor job       |
 """
 
 import os
@@ -34,6 +35,7 @@ from splittune.protocol.credentials import (
 )
 from splittune.protocol.durability import sync_path
 from splittune.protocol.errors import InvalidInputError
+from splittune.protocol.names import normalize_name
 from splittune.security.certificates import (
     SERVER_VALIDITY_DAYS,
     create_authority,
@@ -59,6 +61,13 @@ def validate_name(parameter: str, value: str) -> None:
         )
     if len(value.encode()) > MAX_NAME_SIZE_BYTES:
         raise InvalidInputError(f"{parameter}={value[:100]!r} exceeds {MAX_NAME_SIZE_BYTES} bytes of UTF-8")
+
+
+def parse_name(parameter: str, value: str) -> str:
+    """Return the normalized device id or site. Raises InvalidInputError."""
+    name = normalize_name(value)
+    validate_name(parameter, name)
+    return name
 
 
 class SecretsDirectory:

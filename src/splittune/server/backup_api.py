@@ -32,6 +32,7 @@ class BackupApi:
             source_job_id=self._services.settings.job_id,
             revoked_device_ids=control.revoked_device_ids,
             site_steps_per_second=control.site_steps_per_second,
+            is_confirmed=not control.is_access_unconfirmed,
         )
         return encode_response(rules, is_json=True)
 

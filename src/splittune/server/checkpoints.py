@@ -54,14 +54,14 @@ class CheckpointStore:
         async with self._create_temporary_path() as path:
             yield path, await self._write_latest(path)
 
-    async def pin_latest(self) -> PinnedCheckpoint:
+    async def pin_latest(self, after_version: int) -> None:
+        """Pin the current version, unless a command has set or cleared the pin since after_version."""
         async with self.export_latest() as (path, pool_version):
             sha256 = await asyncio.to_thread(hash_file, path)
             await asyncio.to_thread(self._publish_file, path, sha256)
         await self._replicate_file(sha256)
         checkpoint = PinnedCheckpoint(pool_version.version, sha256)
-        await self._member.execute_command(SetPinnedCheckpoint(checkpoint))
-        return checkpoint
+        await self._member.execute_command(SetPinnedCheckpoint(checkpoint, after_version=after_version))
 
     async def fetch_file(self, sha256: str) -> Path:
         """Return the path of a durable local copy, downloading it from another server if necessary."""

@@ -91,10 +91,7 @@ class DeviceApi:
                 if not session.requests.try_consume(self._loop.time()):
                     await asyncio.sleep(_RATE_LIMIT_DELAY_SECONDS)
                     raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
-                if session.device_id in self._services.member.ledger.control.revoked_device_ids:
-                    raise build_rejection(
-                        RejectionCause.REVOKED, f"device_id={session.device_id!r} is revoked"
-                    )
+                self._check_access(session)
                 return await handler(request, session)
             except REQUEST_ERRORS as error:
                 reply = convert_error(error)
@@ -103,11 +100,19 @@ class DeviceApi:
 
         return handle_request
 
+    def _check_access(self, session: DeviceSession) -> None:
+        control = self._services.member.ledger.control
+        if session.device_id in control.revoked_device_ids:
+            raise build_rejection(RejectionCause.REVOKED, f"device_id={session.device_id!r} is revoked")
+        if control.is_access_unconfirmed:
+            raise build_refusal(RefusalCause.PAUSED, 3.0)
+
     async def _read_message(
         self, request: web.Request, session: DeviceSession, message_type: type[_Message], max_size_bytes: int
     ) -> _Message:
         body = await self._uploads.read_upload(request, session.device_key, max_size_bytes)
         self._services.statistics.counters.upload_bytes += len(body)
+        self._check_access(session)  # A revocation may have committed while the body arrived.
         return decode_message(body, message_type)
 
     async def _get_job(self, request: web.Request, session: DeviceSession) -> web.Response:
@@ -153,6 +158,7 @@ class DeviceApi:
             page = await reader.read_history(session.device_key, message.after_sequence, message.cursor)
         finally:
             self._history_readers.remove(session.device_key)
+        self._check_access(session)  # The read has made the ledger current.
         return encode_response(page)
 
     async def _predict_token(self, request: web.Request, session: DeviceSession) -> web.Response:
@@ -163,6 +169,7 @@ class DeviceApi:
         except InvalidInputError as error:
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error
         prediction = await self._services.predictor.predict_token(session.device_key, message.activations)
+        self._check_access(session)
         return encode_response(prediction)
 
 

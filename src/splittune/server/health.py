@@ -26,9 +26,20 @@ def compute_agreement(samples: Sequence[tuple[float, float]]) -> float | None:
 
 
 def find_warnings(
-    status: PoolStatus, *, stalled_seconds: float, stall_timeout_seconds: float, size_limited_fraction: float
+    status: PoolStatus,
+    *,
+    stalled_seconds: float,
+    stall_timeout_seconds: float,
+    size_limited_fraction: float,
+    is_access_confirmed: bool = True,
 ) -> Iterator[PoolWarning]:
     health = status.health
+    if not is_access_confirmed:
+        message = (
+            "no device is served: repeat the revocations and site limits made after the backup or after "
+            "this job was prepared, then run `splittune confirm-access`"
+        )
+        yield PoolWarning(WarningKind.ACCESS_UNCONFIRMED, message)
     if stalled_seconds > stall_timeout_seconds and status.state in (JobState.TRAINING, JobState.UNAVAILABLE):
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
         yield PoolWarning(WarningKind.STALL, message)

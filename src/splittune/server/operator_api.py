@@ -11,10 +11,18 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from splittune.protocol.control import Command, SetPinnedCheckpoint, SetRevoked, SetSiteLimit, SetTokenBudget
+from splittune.protocol.control import (
+    Command,
+    SetPinnedCheckpoint,
+    SetRevoked,
+    SetSiteLimit,
+    SetTokenBudget,
+    is_command_in_effect,
+)
 from splittune.protocol.credentials import Role
 from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.identifiers import derive_device_key
+from splittune.protocol.messages import RejectionCause
 from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
     OPERATOR_PREFIX,
@@ -22,11 +30,17 @@ from splittune.protocol.operator import (
     ShrinkRequest,
 )
 from splittune.protocol.step_records import build_ack
-from splittune.security.secrets import validate_name
+from splittune.security.secrets import parse_name
 from splittune.server.curves import compute_mean_loss
 from splittune.server.peers import REPLICA_PATH, REPORT_PATH
 from splittune.server.progress import report_progress, send_interim_response
-from splittune.server.responses import REQUEST_ERRORS, convert_error, encode_response, read_body
+from splittune.server.responses import (
+    REQUEST_ERRORS,
+    build_rejection,
+    convert_error,
+    encode_response,
+    read_body,
+)
 from splittune.server.services import Services
 from splittune.server.sessions import authenticate_request
 
@@ -38,6 +52,9 @@ _MAX_SITE_STEPS_PER_SECOND = 1e9
 _RECENT_ACK_COUNT = 20
 _MONITOR_REQUESTS = {("GET", "/status"), ("GET", "/device")}
 _CHUNK_SIZE_BYTES = 1 << 20
+_CONFLICT_MESSAGE = (
+    "another command has set the same value since after_version={}; check the status and repeat"
+)
 
 
 class _StepsQuery(msgspec.Struct):
@@ -45,9 +62,16 @@ class _StepsQuery(msgspec.Struct):
     count: Annotated[int, msgspec.Meta(ge=0, le=MAX_STEP_RECORDS_PER_REQUEST)]
 
 
+class _PinQuery(msgspec.Struct):
+    after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
+
+
 class _DeviceQuery(msgspec.Struct):
     device_id: str
     cursor: Annotated[int, msgspec.Meta(ge=1, le=_MAX_INTEGER)] | None = None
+
+    def __post_init__(self) -> None:
+        self.device_id = parse_name("device_id", self.device_id)
 
 
 def require_operator(handler: Handler, services: Services, *, allows_monitor: bool = False) -> Handler:
@@ -66,24 +90,28 @@ def require_operator(handler: Handler, services: Services, *, allows_monitor: bo
 
 
 def decode_command(body: bytes) -> Command:
-    """Decode and validate an untrusted command. Raises InvalidInputError."""
+    """Decode and validate an untrusted command, and normalize its names. Raises InvalidInputError."""
     try:
         command: Command = msgspec.json.decode(body, type=Command)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"the body is not a valid command: {error}") from error
+    if command.after_version is None or not 0 <= command.after_version <= _MAX_INTEGER:
+        raise InvalidInputError(
+            f"after_version={command.after_version} must be a version from GET /version; "
+            "`splittune` 0.1.0 does not send it"
+        )
     match command:
         case SetTokenBudget(token_budget) if not 1 <= token_budget <= _MAX_INTEGER:
             raise InvalidInputError(f"token_budget={token_budget} must be between 1 and {_MAX_INTEGER}")
         case SetRevoked(device_ids):
-            for device_id in device_ids:
-                validate_name("device_id", device_id)
+            device_ids = [parse_name("device_id", device_id) for device_id in device_ids]
+            return msgspec.structs.replace(command, device_ids=device_ids)
         case SetSiteLimit(site, rate):
-            if site:
-                validate_name("site", site)
             if rate is not None and not 0 <= rate <= _MAX_SITE_STEPS_PER_SECOND:
                 raise InvalidInputError(
                     f"steps_per_second={rate} must be between 0 and {_MAX_SITE_STEPS_PER_SECOND:g}"
                 )
+            return msgspec.structs.replace(command, site=site and parse_name("site", site))
         case SetPinnedCheckpoint(checkpoint) if checkpoint is not None:
             # Only that endpoint makes the file durable before the command commits.
             raise InvalidInputError("checkpoint must be null; pin with POST /checkpoint/pinned")
@@ -156,7 +184,13 @@ class OperatorApi:
         )
 
     async def _pin_checkpoint(self, request: web.Request) -> web.Response:
-        return encode_response(await self._services.checkpoints.pin_latest(), is_json=True)
+        after_version = _parse_query(request, _PinQuery).after_version
+        await self._services.checkpoints.pin_latest(after_version)
+        # The checkpoint of an earlier attempt also contains every step acked before the client's call.
+        pinned = self._services.member.ledger.control.pinned_checkpoint
+        if pinned is None or pinned.version < after_version:
+            raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
+        return encode_response(pinned, is_json=True)
 
     async def _get_replica(self, request: web.Request) -> web.FileResponse:
         return web.FileResponse(self._services.checkpoints.get_path(request.match_info["sha256"]))
@@ -206,6 +240,8 @@ class OperatorApi:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
             command = decode_command(await read_body(request, _MAX_COMMAND_BYTES))
             await self._services.member.execute_command(command)
+        if not is_command_in_effect(self._services.member.ledger.control, command):
+            raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(command.after_version))
         return await self._get_version(request)
 
     async def _shrink_pool(self, request: web.Request) -> web.Response:

@@ -23,6 +23,7 @@ _REJECTION_STATUSES = {
     RejectionCause.WRONG_BASE: 409,
     RejectionCause.BEHIND: 409,
     RejectionCause.DIVERGED: 409,
+    RejectionCause.CONFLICT: 409,
 }
 _MAX_MESSAGE_LENGTH = 500
 

@@ -9,6 +9,7 @@ from aiohttp import web
 from splittune.protocol.credentials import Role
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.messages import RejectionCause
+from splittune.protocol.names import normalize_name
 from splittune.security.signing import Identity, InvalidTokenError, Signer
 from splittune.server.rate_limits import TokenBucket
 from splittune.server.responses import build_rejection
@@ -72,7 +73,7 @@ class SessionTable:
         session = self._sessions[identity] = DeviceSession(
             device_id=identity.id,
             device_key=derive_device_key(identity.id),
-            site=identity.site,
+            site=normalize_name(identity.site),  # Release 0.1.0 issued sites as given.
             requests=TokenBucket(self._requests_per_second, _REQUEST_BURST),
         )
         return session

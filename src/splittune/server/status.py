@@ -114,6 +114,7 @@ class StatusCollector:
             stall_timeout_seconds=self._settings.pool.max_upload_seconds
             + self._settings.pool.get_request_timeout_seconds(),
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
+            is_access_confirmed=not ledger.control.is_access_unconfirmed,
         )
         return msgspec.structs.replace(status, warnings=list(warnings))
 
@@ -154,7 +155,8 @@ class StatusCollector:
             return JobState.UNAVAILABLE
         if self._member.ledger.is_finished:
             return JobState.FINISHED
-        return JobState.PAUSED if self._member.ledger.control.is_paused else JobState.TRAINING
+        control = self._member.ledger.control
+        return JobState.PAUSED if control.is_paused or control.is_access_unconfirmed else JobState.TRAINING
 
     def _build_health(self, reports: Sequence[ServerReport]) -> TrainingHealth:
         loss_curve, heldout_curve = self._loss_curve.get_points(), self._heldout_curve.points

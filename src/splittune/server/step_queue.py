@@ -21,7 +21,6 @@ class StepTimes:
 
 @dataclass(frozen=True, kw_only=True, eq=False)
 class QueuedStep(PendingStep):
-    site: str
     times: StepTimes
     is_released: asyncio.Event = field(default_factory=asyncio.Event)  # The outcome may be sent.
 
