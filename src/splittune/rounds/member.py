@@ -31,6 +31,7 @@ from splittune.rounds.peers import Peers
 from splittune.rounds.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.rounds.records import PoolRecord
 from splittune.rounds.replica import Replica
+from splittune.rounds.roll_forward import roll_record_forward
 from splittune.rounds.startup import check_member_id_unused, open_pool
 from splittune.rounds.state_export import ExportedState, StateHeader
 from splittune.rounds.supervisor import Supervisor
@@ -236,6 +237,8 @@ class Member:
         while True:
             try:
                 await check_member_id_unused(context.info, self._metadata)
+                member_id = context.info.member_id
+                await roll_record_forward(member_id, self._metadata, context.log, self._history_files)
                 context.view.record = await open_pool(
                     context.settings.job_id, base_digest, self._metadata, context.log, self._history_files
                 )

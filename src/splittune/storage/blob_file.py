@@ -46,7 +46,16 @@ async def write_blob_file(disk: Disk, name: str, blobs: Mapping[str, Buffer]) ->
     prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, len(encoded_index))
     header = prefix + compute_checksum(prefix + encoded_index) + encoded_index
     await disk.write(name, 0, [header, *blobs.values()])
-    await disk.sync(name)
+    await sync_blob_file(disk, name)
+
+
+async def sync_blob_file(disk: Disk, name: str) -> None:
+    """Make the file durable, or delete it: after a failed sync, a later one succeeds without writing."""
+    try:
+        await disk.sync(name)
+    except OSError:
+        await disk.delete(name)
+        raise
 
 
 class BlobFile:
@@ -74,6 +83,10 @@ class BlobFile:
             )
         index = msgspec.msgpack.decode(encoded_index, type=_Index)
         return cls(disk, name, index, _HEADER_SIZE_BYTES + index_size)
+
+    async def verify_blobs(self) -> bool:
+        """Return whether every blob of the index is intact."""
+        return all([await self.read_blob(name) is not None for name in self._index])
 
     async def read_blob(self, blob_name: str) -> bytes | None:
         """Return the blob, or None if it is absent or damaged."""

@@ -10,7 +10,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from splittune.protocol.ports import Buffer, Disk
-from splittune.storage.blob_file import BlobFile, write_blob_file
+from splittune.storage.blob_file import BlobFile, sync_blob_file, write_blob_file
 
 _IDENTITY_NAME = "identity"
 _PROBE_NAME = "probe"
@@ -39,6 +39,9 @@ class RoundLog:
     async def write_entry(self, entry: LogEntry, blobs: Mapping[str, Buffer]) -> None:
         """Return once the entry is durable."""
         await write_blob_file(self._disk, entry.file_name, blobs)
+
+    async def sync_entry(self, entry: LogEntry) -> None:
+        await sync_blob_file(self._disk, entry.file_name)
 
     async def open_entry(self, entry: LogEntry) -> BlobFile:
         return await BlobFile.open(self._disk, entry.file_name)

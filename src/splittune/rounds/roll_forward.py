@@ -1,0 +1,110 @@
+"""Commits, at startup, a round that all of its members have logged and the metadata store lacks.
+
+The disks cannot tell a crash just before a commit from a store that was restored to just before it. In
+the second case the round's steps were acked. Committing the round is correct in both, under the
+coordinator's own condition: every member holds the same manifest durably (journal/0114).
+"""
+
+import asyncio
+import logging
+
+import msgspec
+
+from splittune.protocol.ports import MetadataStore
+from splittune.rounds.interface import PoolMismatchError
+from splittune.rounds.pool_view import POLL_INTERVAL_SECONDS
+from splittune.rounds.records import (
+    MANIFEST_BLOB,
+    POOL_KEY,
+    REGISTRY_PREFIX,
+    Manifest,
+    PoolRecord,
+    decode_record,
+    encode_record,
+)
+from splittune.rounds.waiting import get_time
+from splittune.storage.history_files import HistoryFiles
+from splittune.storage.round_log import EntryKind, LogEntry, RoundLog
+
+_VOTE_PREFIX = "pool/votes/1/"  # Includes the format version of _Vote.
+_VOTE_TIMEOUT_SECONDS = 20.0  # Restarts with each new vote.
+_logger = logging.getLogger(__name__)
+
+
+class _Vote(msgspec.Struct, frozen=True):
+    manifest_hash: bytes  # Of a round that is intact and durable on the voter's disk.
+    is_store_behind: bool  # The voter's disk proves a commit that the store lacks.
+
+
+async def roll_record_forward(
+    member_id: str, metadata: MetadataStore, log: RoundLog, history_files: HistoryFiles
+) -> None:
+    """Return once the record commits this disk's open round, or the round may be aborted.
+
+    Call it before this server registers. Raises PoolMismatchError if the round cannot be committed and
+    one of its members proves that the store lost a commit.
+    """
+    if (value := await metadata.get(POOL_KEY)) is None:
+        return
+    record = decode_record(value)
+    if record.pool_id != await log.read_pool_id() or not (manifest := await _sync_open_round(record, log)):
+        return
+    has_later_entry = any(
+        entry.epoch > manifest.epoch or entry.version > manifest.version for entry in await log.list_entries()
+    )
+    has_later_step = await history_files.get_last_step_number() > record.step_count
+    vote = _Vote(manifest.compute_hash(), is_store_behind=has_later_entry or has_later_step)
+    await metadata.put(_VOTE_PREFIX + member_id, msgspec.json.encode(vote))
+    if not has_later_entry:  # Otherwise the store may lack several commits, and `open_pool` refuses it.
+        await _collect_votes(metadata, value, manifest)
+
+
+async def _sync_open_round(record: PoolRecord, log: RoundLog) -> Manifest | None:
+    """Return the manifest of the round after record.version, if its entry is intact and durable."""
+    entry = LogEntry(EntryKind.ROUND, record.epoch, record.version + 1)
+    file = await log.open_entry(entry)
+    encoded_manifest = await file.read_blob(MANIFEST_BLOB)
+    if encoded_manifest is None:
+        return None
+    manifest = msgspec.msgpack.decode(encoded_manifest, type=Manifest)
+    if manifest.parent_hash != record.manifest_hash:
+        return None
+    await log.sync_entry(entry)  # The previous process may have ended between its write and its sync.
+    return manifest if await file.verify_blobs() else None
+
+
+async def _collect_votes(metadata: MetadataStore, encoded_record: bytes, manifest: Manifest) -> None:
+    """Commit manifest once all its holders have voted, unless the record changes or one will not vote."""
+    holder_ids = [holder.member_id for holder in manifest.holders]
+    manifest_hash = manifest.compute_hash()
+    initial_registry = await metadata.get_prefix(REGISTRY_PREFIX)
+    vote_count, deadline = 0, get_time() + _VOTE_TIMEOUT_SECONDS
+    while True:
+        # Read in this order, a registration is never newer than the votes or the record.
+        registry = await metadata.get_prefix(REGISTRY_PREFIX)
+        votes = {
+            key.removeprefix(_VOTE_PREFIX): vote
+            for key, value in (await metadata.get_prefix(_VOTE_PREFIX)).items()
+            if (vote := msgspec.json.decode(value, type=_Vote)).manifest_hash == manifest_hash
+        }
+        if await metadata.get(POOL_KEY) != encoded_record:
+            return
+        missing_ids = [member_id for member_id in holder_ids if member_id not in votes]
+        if not missing_ids:
+            record = decode_record(encoded_record).commit_round(manifest)
+            if await metadata.compare_and_swap(POOL_KEY, encoded_record, encode_record(record)):
+                _logger.info("committed version %d, which all of its members had logged", record.version)
+            return
+        if len(votes) > vote_count:
+            vote_count, deadline = len(votes), get_time() + _VOTE_TIMEOUT_SECONDS
+            _logger.info("waiting for %s to decide version %d", ", ".join(missing_ids), manifest.version)
+        # A member that registers without a vote lacks the round, or never stopped and would know its commit.
+        keys = [REGISTRY_PREFIX + member_id for member_id in missing_ids]
+        if get_time() >= deadline or any(registry.get(key) != initial_registry.get(key) for key in keys):
+            if any(vote.is_store_behind for vote in votes.values()):
+                raise PoolMismatchError(
+                    f"the metadata store is behind the servers' logs: it lacks version={manifest.version}, "
+                    f"and the members {missing_ids} did not confirm that round"
+                )
+            return
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -1,0 +1,149 @@
+"""Failed syncs, lost history and a restored metadata store, in virtual time."""
+
+import asyncio
+import errno
+
+import pytest
+
+from splittune.protocol.control import SetPaused
+from splittune.rounds.interface import PoolMismatchError
+from splittune.rounds.records import POOL_KEY, encode_record
+from splittune.storage.blob_file import BlobFile, write_blob_file
+from tests.simulation.harness import Simulation
+from tests.simulation.ports import SimulatedDisk
+from tests.simulation.test_scenarios import run_after_warm_up
+
+HISTORY_NAME = "history-00000000"
+
+
+class WriteBackFaults:
+    """Syncs as Linux does: a failure leaves the written ranges readable, and no later sync stores them."""
+
+    def __init__(self, monkeypatch, should_fail):
+        self.failure_count = 0
+        dirty_ranges = {}
+        write = SimulatedDisk.write
+
+        async def record_write(disk, name, offset, buffers):
+            await write(disk, name, offset, buffers)
+            dirty_ranges.setdefault((disk.image, name), []).append((offset, offset + sum(map(len, buffers))))
+
+        async def sync_ranges(disk, name):
+            await disk.process.sleep(0.01)
+            ranges = dirty_ranges.pop((disk.image, name), [])
+            if should_fail(disk.process.name, name, ranges):
+                self.failure_count += 1
+                raise OSError(errno.EIO, "Input/output error")
+            content = disk.image.files[name]
+            synced = bytearray(disk.image.synced_files.get(name, b"").ljust(len(content), b"\0"))
+            for start, end in ranges:
+                synced[start:end] = content[start:end]
+            disk.image.synced_files[name] = bytes(synced)
+
+        monkeypatch.setattr(SimulatedDisk, "write", record_write)
+        monkeypatch.setattr(SimulatedDisk, "sync", sync_ranges)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_copied_history_counts_only_after_a_successful_sync(monkeypatch, is_restarted):
+    simulation = Simulation(20)
+    failing_ids = set()
+    faults = WriteBackFaults(
+        monkeypatch,
+        lambda member_id, name, ranges: (
+            member_id in failing_ids and name == HISTORY_NAME and any(start == 0 for start, _ in ranges)
+        ),
+    )
+
+    @run_after_warm_up(simulation)
+    async def fail_backfill():
+        await simulation.processes["s0"].member.execute_command(SetPaused(True))
+        failing_ids.add("s1")
+        simulation.replace_disk("s1")
+        simulation.start_server("s1")
+        await simulation.wait_until(lambda: faults.failure_count)
+        if is_restarted:
+            simulation.processes["s1"].kill()
+            simulation.start_server("s1")
+        await asyncio.sleep(10)
+        assert not simulation.processes["s1"].member.get_status().has_full_history
+        failing_ids.clear()
+        await simulation.wait_for_full_pool()
+        assert simulation.disks["s1"].synced_files[HISTORY_NAME] == simulation.disks["s0"].files[HISTORY_NAME]
+        await simulation.processes["s0"].member.execute_command(SetPaused(False))
+
+
+def test_blob_file_is_unreadable_after_a_failed_sync(monkeypatch):
+    simulation = Simulation(21)
+    WriteBackFaults(monkeypatch, lambda _, name, __: name == "example")
+
+    @run_after_warm_up(simulation)
+    async def write_file():
+        disk = SimulatedDisk(simulation.processes["s0"], simulation.disks["s0"])
+        with pytest.raises(OSError, match="Input/output error"):
+            await write_blob_file(disk, "example", {"blob": b"content"})
+        assert await (await BlobFile.open(disk, "example")).read_blob("blob") is None
+
+
+async def restore_store_one_commit_back(simulation, history_holders=()):
+    """Cut the power just after an ack, and undo its commit. Only history_holders synced its records."""
+    acked_version = simulation.acked_version
+    states = {}
+    while simulation.acked_version <= acked_version + 1:
+        record = simulation.record
+        histories = {name: disk.synced_files[HISTORY_NAME] for name, disk in simulation.disks.items()}
+        states[record.version] = record, histories
+        await asyncio.sleep(0.001)
+    await asyncio.sleep(0.03)
+    assert simulation.record.version == simulation.acked_version
+    simulation.cut_power(simulation.names)
+    record, histories = states[simulation.acked_version - 1]
+    simulation.metadata_values[POOL_KEY] = encode_record(record)
+    for name, disk in simulation.disks.items():
+        if name in history_holders:
+            assert len(disk.files[HISTORY_NAME]) > len(histories[name])
+        else:
+            disk.files[HISTORY_NAME] = disk.synced_files[HISTORY_NAME] = histories[name]
+
+
+@pytest.mark.parametrize("history_holders", [(), ("s0",)])
+@pytest.mark.parametrize("server_count", [1, 3, 6])
+def test_store_restored_one_commit_back_loses_no_acked_step(server_count, history_holders):
+    simulation = Simulation(22, server_count=server_count)
+
+    @run_after_warm_up(simulation)
+    async def restore_store():
+        await restore_store_one_commit_back(simulation, history_holders)
+        for name in simulation.names:
+            simulation.start_server(name)
+            await asyncio.sleep(10)  # The first servers could form a pool without the last.
+
+
+def test_proof_on_one_disk_stops_every_server_if_a_member_is_absent():
+    simulation = Simulation(23, server_count=4)
+
+    async def restore_store():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks()
+        await restore_store_one_commit_back(simulation, ["s0"])
+        record = simulation.record
+        for name in ("s0", "s1", "s2"):
+            simulation.start_server(name)
+        await asyncio.sleep(40)
+        assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 3
+        assert simulation.record == record
+        simulation.errors.clear()
+
+    simulation.run(restore_store)
+
+
+def test_pool_restarts_without_an_absent_member_of_the_open_round():
+    simulation = Simulation(24)
+
+    @run_after_warm_up(simulation)
+    async def cut_power_before_commit():
+        simulation.crash_triggers["before swap"] = lambda _: simulation.cut_power(simulation.names)
+        await simulation.wait_until(lambda: not simulation.crash_triggers)
+        simulation.start_server("s1")
+        simulation.start_server("s2")
+        await simulation.wait_until(lambda: len(simulation.record.members) == 2, 30)
