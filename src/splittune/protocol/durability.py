@@ -10,6 +10,12 @@ def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    except OSError:
+        # Linux marks the pages of a failed write-back clean. Evicting them makes later reads, also those
+        # of another process, return what the disk holds.
+        if hasattr(os, "posix_fadvise"):
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        raise
     finally:
         os.close(descriptor)
 

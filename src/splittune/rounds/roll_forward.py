@@ -56,6 +56,7 @@ async def roll_record_forward(
     vote = _Vote(manifest.compute_hash(), is_store_behind=has_later_entry or has_later_step)
     await metadata.put(_VOTE_PREFIX + member_id, msgspec.json.encode(vote))
     if not has_later_entry:  # Otherwise the store may lack several commits, and `open_pool` refuses it.
+        _logger.info("waiting for the other members of the uncommitted version %d", manifest.version)
         await _collect_votes(metadata, value, manifest)
 
 
@@ -75,36 +76,36 @@ async def _sync_open_round(record: PoolRecord, log: RoundLog) -> Manifest | None
 
 async def _collect_votes(metadata: MetadataStore, encoded_record: bytes, manifest: Manifest) -> None:
     """Commit manifest once all its holders have voted, unless the record changes or one will not vote."""
-    holder_ids = [holder.member_id for holder in manifest.holders]
+    missing_ids = [holder.member_id for holder in manifest.holders]
     manifest_hash = manifest.compute_hash()
-    initial_registry = await metadata.get_prefix(REGISTRY_PREFIX)
-    vote_count, deadline = 0, get_time() + _VOTE_TIMEOUT_SECONDS
+    registrations: dict[str, bytes | None] = {}
+    is_store_behind = False
+    deadline = get_time() + _VOTE_TIMEOUT_SECONDS
     while True:
-        # Read in this order, a registration is never newer than the votes or the record.
-        registry = await metadata.get_prefix(REGISTRY_PREFIX)
-        votes = {
-            key.removeprefix(_VOTE_PREFIX): vote
-            for key, value in (await metadata.get_prefix(_VOTE_PREFIX)).items()
-            if (vote := msgspec.json.decode(value, type=_Vote)).manifest_hash == manifest_hash
-        }
+        has_abstention = False
+        for member_id in list(missing_ids):
+            # Read in this order, a registration is never newer than the vote or the record.
+            registration = await metadata.get(REGISTRY_PREFIX + member_id)
+            value = await metadata.get(_VOTE_PREFIX + member_id)
+            if value and (vote := msgspec.json.decode(value, type=_Vote)).manifest_hash == manifest_hash:
+                missing_ids.remove(member_id)
+                is_store_behind |= vote.is_store_behind
+                deadline = get_time() + _VOTE_TIMEOUT_SECONDS
+            elif registrations.setdefault(member_id, registration) != registration:
+                has_abstention = True  # It lacks the round, or never stopped and would know its commit.
         if await metadata.get(POOL_KEY) != encoded_record:
             return
-        missing_ids = [member_id for member_id in holder_ids if member_id not in votes]
         if not missing_ids:
             record = decode_record(encoded_record).commit_round(manifest)
             if await metadata.compare_and_swap(POOL_KEY, encoded_record, encode_record(record)):
                 _logger.info("committed version %d, which all of its members had logged", record.version)
             return
-        if len(votes) > vote_count:
-            vote_count, deadline = len(votes), get_time() + _VOTE_TIMEOUT_SECONDS
-            _logger.info("waiting for %s to decide version %d", ", ".join(missing_ids), manifest.version)
-        # A member that registers without a vote lacks the round, or never stopped and would know its commit.
-        keys = [REGISTRY_PREFIX + member_id for member_id in missing_ids]
-        if get_time() >= deadline or any(registry.get(key) != initial_registry.get(key) for key in keys):
-            if any(vote.is_store_behind for vote in votes.values()):
+        if has_abstention or get_time() >= deadline:
+            if is_store_behind:
                 raise PoolMismatchError(
                     f"the metadata store is behind the servers' logs: it lacks version={manifest.version}, "
                     f"and the members {missing_ids} did not confirm that round"
                 )
+            _logger.info("version %d is not confirmed by %s", manifest.version, ", ".join(missing_ids))
             return
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
