@@ -60,7 +60,7 @@ def test_single_column_keeps_punctuation(name, header):
         ("a.txt", b"ok\ncaf\xe9\n", "a.txt, line 2: byte 0xe9 is not valid UTF-8"),
         ("a.txt", b"okay\nx\0", "a.txt, line 2: contains a NUL byte"),
         ("a.txt", b"caf\xe9", "--encoding cp1252"),
-        ("a.csv.gz", gzip.compress(b"text\nx\n"), "the file is a gzip archive"),
+        ("a.csv.gz", gzip.compress(b"text\nx\n", mtime=0), "the file is a gzip archive"),
         (
             "a.txt",
             b"site\ttext\nx\ty\n",
