@@ -19,11 +19,10 @@ from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
-import safetensors.torch
-
 from splittune.device import FrontRuntime
 from splittune.emulation.pick_notes import PickNoteGenerator
 from splittune.emulation.workload import sample_steps
+from splittune.model.job_weights import load_base_weights
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer, RoundProgress
@@ -131,7 +130,7 @@ def main() -> None:
     if arguments.midpoint_gradient:
         settings = dataclasses.replace(settings, uses_midpoint_gradient=True)
     payloads = compute_payloads(job, max(arguments.steps))
-    with closing(Engine(settings, safetensors.torch.load_file(job.back_weights_path))) as engine:
+    with closing(Engine(settings, load_base_weights(job))) as engine:
         for step_count in arguments.steps:
             print(json.dumps(measure_rounds(engine, payloads[:step_count], arguments)), flush=True)
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
+from splittune.model.kernels.clipping import SEGMENT_LENGTH
 from splittune.model.kernels.interpreter import RESULT_COUNT
 from splittune.model.kernels.matrices import round_up
 from splittune.model.kernels.task_graph import Int64Array, Tokens
@@ -24,7 +25,7 @@ _SHORT_TOKEN_COUNT = 96
 _MAX_SHORT_MICROBATCH_COUNT = 48
 
 
-def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture) -> Tokens:
+def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture, clip_count: int) -> Tokens:
     """Return the tokens of payloads, which must outlive the result: their activations are not copied."""
     for payload in payloads:
         _check_sizes(payload, architecture)
@@ -40,7 +41,26 @@ def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architectur
     upload_addresses = np.array(addresses, np.int64).reshape(-1, 2).repeat(token_counts, axis=0)
     rows = np.arange(len(labels)) - (token_counts.cumsum() - token_counts).repeat(token_counts)
     upload_addresses += rows[:, None] * (2 * architecture.hidden_size)
-    return Tokens(note_lengths, labels, upload_addresses, np.zeros((len(labels), RESULT_COUNT)))
+    return Tokens(
+        note_lengths,
+        labels,
+        upload_addresses,
+        results=np.zeros((len(labels), RESULT_COUNT)),
+        segment_lengths=_compute_segment_lengths(note_lengths, rows),
+        gradient_sizes=np.zeros((len(labels), clip_count)),
+    )
+
+
+def _compute_segment_lengths(note_lengths: npt.NDArray[np.uint16], rows: Int64Array) -> Int64Array:
+    """Return the length of each token's segment, given each token's row within its step.
+
+    A segment is the notes that start in one block of SEGMENT_LENGTH rows, so it depends on its step alone.
+    """
+    token_starts = note_lengths.cumsum(dtype=np.int64) - note_lengths
+    note_rows = rows[token_starts]
+    is_first_note = (note_rows == 0) | (np.diff(note_rows // SEGMENT_LENGTH, prepend=0) != 0)
+    lengths: Int64Array = np.diff(token_starts[is_first_note], append=len(rows))
+    return lengths.repeat(lengths)
 
 
 def _check_sizes(payload: StepPayload, architecture: Architecture) -> None:
@@ -63,8 +83,13 @@ class Partition(NamedTuple):
     microbatch_starts: Int64Array  # Of the chunks.
 
 
-def partition_notes(note_lengths: npt.NDArray[np.uint16], max_chunk_token_count: int) -> Partition:
-    """Split notes evenly into chunks of microbatches. A chunk exceeds its limit by at most one note."""
+def partition_notes(
+    note_lengths: npt.NDArray[np.uint16], segment_lengths: Int64Array, max_chunk_token_count: int
+) -> Partition:
+    """Split notes evenly into chunks of microbatches, which hold whole segments.
+
+    segment_lengths is by token. A chunk exceeds its limit by at most one segment.
+    """
     token_starts = np.concatenate([[0], note_lengths.cumsum(dtype=np.int64)])
     token_count = int(token_starts[-1])
     chunk_count = math.ceil(token_count / max_chunk_token_count)
@@ -72,8 +97,13 @@ def partition_notes(note_lengths: npt.NDArray[np.uint16], max_chunk_token_count:
     count = max(count, math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT))
     count = round_up(count, _PARALLEL_MICROBATCH_COUNT * chunk_count)
     count = min(count, round_up(math.ceil(token_count / _MIN_MEAN_TOKEN_COUNT), chunk_count))
-    note_centers = token_starts[:-1] + note_lengths / 2
-    boundaries = np.searchsorted(note_centers, np.linspace(0, token_count, count + 1))
+    segment_centers: list[float] = []  # By note.
+    start = stop = 0
+    for token_start in token_starts[:-1].tolist():
+        if token_start == stop:
+            start, stop = stop, stop + int(segment_lengths[stop])
+        segment_centers.append((start + stop) / 2)
+    boundaries = np.searchsorted(segment_centers, np.linspace(0, token_count, count + 1))
     note_starts, microbatch_indexes = np.unique(boundaries, return_inverse=True)  # Drops empty microbatches.
     return Partition(
         token_starts[note_starts], note_starts, np.unique(microbatch_indexes[:: count // chunk_count])

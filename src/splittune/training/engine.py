@@ -1,7 +1,7 @@
 """The back's weights and all computation on them, as blocking calls.
 
-On one CPU type, results are a pure function of the weights, the arguments and the settings other than
-thread_count. A call that writes weights must not overlap with any other call that uses them;
+On one CPU type, results are a pure function of the base and current weights, the arguments and the settings
+other than thread_count. A call that writes weights must not overlap with any other call that uses them;
 `EngineTrainer` enforces that.
 """
 
@@ -22,16 +22,21 @@ from splittune.protocol.messages import StepPayload
 from splittune.protocol.ports import Buffer, NonFiniteStepsError, RoundProgress, StepScore
 from splittune.training.codecs import view_matrices
 from splittune.training.engine_settings import EngineSettings
+from splittune.training.gradient_limits import build_calibration_steps, compute_limits
 from splittune.training.optimizer import TileKind, compute_update
 from splittune.training.scheduler import RoundScheduler
 from splittune.training.tiles import Tile, TiledTensors, build_tiles
 from splittune.training.workers import WorkerPool
 
 _MAX_AGREEMENT_SAMPLE_COUNT = 1024
+_MAX_SCALAR = float(np.finfo(np.float32).max)
 
 
 class Engine:
-    """Holds a copy of the back's weights; `weights` may also contain the front's. Call close() when done."""
+    """Holds a copy of the back's weights. Call close() when done.
+
+    `weights` is the whole base model: its front serves to calibrate the gradient limits.
+    """
 
     def __init__(self, settings: EngineSettings, weights: Weights) -> None:
         self.settings = settings
@@ -51,7 +56,7 @@ class Engine:
             map(self._locate_tile, self.tiles, np.split(self._column_hashes, hash_stops))
         )
         self._update_tiles(dict.fromkeys(range(len(self.tiles)), ABSENT_MATRIX))
-        self._load_kernels()
+        self._calibrate_limits(weights)
 
     @property
     def weights(self) -> Weights:
@@ -162,11 +167,11 @@ class Engine:
         shares = [pairs[index::task_count] for index in range(task_count)]
         self.workers.run_tasks(self._packed_weights.update_blocks, shares)
 
-    def _load_kernels(self) -> None:
-        """Call every kernel once, so that no round waits for the compiler."""
-        upload = bytes(2 * self.settings.architecture.hidden_size)
-        payload = StepPayload(note_lengths=b"\1\0", labels=bytes(4), plus=upload, minus=upload)
-        self._is_finite([payload], threading.Event())
+    def _calibrate_limits(self, weights: Weights) -> None:
+        """Set the gradient limits. This calls every kernel once, so no round waits for the compiler."""
+        payloads = build_calibration_steps(self.settings.architecture, self.settings.cut_layer, weights)
+        tokens = self._scheduler.run_round(payloads, lambda tile_index, gradient: None, threading.Event())
+        self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
         self.reduce_tile(0, [], b"", progress)
 
@@ -177,11 +182,13 @@ class Engine:
         cancellation: threading.Event,
     ) -> list[list[float]]:
         """Return the steps' float32 losses, scalars and linearized scalars, or raise FloatingPointError."""
-        token_results = self._scheduler.run_round(payloads, emit_gradient, cancellation)
+        tokens = self._scheduler.run_round(payloads, emit_gradient, cancellation)
         token_counts = np.array([payload.token_count for payload in payloads])
         with np.errstate(all="ignore"):
-            means = np.add.reduceat(token_results, token_counts.cumsum() - token_counts).T / token_counts
-            linearized_scalars = means[PROJECTION] / (2 * self.settings.epsilon)
+            means = np.add.reduceat(tokens.results, token_counts.cumsum() - token_counts).T / token_counts
+            # The unclipped derivative of a degenerate upload can exceed the range of float32.
+            linearized_scalars = np.nan_to_num(means[PROJECTION] / (2 * self.settings.epsilon))
+            linearized_scalars = linearized_scalars.clip(-_MAX_SCALAR, _MAX_SCALAR)
             scalars = (means[PLUS_LOSS] - means[MINUS_LOSS]) / (2 * self.settings.epsilon)
             if self.settings.uses_midpoint_gradient:
                 scalars = linearized_scalars
@@ -200,14 +207,13 @@ class Engine:
     def _bisect_steps(
         self, payloads: Sequence[StepPayload], indexes: range, cancellation: threading.Event
     ) -> list[int]:
-        """Return the steps that make the result of the steps at indexes non-finite."""
+        """Return the steps among indexes whose results are non-finite even without the other steps."""
         if len(indexes) == 1:
             return list(indexes)
         middle = len(indexes) // 2
-        failed_indexes = [
+        return [
             index
             for half in (indexes[:middle], indexes[middle:])
             if not self._is_finite(payloads[half.start : half.stop], cancellation)
             for index in self._bisect_steps(payloads, half, cancellation)
         ]
-        return failed_indexes or list(indexes)

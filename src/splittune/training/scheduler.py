@@ -13,6 +13,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.model.kernels import task_graph
+from splittune.model.kernels.interpreter import PROJECTION
 from splittune.model.kernels.matrices import FLOAT32_BYTES, Arena, Matrix, ThreadArena, build_table, round_up
 from splittune.model.kernels.packed_weights import PackedWeights
 from splittune.model.kernels.products import BLOCK_HEIGHT
@@ -50,6 +51,11 @@ class RoundScheduler:
         self._saved_activations, self._vector_gradients, self._accumulators = Arena(), Arena(), Arena()
         self._round_lock = threading.Lock()  # A cancelled round may still be using the arenas.
 
+    @property
+    def max_gradient_sizes(self) -> npt.NDArray[np.float64]:
+        """The limits of `kernels.clipping`, in the backward pass's order. Writable between rounds."""
+        return self._trace.code.max_gradient_sizes
+
     def close(self) -> None:
         self._threads.shutdown()
 
@@ -58,12 +64,12 @@ class RoundScheduler:
         payloads: Sequence[StepPayload],
         emit_gradient: Callable[[int, Buffer], None],
         cancellation: threading.Event,
-    ) -> npt.NDArray[np.float64]:
-        """Emit each tile's gradient and return `Tokens.results`, for at least one step.
+    ) -> Tokens:
+        """Emit each tile's gradient and return the tokens with their results, for at least one step.
 
         Raises FloatingPointError or CancelledError.
         """
-        tokens = concatenate_steps(payloads, self._settings.architecture)
+        tokens = concatenate_steps(payloads, self._settings.architecture, len(self.max_gradient_sizes))
         shapes, encoding = [tile.shape for tile in self._tiles], self._settings.gradient_encoding
         gradients = {index: allocate_matrices(shape, 1, encoding) for index, shape in enumerate(shapes)}
         views = build_table([view_matrices(gradients[index], shapes[index], 1)[0] for index in gradients])
@@ -76,7 +82,14 @@ class RoundScheduler:
         with self._round_lock:
             for chunk in self._allocate_chunks(tokens):
                 self._run_chunk(tokens, chunk, views, emit_tile, cancellation)
-        return tokens.results
+        self._restore_projections(tokens)
+        return tokens
+
+    def _restore_projections(self, tokens: Tokens) -> None:
+        """Undo the effect of clipping on the projections, which give scalars in the midpoint mode."""
+        with np.errstate(all="ignore"):
+            gains = np.fmax(tokens.gradient_sizes / self.max_gradient_sizes, 1)
+            tokens.results[:, PROJECTION] *= gains[:, self._trace.is_clip_propagated].prod(axis=1)
 
     def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
         if tile.kind is TileKind.VECTOR:
@@ -88,7 +101,9 @@ class RoundScheduler:
     def _allocate_chunks(self, tokens: Tokens) -> Iterator[Chunk]:
         """Yield the round's chunks. Each reuses the memory of the one before."""
         max_token_count = max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
-        token_starts, note_starts, microbatch_starts = partition_notes(tokens.note_lengths, max_token_count)
+        token_starts, note_starts, microbatch_starts = partition_notes(
+            tokens.note_lengths, tokens.segment_lengths, max_token_count
+        )
         row_capacities = [round_up(count, BLOCK_HEIGHT) for count in np.diff(token_starts).tolist()]
         sizes_bytes = [capacity * self._trace.saved_bytes_per_row for capacity in row_capacities]
         chunks = list(itertools.starmap(range, itertools.pairwise(microbatch_starts.tolist())))

@@ -7,9 +7,9 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from typing import Any, TypeVar
 
-import safetensors.torch
 from torch import Tensor
 
+from splittune.model.job_weights import load_base_weights
 from splittune.model.transformer import Weights
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.messages import StepPayload
@@ -110,4 +110,4 @@ class EngineTrainer:
 def load_engine(job: JobDirectory, thread_count: int) -> Engine:
     """Return an engine that holds the job's base weights."""
     settings = EngineSettings.from_job(job.load_settings(), thread_count)
-    return Engine(settings, safetensors.torch.load_file(job.back_weights_path))
+    return Engine(settings, load_base_weights(job))

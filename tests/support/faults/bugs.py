@@ -16,6 +16,7 @@ from splittune.rounds.transaction import RoundAttempt
 from splittune.server.reads import PoolReader
 from splittune.training.engine import Engine
 from splittune.training.trainer import EngineTrainer
+from tests.support.engines import generate_weights
 from tests.support.faults.control import Injector, wrap_function
 
 _FAULTY_CALL_INDEX = 5
@@ -55,7 +56,8 @@ def tear_pair(injector: Injector) -> None:
     @wrap_function(EngineTrainer, "apply_updates")
     async def apply_updates(original, trainer, updates):
         if not engines:
-            engines.append(Engine(trainer.engine.settings, await trainer.export_weights()))
+            settings = trainer.engine.settings  # The back is replaced below, and losses do not use the front.
+            engines.append(Engine(settings, generate_weights(settings.architecture)))
         for index in range(len(trainer.tile_sizes)):
             engines[0].import_tile(index, await trainer.export_tile(index))
         await original(trainer, updates)

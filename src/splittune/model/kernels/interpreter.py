@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.model.kernels import attention, products, rowwise
+from splittune.model.kernels import attention, clipping, products, rowwise
 from splittune.model.kernels.compilation import compile_inline, compile_kernel
 from splittune.model.kernels.matrices import Matrix, add_rows, clear_matrix, copy_matrix, round_up, slice_rows
 
@@ -38,6 +38,7 @@ class Opcode(IntEnum):
     CORRECT_PLUS_LOSS = auto()  # the head's inputs, their rounded copy, their gradients
     CORRECT_MINUS_LOSS = auto()  # the head's inputs, their rounded copy, their gradients in the plus pass
     PROJECT_DIFFERENCE = auto()  # gradients at the cut
+    CLIP = auto()  # gradients
 
 
 class Region(IntEnum):
@@ -56,6 +57,8 @@ class Code(NamedTuple):
     operands: npt.NDArray[np.void]  # [len(opcodes), MAX_OPERAND_COUNT]
     stage_starts: npt.NDArray[np.int64]  # Indexes into opcodes; the last is len(opcodes).
     first_minus_stage: int
+    clip_indexes: npt.NDArray[np.int64]  # For each instruction, the number of earlier CLIP instructions.
+    max_gradient_sizes: npt.NDArray[np.float64]  # By clip index; infinite until calibrated.
     scratch_bytes_per_row: int
     item_size: int  # Of the operands of the linear layers' products.
     head_size: int
@@ -64,12 +67,14 @@ class Code(NamedTuple):
 
 
 class Microbatch(NamedTuple):
-    """Consecutive notes that one thread computes together."""
+    """Consecutive segments that one thread computes together."""
 
     note_lengths: npt.NDArray[np.uint16]
     labels: npt.NDArray[np.int32]
     upload_addresses: npt.NDArray[np.int64]  # For each token, of its float16 (plus, minus) activations.
     results: npt.NDArray[np.float64]  # [token_count, RESULT_COUNT]
+    segment_lengths: npt.NDArray[np.int64]  # For each token, of its segment.
+    gradient_sizes: npt.NDArray[np.float64]  # [token_count, clip index], before clipping.
     saved_address: int
     vector_gradients: Matrix
 
@@ -124,6 +129,10 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
             rowwise.correct_losses(first, second, third, losses)
         elif opcode == Opcode.PROJECT_DIFFERENCE:
             rowwise.project_difference(first, uploads, results[:, PROJECTION])
+        elif opcode == Opcode.CLIP:
+            clip_index = code.clip_indexes[index]
+            max_size, sizes = code.max_gradient_sizes[clip_index], microbatch.gradient_sizes[:, clip_index]
+            clipping.clip_gradients(first, microbatch.segment_lengths, max_size, sizes)
         else:
             heads, start = attention.Heads(code.head_size, first, second, workspace), 0
             for length in microbatch.note_lengths:

@@ -59,6 +59,8 @@ class Tokens(NamedTuple):
     labels: npt.NDArray[np.int32]
     upload_addresses: Int64Array
     results: npt.NDArray[np.float64]
+    segment_lengths: Int64Array
+    gradient_sizes: npt.NDArray[np.float64]
 
 
 class Chunk(NamedTuple):
@@ -142,6 +144,8 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
         tokens.labels[start:stop],
         tokens.upload_addresses[start:stop],
         tokens.results[start:stop],
+        tokens.segment_lengths[start:stop],
+        tokens.gradient_sizes[start:stop],
         chunk.saved_addresses[index],
         slice_rows(vectors, vectors.row_count - (len(chunk.token_starts) - 1) + index, 1),
     )

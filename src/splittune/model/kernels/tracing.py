@@ -35,11 +35,15 @@ class Trace:
 
     The head's inputs can have a large mean, so rounding them to bfloat16 would dominate a scalar's error.
     Both passes therefore correct their losses for that rounding, to first order (journal/0012).
+
+    The backward pass clips the residual stream's gradient after each norm. It also clips the gradients that
+    leave a softmax, but only for their layer's weights. Losses do not depend on any of that.
     """
 
     def __init__(self, weights: PackedWeights, uses_midpoint_gradient: bool) -> None:
         self.architecture = weights.architecture
         self.gradient_operands: dict[str, GradientOperands] = {}
+        self.is_clip_propagated: list[bool] = []  # By clip index: whether it scales the gradient at the cut.
         self._weights = weights
         self._has_backward = True
         self._stages: list[list[Instruction]] = []
@@ -63,11 +67,15 @@ class Trace:
         instructions = [instruction for stage in self._stages for instruction in stage]
         self.saved_bytes_per_row = bytes_per_row[Region.SAVED]
         self.vector_size = weights.vector_size
+        opcodes = np.array([instruction.opcode for instruction in instructions], np.int64)
+        is_clip = opcodes == Opcode.CLIP
         self.code = Code(
-            opcodes=np.array([instruction.opcode for instruction in instructions], np.int64),
+            opcodes=opcodes,
             operands=np.array([encode_operands(instruction) for instruction in instructions], OPERAND_DTYPE),
             stage_starts=np.cumsum([0, *map(len, self._stages)]),
             first_minus_stage=first_minus_stage,
+            clip_indexes=is_clip.cumsum() - is_clip,
+            max_gradient_sizes=np.full(is_clip.sum(), np.inf),
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
             item_size=weights.item_size,
             head_size=self.architecture.head_size,
@@ -85,14 +93,18 @@ class Trace:
 
         def emit_backward() -> None:
             gradients = self._gradients[outputs]
-            self._emit_bias_gradient(bias_name, gradients)
+            factors = gradients
             if gradients.item_size != weights.item_size:
-                gradients = self._emit_instruction(Opcode.COPY, gradients, self._create_factor(outputs.width))
-            self.gradient_operands[weight_name] = GradientOperands(
-                self._emit_packing(gradients), packed_inputs, len(self._stages) - 1
-            )
+                factors = self._emit_instruction(Opcode.COPY, gradients, self._create_factor(outputs.width))
             matrix = weights.get_matrix(weight_name, is_transposed=False)
-            self._add_gradient(inputs, self._emit_product(gradients, matrix, ABSENT, inputs.width))
+            self._add_gradient(inputs, self._emit_product(factors, matrix, ABSENT, inputs.width))
+            if name.endswith(("head", "attention_input")):
+                assert factors is gradients
+                self._emit_clipping(gradients, is_propagated=False)
+            self._emit_bias_gradient(bias_name, gradients)
+            self.gradient_operands[weight_name] = GradientOperands(
+                self._emit_packing(factors), packed_inputs, len(self._stages) - 1
+            )
 
         self._backward_steps.append(emit_backward)
         return outputs
@@ -112,10 +124,14 @@ class Trace:
             if precedes_head:
                 saved = self._emit_instruction(Opcode.COPY, gradients, self._head_input_gradients)
                 self._emit_instruction(Opcode.CORRECT_PLUS_LOSS, *self._head_inputs, saved)
+                self._emit_clipping(gradients, is_propagated=True)
             weight_gradient = self._weights.get_vector(f"{name}.weight", is_gradient=True)
             self._emit_bias_gradient(f"{name}.bias", gradients)
             self._emit_instruction(Opcode.NORM_BACKWARD, inputs, weight, bias, gradients, weight_gradient)
             self._add_gradient(inputs, gradients)
+            # The gradient of a parallel block's input is complete only after its attention norm.
+            if not (self.architecture.has_parallel_residual and name.endswith("mlp_norm")):
+                self._emit_clipping(self._gradients[inputs], is_propagated=True)
 
         self._backward_steps.append(emit_backward)
         return outputs
@@ -168,6 +184,10 @@ class Trace:
     def _emit_product(self, inputs: Operand, matrix: Operand, bias: Operand, width: int) -> Operand:
         self._stage_weight_count += inputs.width * width
         return self._emit_instruction(Opcode.MULTIPLY, inputs, matrix, bias, ABSENT, Operand(width))
+
+    def _emit_clipping(self, gradients: Operand, *, is_propagated: bool) -> None:
+        self.is_clip_propagated.append(is_propagated)
+        self._emit_instruction(Opcode.CLIP, gradients)
 
     def _emit_packing(self, source: Operand) -> Operand:
         return self._emit_instruction(Opcode.PACK, source, self._create_factor(source.width))
