@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import socket
 
+import pytest
 import uvloop
 from aiohttp import web
 
@@ -84,4 +86,56 @@ def test_idle_connections_at_the_limit_do_not_block_new_ones(tmp_path, monkeypat
             assert await readers[0].read() == b""
 
     monkeypatch.setattr("splittune.server.listener._MAX_CONNECTION_COUNT", 32)
+    uvloop.run(run_test())
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_silent_sockets_neither_evict_clients_nor_start_handshakes(tmp_path, monkeypatch, is_closed):
+    async def start_tls(listener, connection, server, original=HttpsListener._start_tls):
+        handshake_ports.append(listener.port)
+        await original(listener, connection, server)
+
+    async def run_test():
+        async with serve_uploads(tmp_path, UploadReader(10**6, 60)) as start_upload:
+            readers = [await start_upload(device_key, 0) for device_key in range(20)]
+            with contextlib.ExitStack() as stack:
+                for _ in range(300):
+                    silent = stack.enter_context(socket.create_connection(("127.0.0.1", handshake_ports[0])))
+                    if is_closed:
+                        silent.close()
+                    await asyncio.sleep(0)
+                await asyncio.sleep(0.3)
+                readers.append(await start_upload(20, 0))
+                for reader in readers:
+                    assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
+                    assert not reader.at_eof()
+        assert len(handshake_ports) == len(readers)
+
+    handshake_ports = []
+    monkeypatch.setattr(HttpsListener, "_start_tls", start_tls)
+    monkeypatch.setattr("splittune.server.listener._MAX_CONNECTION_COUNT", 64)
+    monkeypatch.setattr("splittune.server.listener._MAX_SILENT_COUNT", 100, raising=False)
+    uvloop.run(run_test())
+
+
+def test_failed_certificate_reload_is_retried(tmp_path, monkeypatch):
+    async def run_test():
+        def reload_peer_certificate():
+            outcomes.append("loaded" if outcomes else "failed")
+            if len(outcomes) == 1:
+                raise OSError("Too many open files")
+
+        secrets, outcomes = create_secrets(tmp_path / "secrets"), []
+        listener = HttpsListener("127.0.0.1:0", secrets)
+        secrets.reissue_server_certificate()
+        task = asyncio.create_task(listener.watch_certificate(reload_peer_certificate))
+        async with asyncio.timeout(20):
+            while len(outcomes) < 2:
+                await asyncio.sleep(0.01)
+        await asyncio.sleep(0.1)
+        task.cancel()
+        await listener.close()
+        assert outcomes == ["failed", "loaded"]
+
+    monkeypatch.setattr("splittune.server.listener._CERTIFICATE_POLL_SECONDS", 0.01)
     uvloop.run(run_test())

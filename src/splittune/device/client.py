@@ -42,7 +42,8 @@ _MAX_BACKOFF_SECONDS = 5.0
 _RETRY_AFTER_JITTER = 0.25
 _TIMEOUT_RESPONSE_TIME_RATIO = 3
 _RESPONSE_TIME_DECAY = 0.8
-_MAX_REQUEST_TIMEOUT_SECONDS = 600.0
+_MAX_ADAPTIVE_TIMEOUT_SECONDS = 600.0
+_MAX_TIMEOUT_SECONDS = 86_400.0  # A socket needs a finite timeout.
 
 _Reply = TypeVar("_Reply")
 _REPLY_DECODER = msgspec.msgpack.Decoder(
@@ -87,6 +88,7 @@ class DeviceClient:
         self.server_list_hash = 0  # Of the latest grant.
         self._recorder = recorder
         self._min_timeout_seconds = options.min_request_timeout_seconds
+        self._ack_timeout_seconds = 0.0  # Of the latest grant.
         self._response_seconds: dict[str, float] = {}  # Longest recent wait, by request name.
         self._backoff_seconds = _MIN_BACKOFF_SECONDS
         self._untrusted_urls: set[str] = set()
@@ -113,6 +115,7 @@ class DeviceClient:
         reply = cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
         if isinstance(reply, Grant):
             self.server_list_hash = reply.server_list_hash
+            self._ack_timeout_seconds = reply.ack_timeout_seconds
         return reply
 
     def submit_step(self, encoded_request: bytes) -> Ack:
@@ -137,12 +140,14 @@ class DeviceClient:
     ) -> Response:
         self.request_name, self.request_url, self.sent_time = name, self.connection.url, time.time()
         start_time = time.monotonic()
+        adaptive_seconds = _TIMEOUT_RESPONSE_TIME_RATIO * self._response_seconds.get(name, 0)
+        timeout_seconds = max(
+            self._min_timeout_seconds,
+            self._ack_timeout_seconds if name == "submit" else 0,
+            min(adaptive_seconds, _MAX_ADAPTIVE_TIMEOUT_SECONDS),
+        )
         timeout_seconds = min(
-            max(
-                self._min_timeout_seconds, _TIMEOUT_RESPONSE_TIME_RATIO * self._response_seconds.get(name, 0)
-            ),
-            max(self.max_timeout_seconds, _MIN_BACKOFF_SECONDS),
-            _MAX_REQUEST_TIMEOUT_SECONDS,
+            timeout_seconds, max(self.max_timeout_seconds, _MIN_BACKOFF_SECONDS), _MAX_TIMEOUT_SECONDS
         )
         method = "GET" if body is None else "POST"
         try:
@@ -157,7 +162,7 @@ class DeviceClient:
                     raise
             self.raise_with_backoff(str(error))
         finally:
-            # A timeout counts as a response time, so the timeout grows until it covers a large model's round.
+            # A timeout counts as a response time, so the timeout grows until it covers an overlong round.
             # It shrinks slowly, because a refusal or the retry of a committed step is answered at once.
             decayed_seconds = _RESPONSE_TIME_DECAY * self._response_seconds.get(name, 0)
             self._response_seconds[name] = max(time.monotonic() - start_time, decayed_seconds)

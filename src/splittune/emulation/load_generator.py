@@ -83,10 +83,10 @@ class _LightDevice:
         self._request_fields: dict[str, Any] = {}  # Describes the latest request in its event.
         self._recorder = EventRecorder(credential.id, options)
         self._recorder.record_event(events.StartEvent, 0, job_id=manifest.job_id, site=credential.site)
+        self._min_timeout_seconds = options.min_request_timeout_seconds
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, socket_factory=create_socket),
             headers={"Authorization": credential.authorization, "Content-Type": messages.CONTENT_TYPE},
-            timeout=aiohttp.ClientTimeout(total=options.min_request_timeout_seconds),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
 
@@ -148,15 +148,16 @@ class _LightDevice:
                 token_count=payload.token_count,
                 sent_bytes=len(body),
             )
-            reply = await self._send_request("submit", body)
+            reply = await self._send_request("submit", body, grant.ack_timeout_seconds)
         return reply
 
-    async def _send_request(self, name: str, body: bytes) -> object:
+    async def _send_request(self, name: str, body: bytes, timeout_seconds: float = 0) -> object:
         """Return the reply, or None after failing over. After a failure, waits until a retry is allowed."""
         fields = {"request": name, "url": self._url, "due_time": self._due_time, "sent_time": time.time()}
         self._request_fields = fields
+        timeout = aiohttp.ClientTimeout(total=max(timeout_seconds, self._min_timeout_seconds))
         try:
-            async with self._session.post(f"{self._url}/v1/{name}", data=body) as response:
+            async with self._session.post(f"{self._url}/v1/{name}", data=body, timeout=timeout) as response:
                 reply = _REPLY_DECODER.decode(await response.read())
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             self._record_event(events.TimeoutEvent, message=str(error) or type(error).__name__, **fields)

@@ -70,6 +70,7 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     version: int
     upload_url: str | None  # None selects the server that answered.
     server_list_hash: int = 0  # Opaque; changes with `JobDescription.server_urls`.
+    ack_timeout_seconds: float = 0.0  # The shortest timeout of `submit` that suits the pool's rounds.
 
 
 class Ack(msgspec.Struct, frozen=True, kw_only=True, tag="ack"):

@@ -37,6 +37,7 @@ from splittune.server.validation import PayloadValidator
 
 _MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
 _POLL_SECONDS = 0.05
+_ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 _RETRY_SECONDS = {
     RefusalCause.STALE: 0.1,
     RefusalCause.UNAVAILABLE: 0.3,
@@ -92,6 +93,7 @@ class StepService:
             version=ticket.version,
             upload_url=upload_url,
             server_list_hash=self._server_list_hash,
+            ack_timeout_seconds=_ACK_TIMEOUT_ROUNDS * self._settings.pool.target_round_seconds,
         )
 
     async def submit_step(self, session: DeviceSession, request: SubmitRequest) -> Ack | QueuedStep:
