@@ -6,7 +6,7 @@ adaptive timeout of journal 0037 never took effect. No test had a first request 
 
 Restoring the timeout is one line, and leaves two faults. A device starts at 5 s and triples the timeout at each expiry,
 so with 56 s rounds it can upload its first step four times. And `pin` writes, hashes and copies 4.8 GB within a default
-of 15 s, as an operator's command waits for a whole round within it. The figures here are computed, not measured.
+of 15 s, as an operator's command waits for a whole round within it. These figures are computed, not measured.
 
 | Option | For | Against |
 |---|---|---|
@@ -22,6 +22,9 @@ of the back, so a stuck server still causes a failover.
 The first plan used them between servers too. But aiohttp's client cancels its read timeout on any response without a
 body (`ResponseHandler.data_received`, 3.14), so a peer that froze after one would block `pin` for ever. A peer that
 copies a checkpoint therefore sends newlines in a chunked body, and only the body's end confirms the copy.
+
+With default timeouts, `pin` put a checkpoint padded to 4.8 GB on three local servers in 59 s (one run on a busy
+machine, without the files' fsync, and with the progress limit raised to suit the padded size).
 
 **Proxies.** `http.client` tunnels only inside its own `connect`, which cannot set `TCP_MAXSEG`, so `protocol/proxy.py`
 sends the `CONNECT`. Loopback addresses never use the proxy; otherwise `demo` and `up` would fail on every machine that
