@@ -56,3 +56,13 @@ def test_invalid_csv_enrolls_no_device(run_enroll, tmp_path, capsys, rows, cause
     assert code != 0
     assert device_sites == {}
     assert cause in capsys.readouterr().err
+
+
+def test_csv_with_named_columns_and_encoding(run_enroll, tmp_path, capsys):
+    path = tmp_path / "devices.csv"
+    path.write_bytes("Serial;Depot\nhh-1;Malmö\nSerial;Depot\nhh-2;Leeds\n".encode("cp1252"))
+    arguments = [f"--csv={path}", "--encoding=cp1252", "--device-column=Serial"]
+
+    assert run_enroll(*arguments, "--site-column=misspelled")[1] == {}
+    assert "site_column='misspelled' is not among the columns" in capsys.readouterr().err
+    assert run_enroll(*arguments, "--site-column=Depot") == (0, {"hh-1": "Malmö", "hh-2": "Leeds"})

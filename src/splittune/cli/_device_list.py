@@ -1,9 +1,10 @@
-"""Reads a CSV file with a `device_id` column and an optional `site` column."""
+"""Reads a CSV file with a column of device ids and an optional column of sites."""
 
 import re
 from pathlib import Path
 
-from splittune.notes.tables import read_csv_rows
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.notes.tables import CsvParser
 from splittune.notes.text_files import build_line_error
 from splittune.protocol.errors import InvalidInputError
 from splittune.security.secrets import parse_name
@@ -12,15 +13,15 @@ from splittune.security.secrets import parse_name
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
 
 
-def read_device_ids(path: Path) -> list[str]:
+def read_device_ids(path: Path, list_format: NotesFormat) -> list[str]:
     """Return the distinct device ids in path. Raises InvalidInputError with the file, line and cause."""
-    return list(dict.fromkeys(device_id for _, device_id, _ in _read_devices(path)))
+    return list(dict.fromkeys(device_id for _, device_id, _ in _read_devices(path, list_format)))
 
 
-def read_device_sites(path: Path, default_site: str = "") -> dict[str, str]:
+def read_device_sites(path: Path, list_format: NotesFormat, default_site: str = "") -> dict[str, str]:
     """Return the site of each device id in path. Raises InvalidInputError with the file, line and cause."""
     device_sites: dict[str, str] = {}
-    for line_number, device_id, row_site in _read_devices(path):
+    for line_number, device_id, row_site in _read_devices(path, list_format):
         site = _parse_name("site", row_site, path, line_number) if row_site else default_site
         if row_site is not None and not site:
             cause = f"{device_id=} has an empty site; fill it in, remove the row or pass --site"
@@ -31,15 +32,19 @@ def read_device_sites(path: Path, default_site: str = "") -> dict[str, str]:
     return device_sites
 
 
-def _read_devices(path: Path) -> list[tuple[int, str, str | None]]:
+def _read_devices(path: Path, list_format: NotesFormat) -> list[tuple[int, str, str | None]]:
     """Return each row's line number, device id and site; the site is None if the column is absent."""
     devices = []
-    for line_number, row in read_csv_rows(path, "device_id"):
-        device_id = _parse_name("device_id", row["device_id"], path, line_number)
+    _, device_column, site_column = list_format.get_columns()
+    parser = CsvParser(path, device_column, [site_column], "; pass --device-column to name the ids' column")
+    for line_number, row in parser.read_rows(list_format.encoding):
+        if site_column not in row and site_column != DEFAULT_NOTES_FORMAT.site_column:
+            raise build_line_error(path, line_number, f"{site_column=} is not among the columns {list(row)}")
+        device_id = _parse_name("device_id", row[device_column], path, line_number)
         if _ROUNDED_NUMBER.fullmatch(device_id):
             cause = f"{device_id=} is a number that a spreadsheet rounded; format the column as text"
             raise build_line_error(path, line_number, cause)
-        devices.append((line_number, device_id, row.get("site")))
+        devices.append((line_number, device_id, row.get(site_column)))
     if not devices:
         raise InvalidInputError(f"{path} lists no device")
     return devices

@@ -1,32 +1,36 @@
-"""Arguments that describe the notes files of a command."""
+"""Arguments that describe a command's notes files or device list."""
 
 import argparse
 from typing import get_args
 
+import msgspec
+
 from splittune.notes.formats import DEFAULT_NOTES_FORMAT, FileFormat, NotesFormat
-
-
-def add_encoding_argument(parser: argparse._ActionsContainer) -> None:
-    parser.add_argument(
-        "--encoding",
-        default=DEFAULT_NOTES_FORMAT.encoding,
-        help="encoding of files without a byte-order mark, such as cp1252",
-    )
 
 
 def add_notes_arguments(
     parser: argparse.ArgumentParser, *, uses_devices: bool = False, uses_sites: bool = False
 ) -> None:
-    group, defaults = parser.add_argument_group("notes files"), DEFAULT_NOTES_FORMAT
+    group = parser.add_argument_group("notes files")
     add = group.add_argument
     add("--notes-format", choices=get_args(FileFormat), help="(default: by the file's extension)")
-    add_encoding_argument(group)
-    parser.set_defaults(device_column=defaults.device_column, site_column=defaults.site_column)
-    add("--text-column", default=defaults.text_column, metavar="NAME", help="column or field of the notes")
+    add("--text-column", metavar="NAME", help="column or field of the notes")
+    _add_table_arguments(group, uses_devices=uses_devices, uses_sites=uses_sites)
+
+
+def add_device_list_arguments(parser: argparse.ArgumentParser, *, uses_sites: bool) -> None:
+    _add_table_arguments(parser.add_argument_group("--csv file"), uses_devices=True, uses_sites=uses_sites)
+
+
+def _add_table_arguments(group: argparse._ArgumentGroup, *, uses_devices: bool, uses_sites: bool) -> None:
+    add = group.add_argument
     if uses_devices:
         add("--device-column", metavar="NAME", help="column or field of the device ids")
     if uses_sites:
         add("--site-column", metavar="NAME", help="column or field of the sites")
+    add("--encoding", help="encoding of files without a byte-order mark, such as cp1252")
+    defaults = msgspec.structs.asdict(DEFAULT_NOTES_FORMAT)
+    group.set_defaults(notes_format=defaults.pop("file_format"), **defaults)
 
 
 def format_notes_arguments(notes_format: NotesFormat) -> list[str]:

@@ -5,6 +5,7 @@ import json
 from collections import Counter
 from pathlib import Path
 
+from splittune.cli._notes_arguments import add_device_list_arguments, get_notes_format
 from splittune.protocol.names import normalize_name
 
 
@@ -22,6 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--output-directory", type=Path, required=True, help="receives one DEVICE_ID.json per device"
     )
     parser.add_argument("--json", action="store_true", help="print the summary and all paths as JSON")
+    add_device_list_arguments(parser, uses_sites=True)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -32,7 +34,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
     if arguments.csv:
-        device_sites = read_device_sites(arguments.csv, arguments.site or "")
+        device_sites = read_device_sites(arguments.csv, get_notes_format(arguments), arguments.site or "")
     else:
         device_sites = dict.fromkeys(arguments.device_id, arguments.site or "")
     paths = enroll_devices(secrets, device_sites, arguments.output_directory)

@@ -7,6 +7,7 @@ import tomllib
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count
 from splittune.protocol.errors import InvalidInputError
 
@@ -65,6 +66,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="read the revocations and site limits from this server, not as of the job's last export",
     )
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
+    add_notes_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -73,7 +75,9 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     if arguments.text and arguments.vocabulary_size is None:
         raise InvalidInputError("--text has no effect without --vocabulary-size")
-    texts = [note.text for path in arguments.text or () for note in read_notes(path)]
+    texts = [
+        note.text for path in arguments.text or () for note in read_notes(path, get_notes_format(arguments))
+    ]
     overrides = _collect_overrides(arguments)
     access_rules = _download_access_rules(arguments) if arguments.previous_url else None
 

@@ -3,6 +3,7 @@
 import argparse
 from pathlib import Path
 
+from splittune.cli._notes_arguments import add_device_list_arguments, get_notes_format
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.protocol.control import SetRevoked
 from splittune.protocol.errors import InvalidInputError
@@ -15,13 +16,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--device-id", action="append", default=[], help="a device to revoke; repeatable")
     parser.add_argument("--csv", type=Path, metavar="FILE", help="a device list with a device_id column")
     parser.add_argument("--restore", action="store_true", help="make the devices' credentials valid again")
+    add_device_list_arguments(parser, uses_sites=False)
     add_operator_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.cli._device_list import read_device_ids
 
-    listed_ids = read_device_ids(arguments.csv) if arguments.csv else []
+    listed_ids = read_device_ids(arguments.csv, get_notes_format(arguments)) if arguments.csv else []
     named_ids = list(dict.fromkeys(map(normalize_name, arguments.device_id)))
     device_ids = list(dict.fromkeys([*named_ids, *listed_ids]))
     if not device_ids:

@@ -38,20 +38,11 @@ def split_field_names(line: str, delimiter: str) -> list[str]:
     return names
 
 
-def read_csv_rows(
-    path: Path, required_column: str, optional_columns: Sequence[str] = (), encoding: str = "utf-8"
-) -> list[CsvRow]:
-    reader = TextReader(path, encoding)
-    with open_input_file(path) as file:
-        lines = reader.split_lines(reader.read_chunks(file, is_complete=True), is_complete=True)
-        return list(CsvParser(path, required_column, optional_columns).parse_rows(lines, is_complete=True))
-
-
 class CsvParser:
     """The header is the first row that names required_column. Only narrower title rows may precede it."""
 
     def __init__(
-        self, path: Path, required_column: str, optional_columns: Sequence[str] = (), header_hint: str = ""
+        self, path: Path, required_column: str, optional_columns: Sequence[str], header_hint: str
     ) -> None:
         self._path = path
         self._required_column = required_column
@@ -61,6 +52,13 @@ class CsvParser:
         self._names: list[str] = []
         self._delimiter = ""
         self._row_lines: list[Line] = []  # Of the row that is being parsed.
+
+    def read_rows(self, encoding: str) -> Iterator[CsvRow]:
+        """Yield the nonempty rows of the whole file."""
+        reader = TextReader(self._path, encoding)
+        with open_input_file(self._path) as file:
+            lines = reader.split_lines(reader.read_chunks(file, is_complete=True), is_complete=True)
+            yield from self.parse_rows(lines, is_complete=True)
 
     def parse_rows(self, lines: Iterator[Line], *, is_complete: bool) -> Iterator[CsvRow]:
         """Yield nonempty rows. Unless is_complete, a row with an open quote continues in the next call."""
