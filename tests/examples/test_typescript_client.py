@@ -110,7 +110,7 @@ def test_first_step_scores_like_the_python_client(tmp_path):
     job = copy_tiny_job(tmp_path / "job", pool={"precision": "float32"}, device={"max_passes_per_note": 1})
     records = []
     for run_device in (run_client, lambda *arguments: run_json_command("device", *arguments)):
-        with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
+        with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1, is_temporary=True) as pool:
             pool.start_servers()
             data_argument = f"--data-directory={pool.directory / 'device'}"
             run_device(*enroll_device(pool), f"--notes={notes_path}", data_argument, "--steps=1")

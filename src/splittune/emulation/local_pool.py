@@ -96,8 +96,8 @@ class LocalPool:
     ) -> None:
         """thread_count defaults to an equal share of the cores, and ports to unused ones.
 
-        is_temporary is for a benchmark that discards the pool and its devices: it does not count as the
-        job's pool.
+        is_temporary is for a test or benchmark that discards the pool and its devices: it does not count
+        as the job's pool.
         """
         self.job = job
         self.directory = directory
@@ -109,8 +109,7 @@ class LocalPool:
         self._etcd_endpoints = etcd_endpoints
         self._first_port = first_port
         self._is_temporary = is_temporary
-        self._is_store_initialized = False
-        self._metadata_path = directory / "metadata.sqlite"
+        self._initialized_directory: Path | None = None
         directory.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as self._resources:
             self._group = self._resources.enter_context(ProcessGroup())
@@ -121,6 +120,10 @@ class LocalPool:
     @property
     def urls(self) -> list[str]:
         return [server.url for server in self.servers]
+
+    @property
+    def _metadata_path(self) -> Path:
+        return self.directory / "metadata.sqlite"
 
     def create_client(self) -> OperatorClient:
         return OperatorClient(self.urls, self.operator_credential)
@@ -161,9 +164,9 @@ class LocalPool:
         """Start or restart one server without waiting for it."""
         server = self.servers[index]
         assert server.process is None or server.process.poll() is not None, f"{server.member_id} is running"
-        if not self._is_store_initialized:
+        if self._initialized_directory != self.directory:
             asyncio.run(self._initialize_store(server))
-            self._is_store_initialized = True
+            self._initialized_directory = self.directory
         command = [
             *server.launcher,
             "serve",
