@@ -11,7 +11,7 @@ snapshots, backups and deep verification all see it. Until that round commits, n
 | Option | Verdict |
 |---|---|
 | Reset at once | Three restarting servers would cost their state, although they return in about 10 s. |
-| Wait for minutes, or for an operator | Meanwhile the tile's weights exist only in memory, so a power loss would lose acked steps. |
+| Wait for minutes, or for an operator | No device trains meanwhile, for the sake of replaceable data. |
 | Keep every tile's state on every member | Multiplies the traffic of each round, to protect replaceable data. |
 | Record the reset only in the manifest | The log is truncated, and deep verification needs every reset since step 1. |
 
@@ -20,6 +20,11 @@ restarts with the state: with the pool's update count, the first step would be (
 its proper size. The effect of a reset on accuracy was not measured.
 
 A backup waits only one lag timeout, because it changes nothing in the pool and is most urgent in this state.
+
+**Spilled tiles.** The first design left the weights in memory until the next commit. A pool of five that loses three
+members cannot commit until a server is added (journal/0112), so restarting the survivors would have lost acked steps.
+Each member therefore writes every tile without a reachable copy to its own disk, until the next commit. These files
+hold no optimizer state and are not counted as copies, and `recover-metadata` does not read them.
 
 **Copy count.** A holder counts if its process wrote the round, or if it found the snapshot and every later manifest on
 its disk. The count is the minimum over tiles. Blob checksums are verified only when a blob is read.

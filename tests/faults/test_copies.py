@@ -54,7 +54,12 @@ def test_all_disks_of_a_tile_are_lost(create_deployment, tmp_path) -> None:
     backup = create_backup(deployment.job, pool.urls[3:], pool.operator_credential, tmp_path / "backup")
     assert backup.step_count == deployment.read_record().step_count
 
-    for index in range(3):
+    # The survivors also lose their memory before the pool has enough members for a commit.
+    deployment.wait_until(lambda: "wrote them from memory" in pool.servers[3].log_path.read_text(), "a spill")
+    deployment.kill_servers([3, 4])
+    for index in (3, 4):
+        deployment.drop_unsynced_writes(index)
+    for index in range(5):
         pool.start_server(index)
     with deployment.create_client([3]) as client:
         deployment.wait_until(lambda: all(s.figures for s in client.get_status().servers), "five servers")

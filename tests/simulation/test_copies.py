@@ -140,3 +140,20 @@ def test_copy_count_includes_restarted_holders_only_if_their_disks_have_the_roun
         await asyncio.sleep(5)
         assert get_copy_counts(simulation) == {1}
         simulation.start_server("s2")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_survivors_lose_power_before_the_pool_has_enough_members(seed):
+    simulation = Simulation(seed, server_count=5)
+
+    async def lose_disks_then_power():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        for name in ("s0", "s1", "s2"):
+            simulation.replace_disk(name)
+        await asyncio.sleep(2)
+        restart_pool(simulation)
+        await simulation.check_promises(expects_reset=True)
+
+    simulation.run(lose_disks_then_power)
+    assert not [name for disk in simulation.disks.values() for name in disk.files if name.startswith("spill")]

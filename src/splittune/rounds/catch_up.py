@@ -73,8 +73,16 @@ class StateTransfer:
                 delta = None
                 if not context.replica.has_part(part, target_version):
                     delta = await self._committed_log.read_delta(context.view.record, part, held_version)
+                    delta = delta or await self._read_spilled_tile(part, held_version)
                 delta = delta or await context.replica.read_delta(part, held_version)
                 return None if delta is None else msgspec.msgpack.encode(delta)
+
+    async def _read_spilled_tile(self, part: int, held_version: int | None) -> PartDelta | None:
+        record = self._context.view.record
+        if part == LEDGER_PART or (held_version is not None and held_version >= record.version):
+            return None
+        weights = await self._context.spilled_tiles.read_tile(record.version, record.manifest_hash, part)
+        return None if weights is None else PartDelta(record.version, memoryview(weights), [])
 
     async def _fetch_all(
         self, record: PoolRecord, parts: list[int], fetch: Callable[[int, list[str]], Awaitable[bool]]

@@ -10,6 +10,7 @@ from splittune.rounds.pool_view import PoolView
 from splittune.rounds.replica import Replica
 from splittune.rounds.waiting import ChangeSignal
 from splittune.storage.round_log import RoundLog
+from splittune.storage.spilled_tiles import SpilledTiles
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -23,4 +24,5 @@ class MemberContext:
     peers: Peers
     replica: Replica
     log: RoundLog
+    spilled_tiles: SpilledTiles
     history: StepHistory

@@ -14,8 +14,10 @@ from splittune.rounds.records import PoolRecord
 _logger = logging.getLogger(__name__)
 
 
-def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_sizes: Sequence[int]) -> int:
-    """Return the minimum, over tiles, of the holders in heartbeats that have the tile on disk."""
+def count_tile_copies(
+    record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_sizes: Sequence[int]
+) -> list[int]:
+    """Return, for each tile, the number of its holders in heartbeats that have it on disk."""
     # These processes synced the round, which their last heartbeat may not say yet.
     writers = set(record.members) if record.commit_epoch == record.epoch else set()
     has_copy_by_rank = [
@@ -24,9 +26,9 @@ def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_s
         for holder in record.holders
     ]
     if all(has_copy_by_rank):
-        return min(COPY_COUNT, len(record.holders))
+        return [min(COPY_COUNT, len(record.holders))] * len(tile_sizes)
     placement = place_tiles(tile_sizes, [holder.zone for holder in record.holders])
-    return min(sum(has_copy_by_rank[rank] for rank in ranks) for ranks in placement)
+    return [sum(has_copy_by_rank[rank] for rank in ranks) for ranks in placement]
 
 
 async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSize:

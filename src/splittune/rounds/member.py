@@ -14,7 +14,7 @@ from splittune.rounds.activity import ActivityMonitor
 from splittune.rounds.catch_up import StateTransfer
 from splittune.rounds.committed_log import CommittedLog
 from splittune.rounds.context import MemberContext
-from splittune.rounds.copies import count_copies, shrink_pool
+from splittune.rounds.copies import count_tile_copies, shrink_pool
 from splittune.rounds.epoch import RETRY_INTERVAL_SECONDS, EpochRunner
 from splittune.rounds.history import StepHistory
 from splittune.rounds.interface import (
@@ -32,6 +32,7 @@ from splittune.rounds.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.rounds.records import PoolRecord
 from splittune.rounds.replica import Replica
 from splittune.rounds.roll_forward import roll_record_forward
+from splittune.rounds.spill import spill_tiles_forever
 from splittune.rounds.startup import check_member_id_unused, open_pool
 from splittune.rounds.state_export import ExportedState, StateHeader
 from splittune.rounds.supervisor import Supervisor
@@ -39,6 +40,7 @@ from splittune.rounds.transaction import RoundAbortedError, StateDigestError
 from splittune.rounds.waiting import ChangeSignal, cancel_tasks, get_time, run_all, run_until_first
 from splittune.storage.history_files import HistoryFiles
 from splittune.storage.round_log import RoundLog
+from splittune.storage.spilled_tiles import SpilledTiles
 
 _logger = logging.getLogger(__name__)
 
@@ -76,6 +78,7 @@ class Member:
             peers=peers,
             replica=Replica(trainer, self.ledger, signal),
             log=RoundLog(disk),
+            spilled_tiles=SpilledTiles(disk),
             history=self.history,
         )
         self._metadata = metadata
@@ -118,8 +121,6 @@ class Member:
             state = MemberState.SERVING
         else:
             state = MemberState.REGROUPING
-        heartbeats = context.peers.get_heartbeats()
-        heartbeats[context.info.member_id] = self._supervisor.build_heartbeat()
         return MemberStatus(
             member_id=context.info.member_id,
             pool_id=record.pool_id,
@@ -130,7 +131,7 @@ class Member:
             snapshot_version=record.snapshot_version,
             members=list(record.members),
             registered_members=context.view.get_registered_members(),
-            copy_count=count_copies(record, heartbeats, context.replica.trainer.tile_sizes),
+            copy_count=min(self._count_tile_copies()),
             has_full_history=self._supervisor.is_caught_up and self.history.is_complete,
             aborted_round_count=self._runner.aborted_round_count,
         )
@@ -228,6 +229,7 @@ class Member:
             self.history.repair_forever(),
             self._flush_history_forever(),
             self._truncate_log_forever(),
+            spill_tiles_forever(self._context, self._count_tile_copies),
             self._follow_pool(),
         )
 
@@ -326,6 +328,12 @@ class Member:
                 truncated_at = (record.epoch, record.snapshot_version)
                 await self._committed_log.delete_obsolete_entries(record)
             await self._wait_for_record_change(record, None)
+
+    def _count_tile_copies(self) -> list[int]:
+        context = self._context
+        own_heartbeat = self._supervisor.build_heartbeat()
+        heartbeats = context.peers.get_heartbeats() | {context.info.member_id: own_heartbeat}
+        return count_tile_copies(context.view.record, heartbeats, context.replica.trainer.tile_sizes)
 
     def _is_holder(self) -> bool:
         holders = self._context.view.record.holders
