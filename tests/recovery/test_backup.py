@@ -28,7 +28,7 @@ def run_restore(deployment, backup_directory, *arguments):
 
 
 def destroy_pool(deployment):
-    deployment.kill_servers(range(len(deployment.pool.servers)))
+    deployment.kill_servers(index for index, server in enumerate(deployment.pool.servers) if server.process)
     deployment.etcd.kill_all_members()
     for owner in (*deployment.pool.servers, *deployment.etcd.members):
         shutil.rmtree(owner.data_directory)

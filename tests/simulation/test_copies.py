@@ -157,3 +157,15 @@ def test_survivors_lose_power_before_the_pool_has_enough_members(seed):
 
     simulation.run(lose_disks_then_power)
     assert not [name for disk in simulation.disks.values() for name in disk.files if name.startswith("spill")]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_planned_stop_spills_no_tile(seed, caplog):
+    simulation = Simulation(seed, server_count=4)
+
+    @run_after_warm_up(simulation)
+    async def stop_member():
+        simulation.processes["s0"].member.leave()
+        await simulation.wait_until(lambda: not simulation.processes["s0"].is_alive)
+
+    assert "from memory" not in caplog.text

@@ -20,9 +20,10 @@ def count_tile_copies(
     """Return, for each tile, the number of its holders in heartbeats that have it on disk."""
     # These processes synced the round, which their last heartbeat may not say yet.
     writers = set(record.members) if record.commit_epoch == record.epoch else set()
+    # A later logged_epoch means that record is outdated, and that a commit has restored the copies.
     has_copy_by_rank = [
         (heartbeat := heartbeats.get(holder.member_id)) is not None
-        and (heartbeat.logged_epoch == record.commit_epoch or heartbeat.info in writers)
+        and (heartbeat.logged_epoch >= record.commit_epoch or heartbeat.info in writers)
         for holder in record.holders
     ]
     if all(has_copy_by_rank):

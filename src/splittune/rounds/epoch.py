@@ -30,7 +30,7 @@ class EpochRunner:
     def __init__(self, context: MemberContext, transfer: StateTransfer) -> None:
         self.aborted_round_count = 0
         self.is_between_rounds = True
-        self.logged_epoch: int | None = None  # See `Heartbeat.logged_epoch`.
+        self.logged_epoch = 0  # See `Heartbeat.logged_epoch`.
         self._context = context
         self._transfer = transfer
         self._is_suspended = False

@@ -20,7 +20,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     busy_seconds: float = 0.0  # Age of the oldest running disk, model or commit operation.
     waiting_seconds: float | None = None  # Time without progress in the open round; None between rounds.
     missing_data: str = ""  # Describes committed data that the sender needs and cannot reach.
-    logged_epoch: int | None = None  # The last epoch whose committed rounds are on the sender's disk.
+    logged_epoch: int = 0  # The last epoch, from 1, whose committed rounds are on the sender's disk.
     load_report: bytes = b""
 
 

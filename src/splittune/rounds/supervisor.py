@@ -125,7 +125,7 @@ class Supervisor:
             busy_seconds=context.activity.busy_seconds,
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,
             missing_data=self._transfer.missing_data,
-            logged_epoch=None if self.disk_error else self._runner.logged_epoch,
+            logged_epoch=0 if self.disk_error else self._runner.logged_epoch,
             load_report=context.step_source.get_load_report(),
         )
 
