@@ -1,6 +1,7 @@
 """`splittune export` and a successor job, with real server processes and a real device."""
 
 import json
+from urllib.parse import urlsplit
 
 import pytest
 import safetensors.torch
@@ -98,7 +99,7 @@ def test_invalid_export_names_the_cause_and_writes_nothing(tmp_path, pool, capsy
 
 
 def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
-    tmp_path, pool, client, device, capsys
+    tmp_path, pool, client, device, capsys, request
 ):
     previous_job, job = pool.job, JobDirectory(tmp_path / "successor")
     assert device.train(3) == 3
@@ -112,8 +113,10 @@ def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
     command = ["prepare", f"--model={tmp_path / 'model'}", f"--job-directory={job.path}"]
     assert main([*command, f"--previous-job-directory={previous_job.path}"]) == 0
     pool.stop_server(0)
-    pool.job, pool.directory, pool.servers[0].data_directory = job, tmp_path, tmp_path / "successor-data"
-    pool.start_servers()
+    port = urlsplit(pool.urls[0]).port
+    successor = LocalPool(job, tmp_path / "successor-pool", server_count=1, thread_count=1, first_port=port)
+    request.addfinalizer(successor.close)
+    successor.start_servers()
 
     checkpoint = client.download_checkpoint()
     assert checkpoint.step_count == 0
