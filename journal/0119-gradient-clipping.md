@@ -45,9 +45,10 @@ tokens: at the base weights / after 400 (SmolLM2) or 600 (Pythia) training steps
 | 1.5 (chosen) | 3.8, 4.4 | |
 
 At the base weights, 0.8%, 0% and 0% of honest tokens are in a clipped segment on Pythia (generated notes, Banking77,
-MaintNorm; 128 steps each), and 1.9%, 0% and 3.1% on SmolLM2. After training, no size in a sample of 32 steps
-exceeded half of its limit. The CPU time of a round with and without the clip instructions had median ratios of 0.98
-and 1.03 (15 alternations each, on a busy machine).
+MaintNorm; 128 steps each), and 1.9%, 0% and 3.1% on SmolLM2. The CPU time of a round with and without the clip instructions had median ratios of 0.98
+and 1.03 (15 alternations each, on a busy machine). Whole segments balance threads less well: in three alternations with the
+release on 4 threads, 64 steps took 586, 340 and 340 ms against 683, 333 and 320, and 5 steps took 76, 86 and 87 ms
+against 164, 68 and 75.
 
 **Open.** The limits are fixed while honest gradients shrink with training, which is why the second figures are
 higher. Limits that follow the version would need a calibration round for each change and would also clip a

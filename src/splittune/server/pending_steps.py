@@ -2,28 +2,16 @@
 
 import asyncio
 
-from splittune.protocol.job import JobSettings
-from splittune.protocol.messages import (
-    Ack,
-    RefusalCause,
-    Rejection,
-    RejectionCause,
-)
+from splittune.protocol.messages import Ack, RefusalCause
 from splittune.rounds.member import Member
 from splittune.server.scheduler import StepScheduler
 from splittune.server.sessions import DeviceSession
 from splittune.server.statistics import ServerStatistics
 from splittune.server.step_queue import QueuedStep
 
-# A step with a non-finite gradient makes the whole round wait for its bisection.
-_NON_FINITE_PENALTY_ROUNDS = 10
-
 
 class PendingSteps:
-    def __init__(
-        self, settings: JobSettings, member: Member, scheduler: StepScheduler, statistics: ServerStatistics
-    ) -> None:
-        self._settings = settings
+    def __init__(self, member: Member, scheduler: StepScheduler, statistics: ServerStatistics) -> None:
         self._member = member
         self._scheduler = scheduler
         self._statistics = statistics
@@ -72,6 +60,3 @@ class PendingSteps:
             session.last_ack_time = now
             if session.is_closed_loop:
                 self._scheduler.expect_step()
-        elif isinstance(outcome, Rejection) and outcome.cause is RejectionCause.INVALID_PAYLOAD:
-            penalty_seconds = _NON_FINITE_PENALTY_ROUNDS * self._settings.pool.target_round_seconds
-            session.next_begin_time = session.next_submit_time = now + penalty_seconds

@@ -30,7 +30,6 @@ class DeviceSession:
     granted_sequence: int = 0  # The last sequence that passed admission on this server.
     is_redirected: bool = False  # Whether that grant named another server.
     next_begin_time: float = 0.0  # The end of the last retry-after.
-    next_submit_time: float = 0.0
     last_ack_time: float = 0.0
     is_closed_loop: bool = False  # Whether its last step began right after the preceding ack.
 

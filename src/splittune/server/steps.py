@@ -56,7 +56,7 @@ class StepService:
         statistics: ServerStatistics,
     ) -> None:
         self.validator = PayloadValidator(settings)
-        self.pending = PendingSteps(settings, member, scheduler, statistics)
+        self.pending = PendingSteps(member, scheduler, statistics)
         self._settings = settings
         self._member = member
         self._scheduler = scheduler
@@ -243,8 +243,6 @@ class StepService:
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error
         if self._member.ledger.version - ticket.version > self._settings.pool.get_max_staleness_versions():
             raise self._build_refusal(RefusalCause.STALE)
-        if now < session.next_submit_time:
-            raise build_refusal(RefusalCause.RATE_LIMITED, 2 * (session.next_submit_time - now))
         if self._scheduler.is_draining:
             raise self._build_refusal(RefusalCause.UNAVAILABLE)
         if self._scheduler.admission.is_queue_full:
