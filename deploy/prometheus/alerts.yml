@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: "{{ $labels.server }} is not serving."
 
+      - alert: SplittuneMissingData
+        expr: max by (job, kind) (splittune_warnings{kind=~"missing_history|missing_checkpoint"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No running server holds data that cannot be recomputed ({{ $labels.kind }})."
+
       - alert: SplittuneNoisyScalars
         expr: max by (job) (splittune_warnings{kind="noisy_scalars"}) > 0
         for: 10m

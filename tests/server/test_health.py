@@ -29,11 +29,12 @@ def list_warning_kinds(
         loss_curve=[LossPoint(step_number=1, version=1, loss=loss, scalar_rms=1) for loss in losses],
         heldout_curve=[HeldoutPoint(step_number=1, version=1, loss=loss) for loss in heldout_losses],
     )
-    servers = [SimpleNamespace(state="serving")] * 3
+    servers = [SimpleNamespace(state="serving", figures=None)] * 3
     status = SimpleNamespace(
         state=state,
         health=health,
         servers=servers,
+        pinned_checkpoint=None,
         step_count=1,
         token_budget=1,
         copy_count=copy_count,

@@ -130,6 +130,11 @@ class OperatorClient:
                 break
         return np.concatenate(pages)
 
+    def read_available_steps(self, first_step_number: int, count: int) -> StepRecords:
+        """Return the records of one page, without those that no reachable server holds."""
+        query = urlencode({"first_step_number": first_step_number, "count": count, "skip_missing": "true"})
+        return np.frombuffer(self._send_request("GET", f"/steps?{query}"), STEP_RECORD_DTYPE)
+
     def read_device_acks(self, device_id: str) -> list[Ack]:
         """Return all of a device's acks in ascending sequence."""
         pages: list[HistoryPage] = []

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from splittune.protocol.status import JobState, PoolStatus
+from splittune.protocol.status import JobState, PoolStatus, WarningKind
 from splittune.rounds.interface import MemberState
 from splittune.rounds.placement import COPY_COUNT
 
@@ -18,12 +18,17 @@ def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> li
     ]
     others = [server for server in status.servers if server.member_id not in member_ids and server.figures]
     expected_count = max(1, min(COPY_COUNT, len(others)))
-    history_count = sum(
-        server.figures.has_full_history
-        for server in others
-        if server.figures and server.state == MemberState.SERVING
-    )
-    for name, count in (("last round", status.copy_count), ("step history", history_count)):
+    figures = [server.figures for server in others if server.figures and server.state == MemberState.SERVING]
+    copy_counts = {
+        "last round": status.copy_count,
+        "step history": sum(entry.has_full_history for entry in figures),
+    }
+    if status.pinned_checkpoint:
+        copy_counts["pinned checkpoint"] = sum(entry.has_pinned_checkpoint for entry in figures)
+    for name, count in copy_counts.items():
         if count < expected_count:
             blockers.append(f"the {name} has copy_count={count}; expected {expected_count}")
+    blockers += [
+        warning.message for warning in status.warnings if warning.kind is WarningKind.MISSING_HISTORY
+    ]
     return blockers

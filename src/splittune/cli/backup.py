@@ -29,5 +29,5 @@ def run_command(arguments: argparse.Namespace) -> int:
     )
     if manifest.reset_tiles:
         text += f" No disk had the optimizer state of {len(manifest.reset_tiles)} tiles; a restore resets it."
-    print_result(arguments, manifest, text)
+    print_result(arguments, manifest, text + manifest.describe_missing_data())
     return 0

@@ -41,5 +41,5 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"site limits made after {manifest.created_at:%Y-%m-%d %H:%M} UTC. "
         "No device is served until you run `splittune confirm-access`."
     )
-    print_result(arguments, manifest, text)
+    print_result(arguments, manifest, text + manifest.describe_missing_data())
     return 0

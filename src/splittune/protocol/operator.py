@@ -18,6 +18,8 @@
 A command and a pin carry after_version, which the client reads from `GET /version` before its first attempt.
 They get the rejection `conflict` if another command has since set the same value differently.
 
+`/steps` refuses a range with a record that no reachable server holds; `&skip_missing=true` omits it.
+
 Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
 `GET /readyz` (the member is serving) have no prefix and need no credential.
 

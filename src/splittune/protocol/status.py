@@ -50,6 +50,9 @@ class ServerFigures(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_version: int
     copy_count: int
     has_full_history: bool
+    # Steps that no server it reaches holds. None until this server has durably copied all the others.
+    missing_step_count: int | None = None
+    has_pinned_checkpoint: bool = False  # It has a durable copy of the checkpoint that is pinned.
     aborted_round_count: int
     thread_count: int
     precision: str  # "float32" or "bfloat16"
@@ -117,6 +120,8 @@ class WarningKind(StrEnum):
     ROUND_SIZE_LIMITED = "round_size_limited"
     SERVER_DOWN = "server_down"
     LOW_COPY_COUNT = "low_copy_count"
+    MISSING_HISTORY = "missing_history"
+    MISSING_CHECKPOINT = "missing_checkpoint"
     OPTIMIZER_RESET = "optimizer_reset"
     ACCESS_UNCONFIRMED = "access_unconfirmed"
 

@@ -5,7 +5,7 @@
 | `backup.json`        | `BackupManifest`; written last                              |
 | `job/`               | The job directory, including its secrets                    |
 | `state.bin`          | Weights, optimizer state and ledger (`rounds.state_export`) |
-| `history.bin`        | Steps 1 to step_count, as `STEP_RECORD_DTYPE` rows          |
+| `history.bin`        | The pool's steps to step_count, as `STEP_RECORD_DTYPE` rows |
 | `pinned.safetensors` | The pinned checkpoint, if there is one                      |
 """
 
@@ -26,6 +26,7 @@ from splittune.protocol.durability import hash_file
 from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.job import JobDirectory
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
+from splittune.protocol.status import WarningKind
 from splittune.rounds.state_export import verify_state
 
 MANIFEST_NAME = "backup.json"
@@ -40,9 +41,24 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     version: int
     step_count: int
+    missing_step_ranges: list[tuple[int, int]] = []  # (first, last) steps whose records the pool lacked.
+    is_pinned_checkpoint_missing: bool = False
     created_at: datetime
     sha256_by_path: dict[str, str]
     reset_tiles: list[int] = []  # Tiles whose optimizer state the pool had lost.
+
+    def describe_missing_data(self) -> str:
+        """Return lines to append to a command's output; empty if no history or checkpoint is missing."""
+        text = ""
+        if ranges := self.missing_step_ranges:
+            count = sum(last - first + 1 for first, last in ranges)
+            text += (
+                f"\nThe history lacks {count:,} steps between {ranges[0][0]:,} and {ranges[-1][1]:,}, which "
+                "no running server held. The weights include them."
+            )
+        if self.is_pinned_checkpoint_missing:
+            text += "\nThe backup lacks the pinned checkpoint, which no running server held."
+        return text
 
 
 def create_backup(
@@ -62,15 +78,20 @@ def create_backup(
             download_file(urls, credential, "/state", directory / STATE_NAME, timeout_seconds)
             with (directory / STATE_NAME).open("rb") as file:
                 header = verify_state(file)
-            if pinned := header.pinned_checkpoint:
+            pinned = header.pinned_checkpoint
+            if pinned and _has_warning(client, WarningKind.MISSING_CHECKPOINT):
+                pinned = None
+            if pinned:
                 path = directory / PINNED_NAME
                 download_file(urls, credential, "/checkpoint/pinned", path, timeout_seconds)
-            _download_history(client, header.step_count, directory / HISTORY_NAME)
+            missing_step_ranges = _download_history(client, header.step_count, directory / HISTORY_NAME)
             shutil.copytree(job.path, directory / JOB_NAME)
             manifest = BackupManifest(
                 job_id=header.job_id,
                 version=header.version,
                 step_count=header.step_count,
+                missing_step_ranges=missing_step_ranges,
+                is_pinned_checkpoint_missing=pinned != header.pinned_checkpoint,
                 created_at=created_at,
                 sha256_by_path=_hash_files(directory),
                 reset_tiles=header.reset_tiles,
@@ -101,14 +122,33 @@ def verify_backup(directory: Path) -> BackupManifest:
     return manifest
 
 
-def _download_history(client: OperatorClient, step_count: int, path: Path) -> None:
+def _download_history(client: OperatorClient, step_count: int, path: Path) -> list[tuple[int, int]]:
+    """Write steps 1 to step_count, and return the inclusive ranges that the pool lacks."""
+    missing_ranges: list[tuple[int, int]] = []
+    last_step_number = 0
     with path.open("wb") as file:
         for first_step_number in range(1, step_count + 1, MAX_STEP_RECORDS_PER_REQUEST):
             count = min(MAX_STEP_RECORDS_PER_REQUEST, step_count + 1 - first_step_number)
-            records = client.read_steps(first_step_number, count)
-            if not np.array_equal(records["step_number"], first_step_number + np.arange(count)):
-                raise SplittuneError(f"the pool did not send {count=} steps from {first_step_number=}")
+            records = client.read_available_steps(first_step_number, count)
+            if len(records) < count and not _has_warning(client, WarningKind.MISSING_HISTORY):
+                # One request to a peer may have failed. This call retries, and raises on a gap.
+                records = client.read_steps(first_step_number, count)
+                if len(records) < count:
+                    raise SplittuneError(f"the pool did not send {count=} steps from {first_step_number=}")
             file.write(records.tobytes())
+            numbers = np.append(last_step_number, records["step_number"].astype(np.int64))
+            missing_ranges += [
+                (int(numbers[index]) + 1, int(numbers[index + 1]) - 1)
+                for index in np.flatnonzero(np.diff(numbers) > 1)
+            ]
+            last_step_number = int(numbers[-1])
+    if last_step_number < step_count:
+        missing_ranges.append((last_step_number + 1, step_count))
+    return missing_ranges
+
+
+def _has_warning(client: OperatorClient, kind: WarningKind) -> bool:
+    return any(warning.kind is kind for warning in client.get_status().warnings)
 
 
 def _hash_files(directory: Path) -> dict[str, str]:

@@ -62,8 +62,8 @@ async def restore_backup(
     ):
         await RoundLog(disk).write_pool_id(record.pool_id)
         manifest = await _write_entries(RoundLog(disk), entry, state, member_id)
-        await _write_history(HistoryFiles(disk), backup_directory / HISTORY_NAME, header.step_count)
-        if pinned := header.pinned_checkpoint:
+        await _write_history(HistoryFiles(disk), backup_directory / HISTORY_NAME, backup)
+        if (pinned := header.pinned_checkpoint) and not backup.is_pinned_checkpoint_missing:
             path = directory / CHECKPOINT_DIRECTORY_NAME / f"{pinned.sha256}.safetensors"
             path.parent.mkdir()
             shutil.copyfile(backup_directory / PINNED_NAME, path)
@@ -106,8 +106,9 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, m
     return manifest
 
 
-async def _write_history(files: HistoryFiles, path: Path, step_count: int) -> None:
+async def _write_history(files: HistoryFiles, path: Path, backup: BackupManifest) -> None:
     with path.open("rb") as file:
         while chunk := file.read(SEGMENT_RECORD_COUNT * STEP_RECORD_DTYPE.itemsize):
             await files.write_records(np.frombuffer(chunk, STEP_RECORD_DTYPE))
-    await files.write_complete_count(step_count)
+    prefix_counts = [first - 1 for first, _ in backup.missing_step_ranges]
+    await files.write_complete_count(min(prefix_counts, default=backup.step_count))

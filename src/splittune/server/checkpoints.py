@@ -7,6 +7,7 @@ before the command that pins it commits, and every other member then copies it i
 import asyncio
 import contextlib
 import logging
+import os
 import random
 import time
 import uuid
@@ -41,9 +42,14 @@ class CheckpointStore:
         self._timeout_seconds = timeout_seconds
         self._export_lock = asyncio.Lock()
         self._fetch_lock = asyncio.Lock()
+        self._pending_sha256s: list[str] = []  # Of this server's pins in progress; their files never expire.
         directory.mkdir(exist_ok=True)
         for path in directory.glob(".tmp*"):
             path.unlink()
+        sync_path(directory)
+        sync_path(directory.parent)
+        # Content is synced before its rename, but a file can exist although the sync of that rename failed.
+        self._durable_sha256s = {path.stem for path in directory.glob("*.safetensors")}
 
     def get_path(self, sha256: str) -> Path:
         return self._directory / f"{sha256}.safetensors"
@@ -56,18 +62,33 @@ class CheckpointStore:
 
     async def pin_latest(self, after_version: int) -> None:
         """Pin the current version, unless a command has set or cleared the pin since after_version."""
-        async with self.export_latest() as (path, pool_version):
-            sha256 = await asyncio.to_thread(hash_file, path)
-            await asyncio.to_thread(self._publish_file, path, sha256)
-        await self._replicate_file(sha256)
-        checkpoint = PinnedCheckpoint(pool_version.version, sha256)
-        await self._member.execute_command(SetPinnedCheckpoint(checkpoint, after_version=after_version))
+        with contextlib.ExitStack() as stack:
+            async with self.export_latest() as (path, pool_version):
+                sha256 = await asyncio.to_thread(hash_file, path)
+                self._pending_sha256s.append(sha256)
+                stack.callback(self._pending_sha256s.remove, sha256)
+                async with self._fetch_lock:
+                    await asyncio.to_thread(self._publish_file, path, sha256)
+            peers = await self._replicate_file(sha256, [])
+            # The first copies may have expired while later ones were sent. Confirming a copy renews it.
+            peers = await self._replicate_file(sha256, peers)
+            checkpoint = PinnedCheckpoint(pool_version.version, sha256)
+            await self._member.execute_command(SetPinnedCheckpoint(checkpoint, after_version=after_version))
+            # No timeout bounds a pause before the commit, so success is reported only after this check.
+            await self._replicate_file(sha256, peers)
+
+    def has_pinned_file(self) -> bool:
+        """Return whether a checkpoint is pinned and this server has a durable copy."""
+        pinned = self._member.ledger.control.pinned_checkpoint
+        return pinned is not None and self._has_durable_file(pinned.sha256)
 
     async def fetch_file(self, sha256: str) -> Path:
         """Return the path of a durable local copy, downloading it from another server if necessary."""
         path = self.get_path(sha256)
         async with self._fetch_lock:
             if path.exists():
+                if sha256 not in self._durable_sha256s:
+                    await asyncio.to_thread(self._publish_file, path, sha256)
                 return path
             status = self._member.get_status()
             others = [info for info in status.registered_members if info not in status.members]
@@ -78,12 +99,17 @@ class CheckpointStore:
         raise PoolUnavailableError(f"cannot copy the checkpoint with sha256={sha256} from any server")
 
     async def fetch_verified_file(self, sha256: str) -> Path:
-        """Like fetch_file, but replace a local copy whose content does not match sha256."""
+        """Like fetch_file, but replace a local copy whose content does not match sha256.
+
+        The file's lifetime as an unpinned checkpoint starts again.
+        """
         path = await self.fetch_file(sha256)
         if await asyncio.to_thread(hash_file, path) != sha256:
             _logger.warning("%s is corrupt; replacing it with another server's copy", path)
             path.replace(path.with_suffix(".corrupt"))
-        return await self.fetch_file(sha256)
+        path = await self.fetch_file(sha256)
+        os.utime(path)
+        return path
 
     async def maintain_files(self) -> None:
         """Forever: keep a copy of the pinned checkpoint and delete the others."""
@@ -91,12 +117,10 @@ class CheckpointStore:
             await asyncio.sleep(_POLL_SECONDS)
             if not self._member.is_serving:
                 continue
-            pinned = self._member.ledger.control.pinned_checkpoint
-            expiry_time = time.time() - _UNPINNED_LIFETIME * self._timeout_seconds
             try:
-                if pinned:
+                if pinned := self._member.ledger.control.pinned_checkpoint:
                     await self.fetch_file(pinned.sha256)
-                await asyncio.to_thread(self._delete_unpinned_files, pinned, expiry_time)
+                await self._delete_expired_files()
             except (PoolUnavailableError, OSError) as error:
                 _logger.warning("%s", error)
                 await asyncio.sleep(self._timeout_seconds)
@@ -116,9 +140,11 @@ class CheckpointStore:
         peers = [info for info in members if info.member_id != member_id]
         return random.sample(peers, len(peers))
 
-    async def _replicate_file(self, sha256: str) -> None:
+    async def _replicate_file(self, sha256: str, preferred_peers: Sequence[MemberInfo]) -> list[MemberInfo]:
+        """Return the peers that have confirmed a durable copy."""
         status = self._member.get_status()
-        candidates = self._shuffle_peers(status.members)
+        candidates = sorted(self._shuffle_peers(status.members), key=lambda info: info not in preferred_peers)
+        holders = []
         zones = [info.zone for info in status.members if info.member_id == status.member_id]
         copy_count = min(COPY_COUNT, len(status.members))
         while len(zones) < copy_count:
@@ -130,6 +156,8 @@ class CheckpointStore:
                 path = f"{REPLICA_PATH}/{sha256}"
                 async with self._peers.send_request("PUT", peer, path, self._timeout_seconds):
                     zones.append(peer.zone)
+                    holders.append(peer)
+        return holders
 
     async def _download_file(self, peer: MemberInfo, sha256: str) -> bool:
         request = self._peers.send_request("GET", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds)
@@ -152,10 +180,26 @@ class CheckpointStore:
             await asyncio.to_thread(path.unlink, missing_ok=True)
 
     def _publish_file(self, path: Path, sha256: str) -> None:
+        self._durable_sha256s.discard(sha256)
         commit_file(path, self.get_path(sha256))
         sync_path(self._directory.parent)
+        self._durable_sha256s.add(sha256)
 
-    def _delete_unpinned_files(self, pinned: PinnedCheckpoint | None, expiry_time: float) -> None:
-        for path in self._directory.glob("[!.]*"):
-            if not (pinned and path.stem == pinned.sha256) and path.stat().st_mtime < expiry_time:
-                path.unlink()
+    def _has_durable_file(self, sha256: str) -> bool:
+        return sha256 in self._durable_sha256s and self.get_path(sha256).exists()
+
+    async def _delete_expired_files(self) -> None:
+        async with self._fetch_lock:
+            if self._list_expired_files():
+                await self._member.wait_until_current()  # An outdated ledger could lack the pin.
+                for path in self._list_expired_files()[:1]:  # The list is outdated after an await.
+                    # The rename is immediate, so no request renews the file during a slow unlink.
+                    async with self._create_temporary_path() as temporary_path:
+                        path.replace(temporary_path)
+
+    def _list_expired_files(self) -> list[Path]:
+        pinned = self._member.ledger.control.pinned_checkpoint
+        retained_sha256s = [*self._pending_sha256s, *([pinned.sha256] if pinned else [])]
+        expiry_time = time.time() - _UNPINNED_LIFETIME * self._timeout_seconds
+        paths = (path for path in self._directory.glob("[!.]*") if path.stem not in retained_sha256s)
+        return [path for path in paths if path.stat().st_mtime < expiry_time]

@@ -81,6 +81,24 @@ def find_warnings(
                 f"version={reset.version}, and continue with a fresh one; no acked step is lost"
             )
             yield PoolWarning(WarningKind.OPTIMIZER_RESET, message)
+    yield from _find_missing_data(status)
+
+
+def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
+    figures = [server.figures for server in status.servers if server.figures]
+    missing_counts = [entry.missing_step_count for entry in figures if entry.missing_step_count is not None]
+    if missing_count := min(missing_counts, default=0):
+        message = (
+            f"no running server holds the records of {missing_count} steps, so their devices cannot be "
+            "restored; start a server whose data directory has them"
+        )
+        yield PoolWarning(WarningKind.MISSING_HISTORY, message)
+    if (pinned := status.pinned_checkpoint) and not any(entry.has_pinned_checkpoint for entry in figures):
+        message = (
+            f"no running server holds the pinned checkpoint of version={pinned.version}; start a server "
+            "whose data directory has it, or run `splittune pin` or `splittune pin --clear`"
+        )
+        yield PoolWarning(WarningKind.MISSING_CHECKPOINT, message)
 
 
 def _smooth_losses(losses: Sequence[float]) -> list[float]:

@@ -1,9 +1,10 @@
-"""Delays a planned stop while other servers still copy the step history, which cannot be recomputed."""
+"""Delays a planned stop while other servers still copy the step history or the pinned checkpoint."""
 
 import asyncio
 import logging
 import time
 
+from splittune.protocol.status import ServerFigures
 from splittune.rounds.interface import MemberState
 from splittune.rounds.placement import COPY_COUNT
 from splittune.server.services import Services
@@ -14,27 +15,44 @@ _LOG_INTERVAL_SECONDS = 30.0
 
 
 async def wait_for_history_copies(services: Services) -> None:
-    """Return once 3 other serving members, or all of them, hold the history, or this one cannot help."""
+    """Return once 3 other serving members, or all of them, hold what this one holds, or it cannot help."""
     next_log_time = 0.0
-    while services.member.is_serving and services.member.get_status().has_full_history:
-        has_history_by_id = {
-            server.member_id: server.figures.has_full_history
+    while services.member.is_serving:
+        own_figures = services.status.reporter.build_report().figures
+        if own_figures.missing_step_count is None and not own_figures.has_pinned_checkpoint:
+            break
+        has_copy_by_id = {
+            server.member_id: _has_copies(server.figures, own_figures)
             for server in (await services.status.collect_status()).servers
             if server.figures
             and server.member_id != services.info.member_id
             and server.state in (MemberState.SERVING, MemberState.REGROUPING)
         }
-        if sum(has_history_by_id.values()) >= min(COPY_COUNT, len(has_history_by_id)):
-            if has_history_by_id:
+        if sum(has_copy_by_id.values()) >= min(COPY_COUNT, len(has_copy_by_id)):
+            if has_copy_by_id:
                 return
             break
         if time.monotonic() >= next_log_time:
             next_log_time = time.monotonic() + _LOG_INTERVAL_SECONDS
-            member_ids = ", ".join(key for key, has_history in has_history_by_id.items() if not has_history)
-            _logger.warning("delaying the stop until the step history is copied to %s", member_ids)
+            member_ids = ", ".join(key for key, has_copy in has_copy_by_id.items() if not has_copy)
+            _logger.warning(
+                "delaying the stop until the step history and any pinned checkpoint are copied to %s",
+                member_ids,
+            )
         await asyncio.sleep(_POLL_SECONDS)
     _logger.warning(
         "no other server has confirmed a full copy of the step history; keep this data directory until "
         "`splittune check-removal %s` succeeds",
         services.info.member_id,
     )
+
+
+def _has_copies(figures: ServerFigures, own_figures: ServerFigures) -> bool:
+    """Return whether a peer holds as much of the history and of the pinned checkpoint as this server."""
+    missing_count, own_missing_count = figures.missing_step_count, own_figures.missing_step_count
+    has_history = (
+        figures.has_full_history
+        or own_missing_count is None
+        or (missing_count is not None and missing_count <= own_missing_count)
+    )
+    return has_history and figures.has_pinned_checkpoint >= own_figures.has_pinned_checkpoint

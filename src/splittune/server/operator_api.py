@@ -60,6 +60,7 @@ _CONFLICT_MESSAGE = (
 class _StepsQuery(msgspec.Struct):
     first_step_number: Annotated[int, msgspec.Meta(ge=1, le=_MAX_INTEGER)]
     count: Annotated[int, msgspec.Meta(ge=0, le=MAX_STEP_RECORDS_PER_REQUEST)]
+    skip_missing: bool = False
 
 
 class _PinQuery(msgspec.Struct):
@@ -213,7 +214,9 @@ class OperatorApi:
 
     async def _get_steps(self, request: web.Request) -> web.Response:
         query = _parse_query(request, _StepsQuery)
-        records = await self._services.reader.read_steps(query.first_step_number, query.count)
+        records = await self._services.reader.read_steps(
+            query.first_step_number, query.count, skip_missing=query.skip_missing
+        )
         return web.Response(body=records.tobytes())
 
     async def _get_acks(self, request: web.Request) -> web.Response:

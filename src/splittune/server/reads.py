@@ -45,8 +45,12 @@ class PoolReader:
                     self._copy = BackWeights(self._get_local_version(), await self._trainer.export_weights())
             return self._copy
 
-    async def read_steps(self, first_step_number: int, count: int) -> StepRecords:
+    async def read_steps(
+        self, first_step_number: int, count: int, *, skip_missing: bool = False
+    ) -> StepRecords:
         await self._member.wait_until_current()
+        if skip_missing:
+            return await self._member.history.read_available_steps(first_step_number, count)
         return await self._member.history.read_steps(first_step_number, count)
 
     async def read_device_steps(

@@ -40,6 +40,7 @@ class ServerReporter:
     trainer: EngineTrainer
     network: TcpNetwork
     count_connections: Callable[[], int]
+    has_pinned_checkpoint: Callable[[], bool]
     _agreement_samples: deque[tuple[float, float]] = field(
         default_factory=lambda: deque(maxlen=_MAX_AGREEMENT_SAMPLE_COUNT), init=False
     )
@@ -57,6 +58,8 @@ class ServerReporter:
             snapshot_version=status.snapshot_version,
             copy_count=status.copy_count,
             has_full_history=status.has_full_history,
+            missing_step_count=self.member.history.missing_step_count if self.member.is_serving else None,
+            has_pinned_checkpoint=self.has_pinned_checkpoint(),
             aborted_round_count=status.aborted_round_count,
             thread_count=engine_settings.thread_count,
             precision=str(engine_settings.gemm_dtype).removeprefix("torch."),

@@ -124,6 +124,7 @@ async def open_services(
             trainer=trainer,
             network=network,
             count_connections=listener.count_connections,
+            has_pinned_checkpoint=checkpoints.has_pinned_file,
         )
         heldout_curve = HeldoutCurve(metadata)
         yield Services(
