@@ -10,12 +10,14 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from unittest import mock
 
 from splittune.device import DeviceOptions, FrontRuntime
 from splittune.device.ack_log import AckRecord
 from splittune.device.note_source import NoteSource
 from splittune.device.state import JobState
 from splittune.protocol.errors import InvalidInputError
+from splittune.replay.front import Front
 
 _APPEND_COUNT = 5
 _LONG_LINE_BYTES = 43_000_000
@@ -31,12 +33,15 @@ def open_state(runtime: FrontRuntime, path: Path) -> JobState:
 
 
 def write_history(bundle_directory: Path, path: Path, ack_count: int) -> None:
-    """Log and snapshot ack_count steps of three passes each."""
-    state = open_state(FrontRuntime(bundle_directory), path)
+    """Log and snapshot ack_count steps of three passes each. The weights skip their updates, to save time."""
+    runtime = FrontRuntime(bundle_directory)
+    state = open_state(runtime, path)
     keys = [random.getrandbits(64) for _ in range(3 * ack_count)]
-    state.commit_records(
-        [AckRecord(index + 1, index, 0.5, tuple(keys[index::ack_count])) for index in range(ack_count)]
-    )
+    records = [AckRecord(index + 1, index, 0.5, tuple(keys[index::ack_count])) for index in range(ack_count)]
+    with mock.patch.object(state.front, "apply_steps"):
+        state.commit_records(records)
+    weights_path, scalars = runtime.base_weights_path, [record.scalar for record in records]
+    state.front = Front(runtime.manifest, weights_path, snapshot_path=weights_path, applied_scalars=scalars)
     state.save_snapshot_if_due()
 
 
