@@ -11,8 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
+from splittune.operations.verification.device_evidence import list_event_logs
 from splittune.protocol.events import AckEvent, read_events
-from splittune.verification.device_evidence import list_event_logs
 
 _BASELINE_SECONDS = 10.0
 _THROUGHPUT_WINDOW_SECONDS = 3.0

@@ -13,9 +13,9 @@ from pathlib import Path
 import numpy as np
 
 from splittune.device import Device
-from splittune.emulation.local_pool import SPLITTUNE_COMMAND, LocalPool
-from splittune.emulation.pick_notes import PickNoteGenerator
-from splittune.protocol.job import JobDirectory
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
+from splittune.job.settings import JobDirectory
 
 DEVICE_COUNT = 4
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from splittune.replay.front import replay_front
+from splittune.device.replay.front import replay_front
 
 MONTH_STEP_COUNT = 290_000
 

@@ -23,10 +23,10 @@ from pathlib import Path
 
 import psutil
 
+from splittune.common.secrets import SecretsDirectory
 from splittune.device import Device, DeviceOptions, FrontRuntime, StepStatus
-from splittune.notes.reader import read_notes
-from splittune.protocol.job import JobDirectory
-from splittune.security.secrets import SecretsDirectory
+from splittune.device.notes.reader import read_notes
+from splittune.job.settings import JobDirectory
 
 NOTES_PER_DEVICE = 300
 TIMEOUT_SECONDS = 300

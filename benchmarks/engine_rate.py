@@ -19,17 +19,18 @@ from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
+from splittune.common.buffers import Buffer
 from splittune.device import FrontRuntime
-from splittune.emulation.pick_notes import PickNoteGenerator
-from splittune.emulation.workload import sample_steps
+from splittune.device.replay.front import Front
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.workload import sample_steps
+from splittune.engine.engine import Engine
+from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.interface import RoundProgress
+from splittune.engine.roofline import count_flops_per_token, measure_gemm_rate
+from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
-from splittune.protocol.job import JobDirectory
 from splittune.protocol.messages import StepPayload
-from splittune.protocol.ports import Buffer, RoundProgress
-from splittune.replay.front import Front
-from splittune.training.engine import Engine
-from splittune.training.engine_settings import EngineSettings
-from splittune.training.roofline import count_flops_per_token, measure_gemm_rate
 
 _EVENT_LOOP_PERIOD_SECONDS = 0.001
 

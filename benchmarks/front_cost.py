@@ -18,9 +18,9 @@ def build_forward_only_step(job_directory: Path, token_count: int) -> Callable[[
     import numpy as np
 
     from splittune.device import FrontRuntime
-    from splittune.notes.packer import PackedStep
-    from splittune.protocol.job import JobDirectory
-    from splittune.replay.front import replay_front
+    from splittune.device.notes.packer import PackedStep
+    from splittune.device.replay.front import replay_front
+    from splittune.job.settings import JobDirectory
 
     bundle_directory = JobDirectory(job_directory).bundle_directory
     runtime, front = FrontRuntime(bundle_directory), replay_front(bundle_directory)
@@ -40,9 +40,9 @@ def build_backpropagation_step(job_directory: Path, token_count: int, method: st
     import torch
     from safetensors.torch import load_file
 
+    from splittune.job.bundle import WEIGHTS_FILE_NAME
+    from splittune.job.settings import JobDirectory
     from splittune.model.transformer import TorchOperations, build_positions, run_blocks
-    from splittune.protocol.bundle import WEIGHTS_FILE_NAME
-    from splittune.protocol.job import JobDirectory
 
     job = JobDirectory(job_directory)
     settings = job.load_settings()
@@ -71,8 +71,8 @@ def measure_step_seconds(run_step: Callable[[int], None], step_count: int) -> fl
 def measure_replay_seconds(job_directory: Path, step_count: int) -> float:
     import numpy as np
 
-    from splittune.protocol.job import JobDirectory
-    from splittune.replay.front import replay_front
+    from splittune.device.replay.front import replay_front
+    from splittune.job.settings import JobDirectory
 
     front = replay_front(JobDirectory(job_directory).bundle_directory)
     scalars = np.random.default_rng(0).standard_normal(step_count, np.float32).tolist()

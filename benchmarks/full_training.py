@@ -14,12 +14,12 @@ import torch
 from torch import distributed
 
 from splittune.cli.compare import parse_full_settings
+from splittune.common.machine import count_usable_cores
+from splittune.device.notes.packer import TokenIds
 from splittune.evaluation.corpus import read_corpus
 from splittune.evaluation.full_training import FullTraining
+from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer
-from splittune.notes.packer import TokenIds
-from splittune.protocol.job import JobDirectory
-from splittune.protocol.machine import count_usable_cores
 
 
 class DataParallelTraining(FullTraining):

@@ -11,13 +11,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from splittune.administration.client import OperatorClient
-from splittune.emulation.local_pool import SPLITTUNE_COMMAND, LocalPool
-from splittune.emulation.processes import ProcessGroup
+from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
+from splittune.emulation.pool.processes import ProcessGroup
+from splittune.job.settings import JobDirectory
+from splittune.operations.client import OperatorClient
+from splittune.operations.verification.report import Report
+from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetTokenBudget
-from splittune.protocol.job import JobDirectory
-from splittune.verification.report import Report
-from splittune.verification.verifier import verify_run
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
 

@@ -12,12 +12,12 @@ from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
+from splittune.common.errors import InvalidInputError
 from splittune.device import DeviceOptions, FrontRuntime
 from splittune.device.ack_log import AckRecord
 from splittune.device.note_source import NoteSource
+from splittune.device.replay.front import Front
 from splittune.device.state import JobState
-from splittune.protocol.errors import InvalidInputError
-from splittune.replay.front import Front
 
 _APPEND_COUNT = 5
 _LONG_LINE_BYTES = 43_000_000

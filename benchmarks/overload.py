@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.server_load import Device, DeviceGroup, Target, start_pool
-from splittune.protocol.job import JobDirectory
+from splittune.job.settings import JobDirectory
 
 INTERVAL_SECONDS = 2.6
 # All devices connect within one interval. Storms are measured meanwhile, and other scenarios afterwards.

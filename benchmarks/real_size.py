@@ -20,13 +20,13 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from splittune.administration.client import OperatorClient
-from splittune.emulation.local_pool import SPLITTUNE_COMMAND, LocalPool
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.device.replay.front import replay_front
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
+from splittune.job.settings import JobDirectory
+from splittune.operations.client import OperatorClient
+from splittune.operations.enrollment import enroll_devices
 from splittune.protocol.events import AckEvent, read_events
-from splittune.protocol.job import JobDirectory
-from splittune.replay.front import replay_front
-from splittune.security.enrollment import enroll_devices
 
 DEVICE_ID = "handheld"
 

@@ -8,7 +8,7 @@ from functools import partial
 
 from benchmarks.ack_gaps import measure_recovery
 from benchmarks.loaded_pool import add_load_arguments, start_loaded_pool
-from splittune.emulation.local_pool import LocalPool
+from splittune.emulation.pool.local_pool import LocalPool
 
 _MAX_REPEAT_SECONDS = 300.0
 

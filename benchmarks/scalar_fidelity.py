@@ -18,16 +18,16 @@ import torch
 from torch.nn import functional
 
 from splittune.device import FrontRuntime
-from splittune.emulation.pick_notes import PickNoteGenerator
-from splittune.emulation.workload import sample_steps
+from splittune.device.replay.directions import generate_signs
+from splittune.device.replay.front import Front
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.workload import sample_steps
+from splittune.engine.engine import Engine
+from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.interface import RoundProgress
+from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_model
-from splittune.protocol.job import JobDirectory
-from splittune.protocol.ports import RoundProgress
-from splittune.replay.directions import generate_signs
-from splittune.replay.front import Front
-from splittune.training.engine import Engine
-from splittune.training.engine_settings import EngineSettings
 
 _ROUND_STEP_COUNT = 8
 

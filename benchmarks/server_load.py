@@ -21,18 +21,18 @@ import msgspec
 import numpy as np
 import uvloop
 
-from splittune.administration.client import OperatorClient
+from splittune.common.credentials import create_client_context, read_credential
+from splittune.common.secrets import SecretsDirectory
+from splittune.common.signing import Ticket
 from splittune.device import FrontRuntime
-from splittune.emulation.load_generator import precompute_payloads
-from splittune.emulation.local_pool import LocalPool
-from splittune.emulation.pick_notes import PickNoteGenerator
-from splittune.preparation.settings_files import write_settings
-from splittune.protocol.credentials import create_client_context, read_credential
+from splittune.emulation.fleet.load_generator import precompute_payloads
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.job.settings import JobDirectory, apply_overrides
+from splittune.model.preparation.settings_files import write_settings
+from splittune.operations.client import OperatorClient
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, derive_device_key, extend_chain_hash
-from splittune.protocol.job import JobDirectory, apply_overrides
 from splittune.protocol.messages import Ack, BeginRequest, Grant, Refusal, SubmitRequest
-from splittune.security.secrets import SecretsDirectory
-from splittune.security.signing import Ticket
 from tests.support.raw_devices import Reply
 
 WARM_UP_SECONDS = 8.0

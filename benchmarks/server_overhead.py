@@ -11,7 +11,7 @@ import argparse
 from pathlib import Path
 
 from benchmarks.server_load import Device, DeviceGroup, Target
-from splittune.protocol.job import JobDirectory
+from splittune.job.settings import JobDirectory
 
 CONNECTION_COUNT = 700
 

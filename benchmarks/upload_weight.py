@@ -17,14 +17,15 @@ import msgspec
 import numpy as np
 
 from benchmarks.scalar_fidelity import StepSample
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.common.buffers import Buffer
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.engine.engine import Engine
+from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.interface import NonFiniteStepsError, RoundProgress
+from splittune.job.settings import JobDirectory
+from splittune.job.training_settings import TensorEncoding
 from splittune.model.job_weights import load_base_weights
-from splittune.protocol.job import JobDirectory
 from splittune.protocol.messages import StepPayload
-from splittune.protocol.ports import Buffer, NonFiniteStepsError, RoundProgress
-from splittune.protocol.training_settings import TensorEncoding
-from splittune.training.engine import Engine
-from splittune.training.engine_settings import EngineSettings
 
 _ROUND_STEP_COUNT = 8
 

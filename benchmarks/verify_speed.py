@@ -6,7 +6,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from splittune.emulation.local_pool import SPLITTUNE_COMMAND
+from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
 from tests.support.jobs import copy_tiny_job
 from tests.support.synthetic_runs import generate_run
 

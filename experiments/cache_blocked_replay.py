@@ -7,7 +7,7 @@ import time
 
 import numpy as np
 
-from splittune.replay.updates import add_update, add_updates
+from splittune.device.replay.updates import add_update, add_updates
 
 
 def replay_step_by_step(matrix, coefficients, row_signs, column_signs):

@@ -13,11 +13,11 @@ import torch
 
 from benchmarks.scalar_fidelity import StepSample, train_back
 from splittune.device import FrontRuntime
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.device.replay.front import Front
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.engine.engine_settings import EngineSettings
+from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.job_weights import load_base_weights
-from splittune.protocol.job import JobDirectory, apply_overrides
-from splittune.replay.front import Front
-from splittune.training.engine_settings import EngineSettings
 
 GROUP_STEP_COUNT = 400
 

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from splittune.emulation.pick_notes import PickNoteGenerator
-from splittune.emulation.workload import Schedule, Workload
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.workload import Schedule, Workload
 
 ACK_SECONDS = 1.4
 

@@ -10,9 +10,9 @@ from unittest.mock import patch
 
 import numpy as np
 
-from splittune.server.admission import AdmissionController
-from splittune.server.load import CapacityEstimator
-from splittune.server.routing import Router
+from splittune.server.admission.controller import AdmissionController
+from splittune.server.admission.load import CapacityEstimator
+from splittune.server.admission.routing import Router
 from tests.support.scheduling import SchedulingSimulation
 
 DURATION_SECONDS = 40

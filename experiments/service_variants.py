@@ -17,15 +17,15 @@ from pathlib import Path
 import msgspec
 import torch
 
+from splittune.device.replay.front import replay_front
 from splittune.evaluation import runs
 from splittune.evaluation.corpus import read_corpus, split_validation_notes
 from splittune.evaluation.options import Arm
 from splittune.evaluation.runs import Run, execute_run
 from splittune.evaluation.service_training import ServiceTraining
+from splittune.job.settings import JobDirectory, JobSettings, read_toml
+from splittune.model.preparation.settings_files import write_settings
 from splittune.model.scoring import NoteScorer
-from splittune.preparation.settings_files import write_settings
-from splittune.protocol.job import JobDirectory, JobSettings, read_toml
-from splittune.replay.front import replay_front
 
 OPTIONS = {"arm": "service", "seed": 0, "threads": 1, "budget": 280_000, "devices": 32, "steps": 32}
 OPTIONS |= {"base_interval": 10**9, "base_applied": 1}

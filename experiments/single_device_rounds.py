@@ -6,10 +6,10 @@ Usage: single_device_rounds.py JOB_DIRECTORY LINEAR_ROUND_TOKENS ...
 import sys
 from pathlib import Path
 
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.service_training import ServiceTraining
+from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.scoring import NoteScorer
-from splittune.protocol.job import JobDirectory, apply_overrides
 
 job, generator = JobDirectory(Path(sys.argv[1])), PickNoteGenerator()
 settings = apply_overrides(job.load_settings(), {"training": {"token_budget": 300_000}})

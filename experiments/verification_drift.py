@@ -10,13 +10,13 @@ from pathlib import Path
 import torch
 
 from splittune.device import FrontRuntime
-from splittune.emulation.pick_notes import PickNoteGenerator
-from splittune.notes.packer import NotePacker
-from splittune.protocol.job import JobDirectory
-from splittune.protocol.ports import RoundProgress
-from splittune.replay.front import replay_front
-from splittune.training.trainer import load_engine
-from splittune.verification.deep import Reference
+from splittune.device.notes.packer import NotePacker
+from splittune.device.replay.front import replay_front
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.engine.interface import RoundProgress
+from splittune.engine.trainer import load_engine
+from splittune.job.settings import JobDirectory
+from splittune.operations.verification.deep import Reference
 
 ROUND_COUNT = 150
 ROUND_STEP_COUNT = 30

@@ -4,7 +4,7 @@ import os
 
 import psutil
 
-from splittune.protocol.machine import count_usable_cores
+from splittune.common.machine import count_usable_cores
 
 _WORKER_MEMORY_BYTES = 3 << 30  # A worker and the server processes that its test starts.
 _MAX_WORKER_COUNT = 12

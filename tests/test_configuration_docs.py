@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from splittune.protocol.job import JobSettings, TunableSettings
+from splittune.job.settings import JobSettings, TunableSettings
 
 PAGE_PATH = Path(__file__).parents[1] / "docs" / "configuration.md"
 SECTION_TYPES = {

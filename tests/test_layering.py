@@ -12,16 +12,22 @@ SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
 
 # A package may import only itself and the packages of earlier layers.
 LAYERS = (
+    {"common"},
     {"protocol"},
-    {"metadata", "notes", "replay", "security", "storage"},
-    {"device", "model", "rounds", "transport"},
-    {"preparation", "training"},
-    {"administration", "evaluation", "server"},
-    {"recovery", "verification"},
+    {"job"},
+    {"device"},
+    {"model"},
+    {"engine"},
+    {"replication"},
+    {"server"},
+    {"operations"},
+    {"evaluation"},
     {"emulation"},
     {"cli"},
 )
-BASE_INSTALL_PACKAGES = {"device", "notes", "protocol", "replay"}
+BASE_INSTALL_PACKAGES = {"common", "protocol", "job", "device"}
+# The only modules of those packages that need the server extra. No other module there imports them.
+SERVER_EXTRA_MODULES = {"splittune.common.certificates", "splittune.common.secrets"}
 
 
 def read_imports() -> dict[str, set[str]]:
@@ -81,7 +87,8 @@ def test_device_packages_import_only_base_dependencies() -> None:
         f"{module} imports {name}"
         for module, names in read_imports().items()
         for name in names
-        if get_package(module) in BASE_INSTALL_PACKAGES and get_package(name) not in allowed_packages
+        if get_package(module) in BASE_INSTALL_PACKAGES and module not in SERVER_EXTRA_MODULES
+        if get_package(name) not in allowed_packages or name in SERVER_EXTRA_MODULES
     ]
 
     assert violations == []

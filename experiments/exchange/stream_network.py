@@ -7,8 +7,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from splittune.protocol.ports import Buffer
-from splittune.transport.network import parse_address
+from splittune.common.buffers import Buffer
+from splittune.replication.transport.network import parse_address
 
 _PREFIX = struct.Struct("<II")
 

@@ -29,9 +29,10 @@ import torch.distributed as dist
 import uvloop
 from stream_network import StreamNetwork
 
-from splittune.protocol.ports import Buffer, Network
-from splittune.security.secrets import SecretsDirectory
-from splittune.transport.network import TcpNetwork, parse_address
+from splittune.common.buffers import Buffer
+from splittune.common.secrets import SecretsDirectory
+from splittune.replication.ports import Network
+from splittune.replication.transport.network import TcpNetwork, parse_address
 
 TILE_SIZE_BYTES = 512 * 512 * 2
 REFERENCE_TILE_COUNT = 56

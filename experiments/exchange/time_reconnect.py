@@ -14,8 +14,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from splittune.security.secrets import create_secrets
-from splittune.transport.network import TcpNetwork
+from splittune.common.secrets import create_secrets
+from splittune.replication.transport.network import TcpNetwork
 
 # Drops packets on receipt, as a real partition does: the sender gets no error and backs off.
 DROP_RULE = "dev lo parent ffff: u32 match u32 0 0 action mirred egress redirect dev sink"

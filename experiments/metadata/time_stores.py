@@ -12,9 +12,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from splittune.metadata.etcd import EtcdMetadataStore
-from splittune.metadata.sqlite import SqliteMetadataStore
-from splittune.protocol.ports import MetadataStore, MetadataUnavailableError
+from splittune.replication.metadata.etcd import EtcdMetadataStore
+from splittune.replication.metadata.sqlite import SqliteMetadataStore
+from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 from tests.support.etcd import EtcdCluster
 
 

@@ -9,11 +9,11 @@ from pathlib import Path
 import torch
 from torch.nn import functional
 
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.engine.engine_settings import select_gemm_dtype
+from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer, load_tokenizer, predict_segments
-from splittune.protocol.job import JobDirectory
-from splittune.training.engine_settings import select_gemm_dtype
 
 BATCH_COUNT, NOTES_PER_BATCH = 200, 16
 

@@ -15,16 +15,16 @@ import numpy as np
 import torch
 import variants
 
+from splittune.device.notes.packer import NotePacker
+from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.engine.engine import Engine
+from splittune.engine.engine_settings import EngineSettings
+from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer
-from splittune.notes.packer import NotePacker
 from splittune.protocol.identifiers import derive_seed
-from splittune.protocol.job import JobDirectory, apply_overrides
-from splittune.replay.front import Front
-from splittune.training.engine import Engine
-from splittune.training.engine_settings import EngineSettings
 
 EVALUATED_STEP_COUNTS = {2000, 8000, 16000, 32000, 40000}
 NOTES_PER_STEP = 4  # Above the mean, so that no note is used twice.

@@ -8,10 +8,10 @@ import sys
 from contextlib import closing
 from pathlib import Path
 
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.service_training import ServiceTraining
+from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.scoring import NoteScorer
-from splittune.protocol.job import JobDirectory, apply_overrides
 
 DEVICE_COUNT, ABSENT_INDEXES = 32, range(3, 11)
 

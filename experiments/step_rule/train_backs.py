@@ -13,14 +13,14 @@ from pathlib import Path
 import torch
 from safetensors.torch import save_file
 
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.full_training import FullTraining
 from splittune.evaluation.options import FullTrainingSettings
 from splittune.evaluation.service_training import ServiceTraining
+from splittune.job.settings import JobDirectory, apply_overrides
+from splittune.job.training_settings import MatrixOptimizer
+from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.model.scoring import NoteScorer
-from splittune.preparation.prepare import PrepareOptions, prepare_job
-from splittune.protocol.job import JobDirectory, apply_overrides
-from splittune.protocol.training_settings import MatrixOptimizer
 
 TOKENS_PER_NOTE = 10  # Below the mean, so that few notes are used twice.
 

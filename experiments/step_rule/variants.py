@@ -5,10 +5,10 @@ import argparse
 import numpy as np
 
 from splittune.device import runtime
-from splittune.protocol.bundle import BundleManifest
-from splittune.replay import front
-from splittune.replay.directions import generate_signs
-from splittune.replay.step_rule import DECAY_INTERVAL_STEPS, StepRule
+from splittune.device.replay import front
+from splittune.device.replay.directions import generate_signs
+from splittune.device.replay.step_rule import DECAY_INTERVAL_STEPS, StepRule
+from splittune.job.bundle import BundleManifest
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

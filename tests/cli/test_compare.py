@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 import pytest
 
 from splittune.cli.main import main
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from tests.support.jobs import copy_tiny_job
 
 EVALUATE = ["evaluate", "--job-directory", "job", "--heldout", "heldout.jsonl"]

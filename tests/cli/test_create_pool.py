@@ -7,10 +7,10 @@ import subprocess
 
 import pytest
 
-from splittune.emulation.local_pool import LocalPool, ServerFailedError
-from splittune.emulation.processes import PortReservation
-from splittune.metadata.stores import open_metadata_store
-from splittune.rounds.records import POOL_KEY, decode_record
+from splittune.emulation.pool.local_pool import LocalPool, ServerFailedError
+from splittune.emulation.pool.processes import PortReservation
+from splittune.replication.metadata.stores import open_metadata_store
+from splittune.replication.records import POOL_KEY, decode_record
 from tests.support.commands import build_command, run_failing_command, run_json_command
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job

@@ -7,7 +7,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from splittune.emulation.processes import ProcessGroup
+from splittune.emulation.pool.processes import ProcessGroup
 from tests.support.commands import (
     build_command,
     read_ack_rows,

@@ -10,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from splittune.common.credentials import write_credential
+from splittune.common.secrets import SecretsDirectory
 from splittune.device import Device, StepStatus
-from splittune.emulation.local_pool import LocalPool
-from splittune.protocol.credentials import write_credential
-from splittune.replay.front import replay_front
-from splittune.security.secrets import SecretsDirectory
+from splittune.device.replay.front import replay_front
+from splittune.emulation.pool.local_pool import LocalPool
 from tests.support.commands import build_command, read_ack_rows, run_failing_command, run_json_command
 from tests.support.jobs import copy_tiny_job
 

@@ -12,9 +12,9 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from splittune.administration import preflight
 from splittune.cli.main import main
-from splittune.security.secrets import SecretsDirectory
+from splittune.common.secrets import SecretsDirectory
+from splittune.operations import preflight
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
 

@@ -1,8 +1,8 @@
 import pytest
 
 from splittune.cli.main import main
-from splittune.protocol.credentials import read_credential
-from splittune.security.secrets import create_secrets
+from splittune.common.credentials import read_credential
+from splittune.common.secrets import create_secrets
 
 
 @pytest.fixture

@@ -8,17 +8,17 @@ import safetensors.torch
 import torch
 import transformers
 
-from splittune.administration.client import OperatorClient
 from splittune.cli.main import main
 from splittune.device import Device
 from splittune.device.client import RejectedError
-from splittune.emulation.local_pool import LocalPool
+from splittune.device.replay.front import replay_front
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.job.settings import JobDirectory
 from splittune.model.families import convert_to_canonical
 from splittune.model.job_weights import load_base_weights
+from splittune.operations.client import OperatorClient
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.control import SetAccessConfirmed, SetRevoked, SetSiteLimit
-from splittune.protocol.job import JobDirectory
-from splittune.replay.front import replay_front
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import SAMPLE_NOTES
 

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from splittune.emulation.local_pool import LocalPool
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetPaused
-from splittune.verification.verifier import verify_run
 from tests.support.commands import build_command, read_ack_rows, run_json_command
 from tests.support.jobs import copy_tiny_job
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from splittune.cli.main import main
-from splittune.emulation.local_pool import LocalPool
+from splittune.emulation.pool.local_pool import LocalPool
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import build_model, save_model
 

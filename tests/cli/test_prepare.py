@@ -5,7 +5,7 @@ import json
 import pytest
 
 from splittune.cli.main import main
-from splittune.protocol.job import JobDirectory
+from splittune.job.settings import JobDirectory
 from tests.support.models import SAMPLE_NOTES, build_model, save_model
 
 

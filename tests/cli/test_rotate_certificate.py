@@ -1,7 +1,7 @@
 from datetime import UTC, datetime
 
 from splittune.cli.main import main
-from splittune.security.secrets import create_secrets
+from splittune.common.secrets import create_secrets
 
 
 def test_only_the_server_certificate_changes(tmp_path):

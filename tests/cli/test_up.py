@@ -5,9 +5,9 @@ from pathlib import Path
 
 import psutil
 
-from splittune.administration.client import OperatorClient
-from splittune.emulation.processes import PortReservation, ProcessGroup
-from splittune.protocol.credentials import read_credential
+from splittune.common.credentials import read_credential
+from splittune.emulation.pool.processes import PortReservation, ProcessGroup
+from splittune.operations.client import OperatorClient
 from tests.support.commands import build_command, run_failing_command, wait_until_exited
 from tests.support.jobs import copy_tiny_job
 

@@ -11,6 +11,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import msgspec
 import numpy as np
 
+from splittune.common.secrets import SecretsDirectory
+from splittune.device.replay.front import replay_front
+from splittune.job.settings import JobDirectory
 from splittune.protocol import messages
 from splittune.protocol.identifiers import (
     EMPTY_CHAIN_HASH,
@@ -19,10 +22,7 @@ from splittune.protocol.identifiers import (
     hash_payload,
     hash_steps,
 )
-from splittune.protocol.job import JobDirectory
 from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause
-from splittune.replay.front import replay_front
-from splittune.security.secrets import SecretsDirectory
 
 _HISTORY_PAGE_SIZE = 7
 

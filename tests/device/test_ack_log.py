@@ -1,7 +1,7 @@
 import pytest
 
+from splittune.common.errors import InvalidInputError
 from splittune.device.ack_log import AckLog, AckRecord
-from splittune.protocol.errors import InvalidInputError
 
 RECORDS = [AckRecord(index, 2**52 + index, index / 4, (2**63 + index,)) for index in range(1, 5)]
 

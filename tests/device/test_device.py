@@ -9,13 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
+from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.secrets import create_secrets
 from splittune.device import Device, FrontRuntime, RejectedError, StepStatus
+from splittune.device.replay.front import replay_front
 from splittune.protocol.connection import UntrustedServerError
-from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.events import AckEvent, DigestEvent, TimeoutEvent, read_events, read_payload
 from splittune.protocol.messages import RefusalCause, RejectionCause
-from splittune.replay.front import replay_front
-from splittune.security.secrets import create_secrets
 from tests.device.fake_pool import drop_reply, drop_request, refuse_request, reject_request
 from tests.support.jobs import copy_tiny_job
 

@@ -3,9 +3,9 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from splittune.common.errors import InvalidInputError
 from splittune.device import FrontRuntime, NotesFormat, StepStatus, note_source
 from splittune.device.note_source import NoteSource
-from splittune.protocol.errors import InvalidInputError
 
 
 def append_text(path, text):
@@ -107,7 +107,7 @@ def test_append_parses_only_new_rows_and_rewrite_replaces_notes(tmp_path, monkey
     source = NoteSource(path, temporary_directory=tmp_path)
     source.add_texts(["added"])
     parsed_texts = []
-    monkeypatch.setattr("splittune.notes.reader.validate_note_text", parsed_texts.append)
+    monkeypatch.setattr("splittune.device.notes.reader.validate_note_text", parsed_texts.append)
     append_text(path, "\nappended\n")
     assert list_texts(source) == [*texts, "appended", "added"]
     assert parsed_texts == ["appended"]

@@ -7,12 +7,12 @@ import msgspec
 import numpy as np
 import pytest
 
+from splittune.common.errors import SplittuneError
 from splittune.device import Device, RejectedError, StepStatus, download
 from splittune.device.files import DirectoryLockedError
-from splittune.protocol.errors import SplittuneError
+from splittune.device.replay.front import Front
 from splittune.protocol.events import AckEvent, RestoreEvent
 from splittune.protocol.messages import RefusalCause
-from splittune.replay.front import Front
 from tests.device.fake_pool import drop_request, pass_request, refuse_request
 
 
@@ -111,7 +111,7 @@ def test_interrupted_update_is_rebuilt_from_log(pool, open_device, monkeypatch):
     with open_device() as device:
         device.train(2)
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr("splittune.replay.front.add_updates", interrupt_update)
+            patch.setattr("splittune.device.replay.front.add_updates", interrupt_update)
             device.train(100)
         assert device.step_count == len(pool.acks)
         assert device.compute_digest() == pool.compute_expected_digest()

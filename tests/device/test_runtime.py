@@ -3,9 +3,9 @@ from pathlib import Path
 import pytest
 
 from splittune.device import FrontRuntime
-from splittune.notes.packer import NotePacker
+from splittune.device.notes.packer import NotePacker
+from splittune.device.replay.front import replay_front
 from splittune.protocol.identifiers import derive_seed
-from splittune.replay.front import replay_front
 from tests.support.jobs import copy_tiny_job
 
 

@@ -1,8 +1,8 @@
 from splittune.device import DeviceOptions
 from splittune.device.ack_log import AckRecord
+from splittune.device.replay.front import replay_front
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import JobState
-from splittune.replay.front import replay_front
 from tests.support.jobs import copy_tiny_job
 
 

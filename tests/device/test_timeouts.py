@@ -2,8 +2,8 @@ import time
 
 import pytest
 
-from splittune.administration.downloads import download_file
-from splittune.protocol.errors import SplittuneError
+from splittune.common.errors import SplittuneError
+from splittune.operations.downloads import download_file
 
 
 def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(pool, open_device):

@@ -3,12 +3,12 @@ from pathlib import Path
 import pytest
 import torch
 
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.full_training import FullTraining, apply_muon_step
 from splittune.evaluation.options import FullTrainingSettings
+from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer
-from splittune.protocol.training_settings import MatrixOptimizer
 from tests.support.jobs import copy_tiny_job
 
 

@@ -4,12 +4,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.device.replay.front import replay_front
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation import service_training
 from splittune.evaluation.service_training import ServiceTraining
+from splittune.job.settings import JobDirectory
 from splittune.model.scoring import evaluate_job
-from splittune.protocol.job import JobDirectory
-from splittune.replay.front import replay_front
 from tests.support.jobs import copy_tiny_job
 
 DEVICE_TEXTS = [PickNoteGenerator().generate_notes(index, 10) for index in range(6)]

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from splittune.administration.client import OperatorClient
-from splittune.emulation.local_pool import LocalPool
-from splittune.emulation.processes import ProcessGroup
+from splittune.common.credentials import write_credential
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.emulation.pool.processes import ProcessGroup
+from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetPaused, SetRevoked
-from splittune.protocol.credentials import write_credential
 from tests.support.commands import run_json_command
 from tests.support.jobs import copy_tiny_job
 from tests.support.programs import find_program, run_program

@@ -5,9 +5,9 @@ import shutil
 import time
 
 from splittune.cli.main import main
+from splittune.common.secrets import SecretsDirectory
+from splittune.operations.recovery.backup import create_backup
 from splittune.protocol.status import WarningKind
-from splittune.recovery.backup import create_backup
-from splittune.security.secrets import SecretsDirectory
 
 
 def test_large_pool_acks_with_two_copies_only_after_shrink(create_deployment, capsys) -> None:

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from splittune.administration.client import OperatorUnavailableError
-from splittune.storage.round_log import EntryKind, LogEntry
+from splittune.operations.client import OperatorUnavailableError
+from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.support.faults.deployment import Deployment
 
 

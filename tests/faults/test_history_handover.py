@@ -8,8 +8,8 @@ from splittune.cli.main import main
 BLOCKED_SERVER = """
 import os, sys
 from splittune.cli.main import main
-from splittune.rounds.peer_messages import FetchHistory
-from splittune.rounds.peers import Peers
+from splittune.replication.peer_messages import FetchHistory
+from splittune.replication.peers import Peers
 
 async def send_request(self, peer, query, send=Peers.send_request):
     if not (isinstance(query, FetchHistory) and os.path.exists(sys.argv[1])):

@@ -3,9 +3,9 @@
 import pytest
 
 from splittune.cli.main import main
+from splittune.operations.verification.report import Report, Verdict
+from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.events import AckFields
-from splittune.verification.report import Report, Verdict
-from splittune.verification.verifier import verify_run
 from tests.support.faults.deployment import TIMEOUT_SECONDS, Deployment
 
 

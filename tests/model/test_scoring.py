@@ -6,15 +6,15 @@ import transformers
 from safetensors.torch import load_file
 from torch.nn import functional
 
-from splittune.emulation.pick_notes import PickNoteGenerator
+from splittune.common.errors import InvalidInputError
+from splittune.device.replay.front import replay_front
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.full_training import FullTraining
 from splittune.evaluation.models import score_exported_model
 from splittune.evaluation.options import FullTrainingSettings
+from splittune.job.training_settings import MatrixOptimizer
+from splittune.model.preparation.export import write_model
 from splittune.model.scoring import Score, evaluate_job, load_tokenizer
-from splittune.preparation.export import write_model
-from splittune.protocol.errors import InvalidInputError
-from splittune.protocol.training_settings import MatrixOptimizer
-from splittune.replay.front import replay_front
 from tests.support.jobs import copy_tiny_job
 
 

@@ -3,9 +3,9 @@ import socket
 
 import pytest
 
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import create_secrets
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection, normalize_url
-from splittune.protocol.errors import InvalidInputError
-from splittune.security.secrets import create_secrets
 
 
 @pytest.mark.parametrize(

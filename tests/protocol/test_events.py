@@ -1,6 +1,6 @@
 import pytest
 
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.events import EventWriter, StartEvent, read_events
 
 

@@ -1,7 +1,8 @@
 import pytest
 
-from splittune.protocol.optimizer_resets import OptimizerReset, compute_tile_progress
-from splittune.protocol.ports import RoundProgress
+from splittune.engine.interface import RoundProgress
+from splittune.engine.schedule import compute_tile_progress
+from splittune.protocol.optimizer_resets import OptimizerReset
 
 RESETS = [
     OptimizerReset(version=12, update_count=10, tile_indexes=[0, 1]),

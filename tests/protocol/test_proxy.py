@@ -8,10 +8,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from splittune.administration.downloads import download_file
+from splittune.common.errors import InvalidInputError
 from splittune.device import Device
+from splittune.operations.downloads import download_file
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection
-from splittune.protocol.errors import InvalidInputError
 from tests.device.fake_pool import FakePool
 from tests.support.jobs import copy_tiny_job
 

@@ -2,8 +2,8 @@ import itertools
 
 import pytest
 
-from splittune.administration.client import OperatorClient
-from splittune.emulation.local_pool import LocalPool
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.operations.client import OperatorClient
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice
 

@@ -8,11 +8,11 @@ import msgspec
 import pytest
 
 from splittune.cli.main import main
+from splittune.common.credentials import read_credential
 from splittune.protocol.connection import PoolConnection
 from splittune.protocol.control import SetRevoked
-from splittune.protocol.credentials import read_credential
 from splittune.protocol.messages import SubmitRequest
-from tests.server.test_device_api import format_submit_header, open_tls_socket
+from tests.server.api.test_device_api import format_submit_header, open_tls_socket
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
 
 

@@ -5,11 +5,11 @@ import json
 import pytest
 
 from splittune.cli.main import main
+from splittune.common.credentials import read_credential
 from splittune.protocol.connection import PoolConnection
-from splittune.protocol.credentials import read_credential
 from splittune.protocol.operator import OPERATOR_PREFIX
-from splittune.server.backup_api import BackupApi
-from splittune.server.operator_api import OperatorApi
+from splittune.server.api.backup_api import BackupApi
+from splittune.server.api.operator_api import OperatorApi
 from tests.support.raw_devices import TIMEOUT_SECONDS
 
 

@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from splittune.metadata.sqlite import SqliteMetadataStore
-from splittune.protocol.job import apply_overrides
-from splittune.rounds.interface import PoolMismatchError
+from splittune.job.settings import apply_overrides
+from splittune.replication.interface import PoolMismatchError
+from splittune.replication.metadata.sqlite import SqliteMetadataStore
 from splittune.server.shared_settings import check_shared_settings
 from tests.support.jobs import copy_tiny_job
 

@@ -8,7 +8,7 @@ import pytest
 
 from splittune.cli.main import main
 from splittune.device import Device, DeviceOptions
-from splittune.emulation.local_pool import LocalPool
+from splittune.emulation.pool.local_pool import LocalPool
 from splittune.protocol.events import SubmitEvent
 from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
 from tests.support.jobs import copy_tiny_job
@@ -17,8 +17,8 @@ from tests.support.jobs import copy_tiny_job
 SLOW_SERVER_SCRIPT = """
 import contextlib, sys, time
 from splittune.cli.main import main
-from splittune.protocol import durability
-from splittune.protocol.pool_settings import PoolSettings
+from splittune.common import durability
+from splittune.job.pool_settings import PoolSettings
 
 def hash_slowly(path, hash_file=durability.hash_file):
     time.sleep(3 * (path.parent.name == "checkpoints"))
@@ -27,7 +27,7 @@ def hash_slowly(path, hash_file=durability.hash_file):
 durability.hash_file = hash_slowly
 PoolSettings.get_request_timeout_seconds = lambda settings: 5.0
 with contextlib.suppress(ImportError):
-    from splittune.server import progress
+    from splittune.server.api import progress
     progress._MIN_BYTES_PER_SECOND = 1
 sys.exit(main())
 """

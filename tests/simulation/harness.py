@@ -8,10 +8,10 @@ from collections import Counter
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayload
 from splittune.protocol.step_records import build_ack
-from splittune.rounds.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
-from splittune.rounds.member import Member
-from splittune.rounds.records import POOL_KEY, PoolRecord, decode_record, encode_record
-from splittune.storage.round_log import EntryKind, LogEntry
+from splittune.replication.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
+from splittune.replication.member import Member
+from splittune.replication.records import POOL_KEY, PoolRecord, decode_record, encode_record
+from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
 from tests.simulation.ports import (
     NON_FINITE_ACTIVATIONS,

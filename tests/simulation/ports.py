@@ -1,4 +1,4 @@
-"""Simulated implementations of `splittune.protocol.ports`. Each call is a point where a crash can occur."""
+"""Simulated implementations of `replication.ports`. Each call is a point where a crash can occur."""
 
 import asyncio
 import errno
@@ -7,8 +7,9 @@ import zlib
 
 import msgspec
 
-from splittune.protocol.ports import MetadataUnavailableError, NonFiniteStepsError, StepScore
-from splittune.rounds.peer_messages import Envelope, RoundMessage, Topic
+from splittune.engine.interface import NonFiniteStepsError, StepScore
+from splittune.replication.peer_messages import Envelope, RoundMessage, Topic
+from splittune.replication.ports import MetadataUnavailableError
 
 TILE_COUNT = 4
 NON_FINITE_ACTIVATIONS = b"nan"

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.operator import ShrinkRequest
 from tests.simulation.harness import Simulation
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up

@@ -6,9 +6,9 @@ import errno
 import pytest
 
 from splittune.protocol.control import SetPaused
-from splittune.rounds.interface import PoolMismatchError
-from splittune.rounds.records import POOL_KEY, encode_record
-from splittune.storage.blob_file import BlobFile, write_blob_file
+from splittune.replication.interface import PoolMismatchError
+from splittune.replication.records import POOL_KEY, encode_record
+from splittune.replication.storage.blob_file import BlobFile, write_blob_file
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.test_scenarios import run_after_warm_up

@@ -7,15 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.protocol.control import SetPaused, SetRevoked
-from splittune.rounds import membership, transaction
-from splittune.rounds.epoch import EpochRunner
-from splittune.rounds.interface import PoolMismatchError
-from splittune.rounds.ledger import Ledger
-from splittune.rounds.member import Member
-from splittune.rounds.peer_messages import RoundMessage
-from splittune.rounds.peers import Peers
-from splittune.rounds.records import POOL_KEY, PoolRecord, encode_record
-from splittune.storage.round_log import EntryKind
+from splittune.replication import membership, transaction
+from splittune.replication.epoch import EpochRunner
+from splittune.replication.interface import PoolMismatchError
+from splittune.replication.ledger import Ledger
+from splittune.replication.member import Member
+from splittune.replication.peer_messages import RoundMessage
+from splittune.replication.peers import Peers
+from splittune.replication.records import POOL_KEY, PoolRecord, encode_record
+from splittune.replication.storage.round_log import EntryKind
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.schedules import run_schedule

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from splittune.rounds.interface import PoolMismatchError
+from splittune.replication.interface import PoolMismatchError
 from tests.simulation.harness import Simulation
 
 

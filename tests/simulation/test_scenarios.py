@@ -5,9 +5,9 @@ from itertools import product
 
 import pytest
 
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetPaused, SetRevoked, SetTokenBudget
-from splittune.protocol.errors import InvalidInputError
-from splittune.rounds.interface import PoolUnavailableError
+from splittune.replication.interface import PoolUnavailableError
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
 

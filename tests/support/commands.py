@@ -9,7 +9,7 @@ from typing import Any
 
 import psutil
 
-from splittune.emulation.local_pool import SPLITTUNE_COMMAND
+from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
 
 _EXIT_TIMEOUT_SECONDS = 60
 

@@ -9,18 +9,19 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from splittune.model.kernels.compilation import compile_entry_point
-from splittune.model.kernels.encodings import encode_rows
-from splittune.model.kernels.matrices import view_array
+from splittune.common.buffers import Buffer
+from splittune.engine.codecs import allocate_matrices, view_matrices
+from splittune.engine.engine import Engine
+from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.interface import RoundProgress, StepScore
+from splittune.engine.kernels.compilation import compile_entry_point
+from splittune.engine.kernels.encodings import encode_rows
+from splittune.engine.kernels.matrices import view_array
+from splittune.engine.tiles import TiledTensors
+from splittune.job.architecture import ActivationKind, Architecture, NormKind
+from splittune.job.training_settings import TensorEncoding
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_back
-from splittune.protocol.architecture import ActivationKind, Architecture, NormKind
 from splittune.protocol.messages import StepPayload
-from splittune.protocol.ports import Buffer, RoundProgress, StepScore
-from splittune.protocol.training_settings import TensorEncoding
-from splittune.training.codecs import allocate_matrices, view_matrices
-from splittune.training.engine import Engine
-from splittune.training.engine_settings import EngineSettings
-from splittune.training.tiles import TiledTensors
 
 PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)
 
@@ -137,7 +138,7 @@ def compute_reference(
 
 
 def encode_values(matrix: np.ndarray, encoding: TensorEncoding) -> bytes:
-    """Return a float32 matrix in the format of `training.codecs`."""
+    """Return a float32 matrix in the format of `engine.codecs`."""
     buffer = allocate_matrices(matrix.shape, 1, encoding)
     _encode_rows(view_array(matrix), *view_matrices(buffer, matrix.shape, 1))
     return bytes(buffer)

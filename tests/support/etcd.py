@@ -13,8 +13,8 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any, Self
 
-from splittune.metadata.etcd import EtcdSettings
-from splittune.security.secrets import create_secrets
+from splittune.common.secrets import create_secrets
+from splittune.replication.metadata.etcd import EtcdSettings
 
 _READY_TIMEOUT_SECONDS = 120
 

@@ -13,9 +13,9 @@ from pathlib import Path
 from typing import Any
 
 import splittune
-from splittune.preparation.settings_files import write_settings
-from splittune.protocol.job import JobDirectory, apply_overrides
-from splittune.security.secrets import create_secrets
+from splittune.common.secrets import create_secrets
+from splittune.job.settings import JobDirectory, apply_overrides
+from splittune.model.preparation.settings_files import write_settings
 
 _CACHE_DIRECTORY = Path(__file__).parents[2] / ".cache" / "tiny-jobs"
 _SOURCE_PATTERNS = ("protocol/*.py", "preparation/*.py", "model/*.py")
@@ -44,7 +44,7 @@ def _build_cached_job() -> Path:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not job.settings_path.exists():
             # Imported here so that a test that finds the job cached does not load PyTorch.
-            from splittune.preparation.prepare import PrepareOptions, prepare_job
+            from splittune.model.preparation.prepare import PrepareOptions, prepare_job
             from tests.support.models import build_model, save_model
 
             with tempfile.TemporaryDirectory() as model_directory:

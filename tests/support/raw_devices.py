@@ -7,9 +7,10 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from splittune.common.secrets import SecretsDirectory
+from splittune.job.settings import JobDirectory
 from splittune.protocol.connection import PoolConnection, Response
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
-from splittune.protocol.job import JobDirectory
 from splittune.protocol.messages import (
     Ack,
     BeginRequest,
@@ -22,7 +23,6 @@ from splittune.protocol.messages import (
     StepPayload,
     SubmitRequest,
 )
-from splittune.security.secrets import SecretsDirectory
 
 Reply = Ack | Grant | HistoryPage | JobDescription | Prediction | Refusal | Rejection
 TIMEOUT_SECONDS = 120

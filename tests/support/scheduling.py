@@ -11,9 +11,9 @@ import numpy as np
 
 from splittune.protocol.messages import RefusalCause, StepPayload
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
-from splittune.rounds.interface import MemberInfo, RoundReport
-from splittune.server.scheduler import StepScheduler
-from splittune.server.step_queue import QueuedStep, StepTimes
+from splittune.replication.interface import MemberInfo, RoundReport
+from splittune.server.admission.scheduler import StepScheduler
+from splittune.server.admission.step_queue import QueuedStep, StepTimes
 
 MEAN_STEP_TOKENS = 32
 

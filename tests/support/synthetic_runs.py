@@ -7,13 +7,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from splittune.device.replay.front import replay_front
+from splittune.job.settings import JobDirectory
+from splittune.operations.verification.pool_evidence import PoolEvidence, PoolSummary, write_pool_evidence
+from splittune.operations.verification.read_recorder import ReadRecord, append_read, create_read_log
 from splittune.protocol.events import AckEvent, DigestEvent, Event, GrantEvent, StartEvent, SubmitEvent
 from splittune.protocol.identifiers import derive_device_key, derive_seed
-from splittune.protocol.job import JobDirectory
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
-from splittune.replay.front import replay_front
-from splittune.verification.pool_evidence import PoolEvidence, PoolSummary, write_pool_evidence
-from splittune.verification.read_recorder import ReadRecord, append_read, create_read_log
 
 _TOKEN_COUNT = 32
 _REQUEST_FIELDS = {"url": "https://pool.example:8443", "time": 1_800_000_000.123456}

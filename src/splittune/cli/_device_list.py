@@ -3,11 +3,11 @@
 import re
 from pathlib import Path
 
-from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
-from splittune.notes.tables import CsvParser
-from splittune.notes.text_files import build_line_error
-from splittune.protocol.errors import InvalidInputError
-from splittune.security.secrets import parse_name
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import parse_name
+from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.device.notes.tables import CsvParser
+from splittune.device.notes.text_files import build_line_error
 
 # How a spreadsheet saves a long number, such as an IMEI, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)

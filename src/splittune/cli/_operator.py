@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from splittune.cli._values import parse_positive_number
 
 if TYPE_CHECKING:
-    from splittune.administration.client import OperatorClient
+    from splittune.operations.client import OperatorClient
 
 
 def add_operator_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,8 +29,8 @@ def add_operator_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def open_client(arguments: argparse.Namespace) -> "OperatorClient":
-    from splittune.administration.client import OperatorClient
-    from splittune.protocol.credentials import read_credential
+    from splittune.common.credentials import read_credential
+    from splittune.operations.client import OperatorClient
 
     return OperatorClient(arguments.url, read_credential(arguments.credential), arguments.timeout_seconds)
 

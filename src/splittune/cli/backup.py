@@ -15,10 +15,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.protocol.credentials import read_credential
-    from splittune.protocol.job import JobDirectory
-    from splittune.recovery.backup import create_backup
-    from splittune.security.secrets import SecretsDirectory
+    from splittune.common.credentials import read_credential
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.recovery.backup import create_backup
 
     job = JobDirectory(arguments.job_directory)
     credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path

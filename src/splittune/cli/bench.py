@@ -34,10 +34,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.emulation.bench import BenchOptions, run_bench
-    from splittune.emulation.processes import interrupt_on_termination
-    from splittune.preparation.staging import check_directory_is_empty
-    from splittune.protocol.job import read_toml
+    from splittune.common.staging import check_directory_is_empty
+    from splittune.emulation.bench.runner import BenchOptions, run_bench
+    from splittune.emulation.pool.processes import interrupt_on_termination
+    from splittune.job.settings import read_toml
 
     options = BenchOptions(
         server_count=arguments.servers,
@@ -68,7 +68,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _format_figures(figures: Mapping[str, Any]) -> str:
-    from splittune.emulation.fleet_report import format_stage
+    from splittune.emulation.fleet.report import format_stage
 
     sharing = ", on the servers' cores" if figures["load_shares_server_cores"] else ""
     rows = {

@@ -11,7 +11,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.administration.removal import list_removal_blockers
+    from splittune.operations.removal import list_removal_blockers
 
     with open_client(arguments) as client:
         status = client.get_status()

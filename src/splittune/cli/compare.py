@@ -9,11 +9,11 @@ import msgspec
 from splittune.cli._model_choice import add_model_arguments, get_model_choice
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_positive_number
+from splittune.common.machine import count_usable_cores
 from splittune.evaluation.corpus import read_corpus
 from splittune.evaluation.options import Arm, ComparisonOptions, FullTrainingSettings
-from splittune.protocol.job import JobDirectory
-from splittune.protocol.machine import count_usable_cores
-from splittune.protocol.training_settings import MatrixOptimizer
+from splittune.job.settings import JobDirectory
+from splittune.job.training_settings import MatrixOptimizer
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -19,8 +19,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.administration.pool_creation import create_pool
-    from splittune.protocol.job import JobDirectory
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.pool_creation import create_pool
 
     job = JobDirectory(arguments.job_directory)
     marker = asyncio.run(create_pool(job, build_metadata_settings(arguments, job.load_settings().job_id)))

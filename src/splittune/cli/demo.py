@@ -8,9 +8,9 @@ import msgspec
 from splittune.cli._model_choice import add_model_arguments, get_model_choice
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_index
-from splittune.notes.formats import DEFAULT_NOTES_FORMAT
-from splittune.protocol.errors import InvalidInputError
-from splittune.protocol.machine import count_usable_cores
+from splittune.common.errors import InvalidInputError
+from splittune.common.machine import count_usable_cores
+from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT
 
 _FULL_SIZE_CORE_COUNT = 8
 _FULL_DEVICE_COUNT = 32
@@ -51,7 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.emulation.processes import interrupt_on_termination
+    from splittune.emulation.pool.processes import interrupt_on_termination
 
     interrupt_on_termination()
     if (arguments.train is None) != (arguments.heldout is None):

@@ -8,7 +8,7 @@ from pathlib import Path
 from splittune.cli._device_arguments import add_device_arguments
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_index
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -19,9 +19,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.administration import preflight
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.secrets import SecretsDirectory
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.job.settings import JobDirectory
+    from splittune.operations import preflight
 
     job = JobDirectory(arguments.job_directory)
     secrets = SecretsDirectory(job.secrets_directory)

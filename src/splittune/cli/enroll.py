@@ -6,7 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 from splittune.cli._notes_arguments import add_device_list_arguments, get_notes_format
-from splittune.protocol.names import normalize_name
+from splittune.common.names import normalize_name
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,9 +28,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.cli._device_list import read_device_sites
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.enrollment import enroll_devices
-    from splittune.security.secrets import SecretsDirectory
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.enrollment import enroll_devices
 
     secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
     if arguments.csv:

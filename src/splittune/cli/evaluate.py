@@ -24,8 +24,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     from splittune.evaluation.models import score_base_model, score_exported_model
     from splittune.evaluation.scores import compute_site_scores
+    from splittune.job.settings import JobDirectory
     from splittune.model.scoring import Score
-    from splittune.protocol.job import JobDirectory
 
     texts = [note.text for note in notes]
     if arguments.model is None:

@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 from splittune.cli._operator import print_result
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 
 _logger = logging.getLogger(__name__)
 
@@ -25,16 +25,16 @@ def run_command(arguments: argparse.Namespace) -> int:
     from safetensors import safe_open
     from safetensors.torch import load_file
 
-    from splittune.administration.client import OperatorClient
-    from splittune.administration.downloads import download_file
-    from splittune.preparation.export import write_model
-    from splittune.preparation.staging import STAGING_PREFIX, check_directory_is_empty
+    from splittune.common.credentials import read_credential
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.common.staging import STAGING_PREFIX, check_directory_is_empty
+    from splittune.device.replay.front import replay_front
+    from splittune.job.settings import JobDirectory
+    from splittune.model.preparation.export import write_model
+    from splittune.operations.client import OperatorClient
+    from splittune.operations.downloads import download_file
     from splittune.protocol.access import write_access_rules
-    from splittune.protocol.credentials import read_credential
-    from splittune.protocol.job import JobDirectory
     from splittune.protocol.operator import decode_checkpoint_metadata
-    from splittune.replay.front import replay_front
-    from splittune.security.secrets import SecretsDirectory
 
     job = JobDirectory(arguments.job_directory)
     settings = job.load_settings()

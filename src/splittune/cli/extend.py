@@ -4,8 +4,8 @@ import argparse
 
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.cli._values import parse_count
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetTokenBudget
-from splittune.protocol.errors import InvalidInputError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

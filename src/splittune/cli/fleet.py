@@ -7,9 +7,9 @@ from pathlib import Path
 
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_duration, parse_index, parse_positive_number
-from splittune.emulation.pick_notes import DEFAULT_SITE_COUNT
-from splittune.emulation.workload import LATENCY_TARGET_SECONDS, REFERENCE_INTERVAL_SECONDS, Workload
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
+from splittune.emulation.fleet.pick_notes import DEFAULT_SITE_COUNT
+from splittune.emulation.fleet.workload import LATENCY_TARGET_SECONDS, REFERENCE_INTERVAL_SECONDS, Workload
 
 _CHECKPOINT_READ_INTERVAL_SECONDS = 120.0
 
@@ -64,17 +64,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
 
-    from splittune.administration.client import OperatorClient
-    from splittune.emulation.fleet import run_fleet
-    from splittune.emulation.fleet_report import format_summary, summarize_reports
-    from splittune.emulation.fleet_settings import FleetSettings
-    from splittune.emulation.processes import interrupt_on_termination
-    from splittune.emulation.progress import ProgressPrinter
+    from splittune.common.credentials import read_credential
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.emulation.fleet.progress import ProgressPrinter
+    from splittune.emulation.fleet.report import format_summary, summarize_reports
+    from splittune.emulation.fleet.runner import run_fleet
+    from splittune.emulation.fleet.settings import FleetSettings
+    from splittune.emulation.pool.processes import interrupt_on_termination
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.client import OperatorClient
+    from splittune.operations.verification.read_recorder import ReadRecorder
     from splittune.protocol.connection import normalize_url
-    from splittune.protocol.credentials import read_credential
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.secrets import SecretsDirectory
-    from splittune.verification.read_recorder import ReadRecorder
 
     job = JobDirectory(arguments.job_directory)
     job_id = job.load_settings().job_id

@@ -4,8 +4,8 @@ import argparse
 from pathlib import Path
 
 from splittune.cli._values import parse_count
-from splittune.emulation.pick_notes import DEFAULT_NOTE_COUNT, DEFAULT_SITE_COUNT, PickNoteGenerator
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
+from splittune.emulation.fleet.pick_notes import DEFAULT_NOTE_COUNT, DEFAULT_SITE_COUNT, PickNoteGenerator
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -6,7 +6,7 @@ import contextlib
 from pathlib import Path
 
 from splittune.cli._server_arguments import add_member_arguments
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,10 +18,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
 
-    from splittune.protocol.job import JobDirectory
-    from splittune.recovery.log_report import build_log_report
-    from splittune.storage.disk import DirectoryDisk
-    from splittune.training.tiles import build_tiles
+    from splittune.engine.tiles import build_tiles
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.recovery.log_report import build_log_report
+    from splittune.replication.storage.disk import DirectoryDisk
 
     settings = JobDirectory(arguments.job_directory).load_settings()
     if not arguments.data_directory.is_dir():

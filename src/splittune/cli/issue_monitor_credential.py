@@ -9,8 +9,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.secrets import SecretsDirectory
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.job.settings import JobDirectory
 
     secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
     secrets.write_monitor_credential()

@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING
 
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.cli._values import parse_positive_number
+from splittune.common.errors import InvalidInputError
+from splittune.common.names import normalize_name
 from splittune.protocol.control import SetSiteLimit
-from splittune.protocol.errors import InvalidInputError
-from splittune.protocol.names import normalize_name
 
 if TYPE_CHECKING:
-    from splittune.administration.client import OperatorClient
+    from splittune.operations.client import OperatorClient
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -39,8 +39,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _check_site_is_known(client: "OperatorClient", arguments: argparse.Namespace) -> None:
     """Raise InvalidInputError unless the site has contacted a server or is enrolled beside the credential."""
-    from splittune.security.enrollment import read_enrolled_sites
-    from splittune.security.secrets import SecretsDirectory
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.operations.enrollment import read_enrolled_sites
 
     sites = set(read_enrolled_sites(SecretsDirectory(arguments.credential.parent)))
     if arguments.site not in sites:

@@ -18,7 +18,7 @@ from pathlib import Path
 from types import FrameType
 from typing import Any, NoReturn
 
-from splittune.protocol.errors import SplittuneError
+from splittune.common.errors import SplittuneError
 
 # Commands that remove their partial output when they are interrupted.
 _STAGING_COMMANDS = ("backup", "export", "prepare", "restore")

@@ -13,7 +13,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.emulation.fleet_report import format_summary, read_shard_report, summarize_reports
+    from splittune.emulation.fleet.report import format_summary, read_shard_report, summarize_reports
 
     reports = [read_shard_report(path) for path in arguments.reports]
     summary = summarize_reports(reports, has_timeline=True)

@@ -9,11 +9,11 @@ from typing import TYPE_CHECKING, Any
 
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from splittune.job.settings import JobDirectory
     from splittune.protocol.access import AccessRules
-    from splittune.protocol.job import JobDirectory
 
 _SIZE_UNITS = {"mb": 10**6, "gb": 10**9, "mib": 2**20, "gib": 2**30}
 
@@ -70,8 +70,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.notes.reader import read_notes
-    from splittune.protocol.job import JobDirectory
+    from splittune.device.notes.reader import read_notes
+    from splittune.job.settings import JobDirectory
 
     if arguments.text and arguments.vocabulary_size is None:
         raise InvalidInputError("--text has no effect without --vocabulary-size")
@@ -81,7 +81,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     overrides = _collect_overrides(arguments)
     access_rules = _download_access_rules(arguments) if arguments.previous_url else None
 
-    from splittune.preparation.prepare import PrepareOptions, prepare_job
+    from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 
     options = PrepareOptions(
         model=arguments.model,
@@ -98,10 +98,10 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _download_access_rules(arguments: argparse.Namespace) -> "AccessRules":
-    from splittune.administration.client import OperatorClient
-    from splittune.protocol.credentials import read_credential
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.secrets import SecretsDirectory
+    from splittune.common.credentials import read_credential
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.client import OperatorClient
 
     if arguments.previous_job_directory is None:
         raise InvalidInputError("--previous-url has no effect without --previous-job-directory")
@@ -128,7 +128,7 @@ def _parse_assignment(text: str) -> tuple[str, str, object]:
 
 
 def _collect_overrides(arguments: argparse.Namespace) -> dict[str, Any]:
-    from splittune.protocol.job import read_toml
+    from splittune.job.settings import read_toml
 
     overrides = read_toml(arguments.settings) if arguments.settings else {}
     for name, value in overrides.items():
@@ -144,7 +144,7 @@ def _collect_overrides(arguments: argparse.Namespace) -> dict[str, Any]:
 def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
     import msgspec
 
-    from splittune.preparation.device_cost import count_parameters, estimate_device_cost
+    from splittune.model.preparation.device_cost import count_parameters, estimate_device_cost
 
     settings = job.load_settings()
     architecture = settings.architecture

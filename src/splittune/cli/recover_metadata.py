@@ -7,7 +7,7 @@ from pathlib import Path
 
 from splittune.cli._operator import print_result
 from splittune.cli._server_arguments import add_metadata_arguments, build_metadata_settings
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,13 +30,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
 
-    from splittune.metadata.stores import open_metadata_store
-    from splittune.protocol.job import JobDirectory
-    from splittune.recovery.commit_record import recover_record, select_last_round
-    from splittune.recovery.log_report import LogReport
-    from splittune.rounds.records import PoolRecord
-    from splittune.training.tiles import build_tiles
-    from splittune.training.trainer import load_engine
+    from splittune.engine.tiles import build_tiles
+    from splittune.engine.trainer import load_engine
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.recovery.commit_record import recover_record, select_last_round
+    from splittune.operations.recovery.log_report import LogReport
+    from splittune.replication.metadata.stores import open_metadata_store
+    from splittune.replication.records import PoolRecord
 
     job = JobDirectory(arguments.job_directory)
     settings = job.load_settings()

@@ -21,12 +21,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.metadata.stores import open_metadata_store
-    from splittune.recovery.backup import BackupManifest, read_backup_manifest
+    from splittune.operations.recovery.backup import BackupManifest, read_backup_manifest
+    from splittune.replication.metadata.stores import open_metadata_store
 
     settings = build_metadata_settings(arguments, read_backup_manifest(arguments.backup_directory).job_id)
 
-    from splittune.recovery.restore import restore_backup  # Imports PyTorch, so it follows validation.
+    from splittune.operations.recovery.restore import (
+        restore_backup,  # Imports PyTorch, so it follows validation.
+    )
 
     async def restore_pool() -> BackupManifest:
         async with open_metadata_store(settings) as metadata:

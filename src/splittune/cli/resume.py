@@ -3,8 +3,8 @@
 import argparse
 
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.common.errors import SplittuneError
 from splittune.protocol.control import SetPaused
-from splittune.protocol.errors import SplittuneError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -5,9 +5,9 @@ from pathlib import Path
 
 from splittune.cli._notes_arguments import add_device_list_arguments, get_notes_format
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.common.errors import InvalidInputError
+from splittune.common.names import normalize_name
 from splittune.protocol.control import SetRevoked
-from splittune.protocol.errors import InvalidInputError
-from splittune.protocol.names import normalize_name
 
 _DEVICES_PER_COMMAND = 20_000
 

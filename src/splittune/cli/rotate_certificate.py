@@ -15,9 +15,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.certificates import SERVER_VALIDITY_DAYS
-    from splittune.security.secrets import SecretsDirectory
+    from splittune.common.certificates import SERVER_VALIDITY_DAYS
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.job.settings import JobDirectory
 
     secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
     secrets.reissue_server_certificate(

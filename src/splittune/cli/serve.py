@@ -10,7 +10,7 @@ from splittune.cli._server_arguments import (
     build_metadata_settings,
 )
 from splittune.cli._values import parse_count
-from splittune.protocol.machine import count_usable_cores
+from splittune.common.machine import count_usable_cores
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -45,10 +45,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.secrets import validate_name
+    from splittune.common.secrets import validate_name
+    from splittune.job.settings import JobDirectory
+    from splittune.replication.transport.sockets import parse_address
     from splittune.server.config import ServerConfig
-    from splittune.transport.sockets import parse_address
 
     validate_name("member_id", arguments.member_id)
     for address in filter(None, (arguments.listen, arguments.peer_listen, arguments.advertise_peer)):

@@ -25,7 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.administration.client import OperatorUnavailableError
+    from splittune.operations.client import OperatorUnavailableError
 
     is_redrawn = arguments.watch and not arguments.json and sys.stdout.isatty()
     prefix = _CLEAR_SCREEN if is_redrawn else ""

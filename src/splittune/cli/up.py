@@ -7,7 +7,7 @@ from pathlib import Path
 
 from splittune.cli._notes_arguments import add_notes_arguments, format_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 
 _MAX_PORT = 65_535
 
@@ -36,9 +36,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.emulation.local_pool import LocalPool
-    from splittune.emulation.processes import interrupt_on_termination
-    from splittune.protocol.job import JobDirectory
+    from splittune.emulation.pool.local_pool import LocalPool
+    from splittune.emulation.pool.processes import interrupt_on_termination
+    from splittune.job.settings import JobDirectory
 
     if arguments.port + arguments.servers - 1 > _MAX_PORT:
         raise InvalidInputError(

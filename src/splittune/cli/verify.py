@@ -45,11 +45,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
 
-    from splittune.administration.client import OperatorClient
-    from splittune.protocol.credentials import read_credential
-    from splittune.protocol.job import JobDirectory
-    from splittune.security.secrets import SecretsDirectory
-    from splittune.verification.verifier import verify_run
+    from splittune.common.credentials import read_credential
+    from splittune.common.secrets import SecretsDirectory
+    from splittune.job.settings import JobDirectory
+    from splittune.operations.client import OperatorClient
+    from splittune.operations.verification.verifier import verify_run
 
     job_directory = arguments.job_directory or arguments.run_directory / "job"
     with ExitStack() as stack:

@@ -15,8 +15,8 @@ from pathlib import Path
 
 import msgspec
 
-from splittune.protocol.durability import sync_path
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.durability import sync_path
+from splittune.common.errors import InvalidInputError
 
 ACK_LOG_FORMAT_VERSION = 1
 _UINT32 = struct.Struct("<I")

@@ -10,6 +10,8 @@ from typing import Any, NoReturn, TypeVar, cast
 
 import msgspec
 
+from splittune.common.credentials import Credential
+from splittune.common.errors import SplittuneError
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.protocol.connection import (
@@ -18,8 +20,6 @@ from splittune.protocol.connection import (
     Response,
     UntrustedServerError,
 )
-from splittune.protocol.credentials import Credential
-from splittune.protocol.errors import SplittuneError
 from splittune.protocol.events import Event, RefusalEvent, RejectionEvent, TimeoutEvent
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,

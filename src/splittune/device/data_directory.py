@@ -14,8 +14,8 @@ from urllib.parse import quote
 
 import msgspec
 
+from splittune.common.durability import commit_file
 from splittune.device.download import find_missing_files
-from splittune.protocol.durability import commit_file
 from splittune.protocol.messages import PROTOCOL_VERSION, JobDescription
 
 

@@ -10,18 +10,18 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
 
+from splittune.common.credentials import Credential, Role, read_credential
+from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.data_directory import DataDirectory
 from splittune.device.download import download_bundle
 from splittune.device.files import lock_directory
 from splittune.device.note_source import NoteSource, validate_text
+from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import JobSession, StepResult, StepStatus
-from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
-from splittune.protocol.credentials import Credential, Role, read_credential
-from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import RefusalCause, RejectionCause
 
 _FLAG_POLL_SECONDS = 0.1

@@ -3,10 +3,10 @@
 import logging
 from pathlib import Path
 
+from splittune.common.durability import commit_file, hash_file
+from splittune.common.errors import SplittuneError
 from splittune.device.client import DeviceClient
-from splittune.protocol.bundle import BUNDLE_FILE_NAMES
-from splittune.protocol.durability import commit_file, hash_file
-from splittune.protocol.errors import SplittuneError
+from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.protocol.messages import BundleFile, JobDescription
 
 RANGE_SIZE_BYTES = 2**20  # The most that a broken connection makes the device download again.

@@ -4,7 +4,7 @@ import fcntl
 from pathlib import Path
 from typing import BinaryIO
 
-from splittune.protocol.errors import SplittuneError
+from splittune.common.errors import SplittuneError
 
 
 class DirectoryLockedError(SplittuneError):

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.events import Event
 
 

@@ -9,11 +9,11 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
-from splittune.notes.packer import NoteTokenizer, PackedStep
-from splittune.protocol import bundle
+from splittune.device.notes.packer import NoteTokenizer, PackedStep
+from splittune.device.replay.directions import Float32Array, generate_signs
+from splittune.device.replay.front import Front
+from splittune.job import bundle
 from splittune.protocol.messages import StepPayload
-from splittune.replay.directions import Float32Array, generate_signs
-from splittune.replay.front import Front
 
 _SEED_COUNT = 2**53
 

@@ -15,16 +15,16 @@ from typing import Any
 
 import msgspec
 
+from splittune.common.credentials import Credential
+from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.ack_log import AckRecord
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.note_source import NoteSource
+from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import JobState
-from splittune.notes.packer import NotePacker, PackedStep
-from splittune.protocol.credentials import Credential
-from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.events import AckEvent, DigestEvent, GrantEvent, RestoreEvent, StartEvent, SubmitEvent
 from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_payload, hash_steps
 from splittune.protocol.messages import (

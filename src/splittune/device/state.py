@@ -10,14 +10,14 @@ import msgspec
 from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
+from splittune.common.durability import commit_file
+from splittune.common.errors import InvalidInputError
 from splittune.device.ack_log import AckLog, AckRecord
+from splittune.device.notes.packer import NotePacker
 from splittune.device.options import DeviceOptions
+from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
-from splittune.notes.packer import NotePacker
-from splittune.protocol.durability import commit_file
-from splittune.protocol.errors import InvalidInputError
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
-from splittune.replay.front import Front
 
 SNAPSHOT_FORMAT_VERSION = 1
 ACK_LOG_FILE_NAME = "acks.log"

@@ -9,27 +9,27 @@ import msgspec
 import numpy as np
 import safetensors.torch
 
-from splittune.administration.client import OperatorClient
+from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.secrets import validate_name
 from splittune.device.files import DirectoryLockedError, lock_directory
-from splittune.emulation.assignment import DeviceNotes, assign_devices
 from splittune.emulation.demo_budget import BudgetPlanner
 from splittune.emulation.demo_directory import DemoDirectory, DemoOptions
-from splittune.emulation.fleet import run_fleet
-from splittune.emulation.fleet_report import ShardReport, read_shard_report, summarize_reports
-from splittune.emulation.fleet_settings import FleetSettings
-from splittune.emulation.local_pool import LocalPool
-from splittune.emulation.progress import ProgressPrinter
+from splittune.emulation.fleet.assignment import DeviceNotes, assign_devices
+from splittune.emulation.fleet.progress import ProgressPrinter
+from splittune.emulation.fleet.report import ShardReport, read_shard_report, summarize_reports
+from splittune.emulation.fleet.runner import run_fleet
+from splittune.emulation.fleet.settings import FleetSettings
+from splittune.emulation.pool.local_pool import LocalPool
 from splittune.evaluation.corpus import read_corpus
+from splittune.model.preparation.export import write_model
 from splittune.model.scoring import Score, evaluate_job
-from splittune.preparation.export import write_model
+from splittune.operations.client import OperatorClient
+from splittune.operations.verification.pool_evidence import save_pool_evidence
+from splittune.operations.verification.read_recorder import ReadRecorder
+from splittune.operations.verification.report import Report
+from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetTokenBudget
-from splittune.protocol.errors import InvalidInputError, SplittuneError
 from splittune.protocol.operator import PoolVersion
-from splittune.security.secrets import validate_name
-from splittune.verification.pool_evidence import save_pool_evidence
-from splittune.verification.read_recorder import ReadRecorder
-from splittune.verification.report import Report
-from splittune.verification.verifier import verify_run
 
 _LOSS_WINDOW_STEPS = 200
 

@@ -5,11 +5,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from splittune.emulation.assignment import DeviceNotes
-from splittune.emulation.workload import distribute_total, sample_steps
-from splittune.notes.packer import NoteTokenizer
-from splittune.protocol.bundle import TOKENIZER_FILE_NAME
-from splittune.protocol.job import JobDirectory
+from splittune.device.notes.packer import NoteTokenizer
+from splittune.emulation.fleet.assignment import DeviceNotes
+from splittune.emulation.fleet.workload import distribute_total, sample_steps
+from splittune.job.bundle import TOKENIZER_FILE_NAME
+from splittune.job.settings import JobDirectory
 
 _SAMPLED_STEP_COUNT = 20_000
 _MIN_SAMPLED_STEPS_PER_DEVICE = 50

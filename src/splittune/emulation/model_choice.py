@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from splittune.protocol.job import JobDirectory
+from splittune.job.settings import JobDirectory
 
 
 @dataclass(frozen=True)
@@ -17,7 +17,7 @@ class ModelChoice:
         self, texts: Sequence[str], job_directory: Path, overrides: Mapping[str, Any] | None = None
     ) -> JobDirectory:
         """Create a job whose vocabulary is chosen from texts."""
-        from splittune.preparation.prepare import PrepareOptions, prepare_job  # Imports Transformers.
+        from splittune.model.preparation.prepare import PrepareOptions, prepare_job  # Imports Transformers.
 
         options = PrepareOptions(
             model=self.name, vocabulary_size=self.vocabulary_size, texts=texts, overrides=overrides or {}

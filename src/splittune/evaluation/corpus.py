@@ -5,9 +5,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
-from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
-from splittune.notes.reader import Note, read_notes
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
+from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.device.notes.reader import Note, read_notes
 
 _VALIDATION_FRACTION = 0.15
 _MAX_VALIDATION_NOTE_COUNT = 1500

@@ -8,13 +8,13 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.device.notes.packer import TokenIds
+from splittune.engine.engine_settings import select_gemm_dtype
 from splittune.evaluation.options import FullTrainingSettings
+from splittune.job.settings import JobDirectory
+from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import group_segments, load_tokenizer, predict_segments
-from splittune.notes.packer import TokenIds
-from splittune.protocol.job import JobDirectory
-from splittune.protocol.training_settings import MatrixOptimizer
-from splittune.training.engine_settings import select_gemm_dtype
 
 _MICROBATCH_TOKEN_COUNT = 2048
 _MOMENTUM = 0.9

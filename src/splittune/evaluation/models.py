@@ -4,13 +4,13 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
+from splittune.device.notes.packer import NoteTokenizer
+from splittune.job.bundle import TOKENIZER_FILE_NAME
+from splittune.job.settings import JobDirectory
 from splittune.model.families import read_architecture
 from splittune.model.job_weights import load_base_weights
+from splittune.model.preparation import source_model
 from splittune.model.scoring import NoteScorer, NoteTotals
-from splittune.notes.packer import NoteTokenizer
-from splittune.preparation import source_model
-from splittune.protocol.bundle import TOKENIZER_FILE_NAME
-from splittune.protocol.job import JobDirectory
 
 
 def score_base_model(job: JobDirectory, texts: Sequence[str]) -> NoteTotals:

@@ -5,7 +5,7 @@ from enum import StrEnum
 
 import msgspec
 
-from splittune.protocol.training_settings import MatrixOptimizer
+from splittune.job.training_settings import MatrixOptimizer
 
 
 class Arm(StrEnum):

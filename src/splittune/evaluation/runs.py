@@ -7,16 +7,16 @@ from dataclasses import dataclass
 import msgspec
 import torch
 
+from splittune.device.notes.assignment import assign_notes
+from splittune.device.notes.reader import Note
 from splittune.evaluation.corpus import assign_heldout_notes
 from splittune.evaluation.full_training import FullTraining
 from splittune.evaluation.options import Arm, FullTrainingSettings
 from splittune.evaluation.scores import SubsetScores, compute_subset_scores
 from splittune.evaluation.service_training import ServiceTraining
+from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer, Score
-from splittune.notes.assignment import assign_notes
-from splittune.notes.reader import Note
-from splittune.protocol.job import JobDirectory, apply_overrides
 
 _CURVE_POINT_COUNT = 6
 _CURVE_NOTE_COUNT = 400

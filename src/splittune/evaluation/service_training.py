@@ -5,18 +5,19 @@ from collections.abc import Sequence
 
 import torch
 
+from splittune.common.buffers import Buffer
+from splittune.device.notes.packer import NotePacker, PackedStep
+from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
+from splittune.engine.diversity import compute_device_diversity
+from splittune.engine.engine import Engine
+from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.interface import RoundProgress
+from splittune.job.settings import JobDirectory, JobSettings
 from splittune.model.job_weights import load_base_weights, load_front_weights
 from splittune.model.transformer import Weights
-from splittune.notes.packer import NotePacker, PackedStep
-from splittune.protocol.diversity import compute_device_diversity
 from splittune.protocol.identifiers import derive_seed
-from splittune.protocol.job import JobDirectory, JobSettings
 from splittune.protocol.messages import StepPayload
-from splittune.protocol.ports import Buffer, RoundProgress
-from splittune.replay.front import Front
-from splittune.training.engine import Engine
-from splittune.training.engine_settings import EngineSettings
 
 _FRONT_CACHE_BYTES = 2**30  # A front that does not fit is replayed for each of its steps.
 

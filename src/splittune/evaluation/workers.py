@@ -11,8 +11,8 @@ from multiprocessing.connection import Connection
 
 import psutil
 
+from splittune.common.errors import SplittuneError
 from splittune.evaluation.runs import Run, RunResult, execute_run
-from splittune.protocol.errors import SplittuneError
 
 _logger = logging.getLogger(__name__)
 

@@ -13,9 +13,9 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.common.errors import InvalidInputError
+from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.model.transformer import Weights
-from splittune.protocol.architecture import ActivationKind, Architecture, NormKind
-from splittune.protocol.errors import InvalidInputError
 
 ModelConfig = Any  # A transformers.PreTrainedConfig, whose attributes depend on the family.
 

@@ -5,10 +5,10 @@ import torch
 from safetensors.torch import load_file, save_file
 from torch import Tensor
 
+from splittune.job.architecture import Architecture
+from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME
+from splittune.job.settings import JobDirectory
 from splittune.model.transformer import Weights
-from splittune.protocol.architecture import Architecture
-from splittune.protocol.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME
-from splittune.protocol.job import JobDirectory
 
 
 def save_base_weights(

@@ -14,13 +14,13 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.common.errors import InvalidInputError
+from splittune.device.notes.packer import NoteTokenizer, TokenIds
+from splittune.job.architecture import Architecture
+from splittune.job.bundle import TOKENIZER_FILE_NAME
+from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_model
-from splittune.notes.packer import NoteTokenizer, TokenIds
-from splittune.protocol.architecture import Architecture
-from splittune.protocol.bundle import TOKENIZER_FILE_NAME
-from splittune.protocol.errors import InvalidInputError
-from splittune.protocol.job import JobDirectory
 
 # One row per note: summed loss, correctly predicted labels, labels.
 NoteTotals = npt.NDArray[np.float64]

@@ -1,4 +1,4 @@
-"""The one definition of the transformer, over canonical weight names (see `protocol.architecture`).
+"""The one definition of the transformer, over canonical weight names (see `job.architecture`).
 
 `run_blocks` and `run_back` state the data flow in terms of `Operations`. `TorchOperations` evaluates it
 in PyTorch, the front's export overrides two of its methods to perturb weights, and the fused kernels
@@ -14,7 +14,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from splittune.protocol.architecture import ActivationKind, Architecture, NormKind
+from splittune.job.architecture import ActivationKind, Architecture, NormKind
 
 Weights = Mapping[str, Tensor]
 Value = TypeVar("Value")

@@ -1,1 +1,1 @@
-"""Messages, identifiers and job settings that devices and servers share."""
+"""Wire formats and their connection."""

@@ -5,8 +5,8 @@ from typing import Literal
 
 import msgspec
 
-from splittune.protocol.credentials import write_private_file
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.credentials import write_private_file
+from splittune.common.errors import InvalidInputError
 
 ACCESS_RULES_FILE_NAME = "access.json"
 

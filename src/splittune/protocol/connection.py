@@ -9,8 +9,8 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from urllib.parse import urlsplit
 
-from splittune.protocol.credentials import Credential, create_client_context
-from splittune.protocol.errors import InvalidInputError, SplittuneError
+from splittune.common.credentials import Credential, create_client_context
+from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import CONTENT_TYPE
 from splittune.protocol.proxy import find_proxy
 

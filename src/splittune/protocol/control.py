@@ -10,7 +10,7 @@ import math
 import msgspec
 from msgspec.structs import replace
 
-from splittune.protocol.names import normalize_name
+from splittune.common.names import normalize_name
 
 
 class _Command(msgspec.Struct, frozen=True, kw_only=True):

@@ -12,7 +12,7 @@ from typing import Literal
 
 import msgspec
 
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.messages import RefusalCause, RejectionCause, StepPayload
 
 EVENT_FORMAT_VERSION = 1

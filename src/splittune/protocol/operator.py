@@ -11,7 +11,7 @@
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
 | `GET /device?device_id=ID`                  | `DeviceStatus`                                       |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
-| `GET /state`                                | the stream of `rounds.state_export`, linearizable    |
+| `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
 
@@ -32,7 +32,7 @@ from typing import Annotated
 
 import msgspec
 
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.messages import Ack
 from splittune.protocol.optimizer_resets import OptimizerReset
 

@@ -9,7 +9,7 @@ import urllib.request
 from dataclasses import dataclass, field
 from urllib.parse import unquote, urlsplit
 
-from splittune.protocol.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError
 
 
 @dataclass(frozen=True)

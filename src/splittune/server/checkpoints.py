@@ -16,12 +16,12 @@ from pathlib import Path
 
 import safetensors.torch
 
+from splittune.common.durability import commit_file, hash_file, sync_path
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
-from splittune.protocol.durability import commit_file, hash_file, sync_path
 from splittune.protocol.operator import PoolVersion, encode_checkpoint_metadata
-from splittune.rounds.interface import MemberInfo, PoolUnavailableError
-from splittune.rounds.member import Member
-from splittune.rounds.placement import COPY_COUNT
+from splittune.replication.interface import MemberInfo, PoolUnavailableError
+from splittune.replication.member import Member
+from splittune.replication.placement import COPY_COUNT
 from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
 from splittune.server.reads import PoolReader
 

@@ -3,9 +3,9 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from splittune.metadata.etcd import EtcdSettings
-from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
-from splittune.protocol.job import JobDirectory
+from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.job.settings import JobDirectory
+from splittune.replication.metadata.etcd import EtcdSettings
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -5,8 +5,8 @@ import logging
 import time
 
 from splittune.protocol.status import ServerFigures
-from splittune.rounds.interface import MemberState
-from splittune.rounds.placement import COPY_COUNT
+from splittune.replication.interface import MemberState
+from splittune.replication.placement import COPY_COUNT
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)

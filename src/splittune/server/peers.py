@@ -5,10 +5,10 @@ from collections.abc import AsyncIterator
 
 import aiohttp
 
-from splittune.protocol.credentials import Role, create_client_context
+from splittune.common.credentials import Role, create_client_context
+from splittune.common.secrets import SecretsDirectory
 from splittune.protocol.operator import OPERATOR_PREFIX
-from splittune.rounds.interface import MemberInfo
-from splittune.security.secrets import SecretsDirectory
+from splittune.replication.interface import MemberInfo
 
 PEER_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
 REPORT_PATH = "/internal/report"

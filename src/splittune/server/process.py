@@ -14,21 +14,21 @@ import uvloop
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from splittune.notes.reader import read_notes
-from splittune.protocol.errors import InvalidInputError
-from splittune.security.secrets import SecretsDirectory
-from splittune.server.backup_api import BackupApi
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import SecretsDirectory
+from splittune.device.notes.reader import read_notes
+from splittune.engine.workers import WorkerPool
+from splittune.server.api.backup_api import BackupApi
+from splittune.server.api.dashboard import build_dashboard_routes
+from splittune.server.api.device_api import DeviceApi
+from splittune.server.api.listener import HttpsListener
+from splittune.server.api.operator_api import OperatorApi
 from splittune.server.config import ServerConfig
-from splittune.server.curves import HeldoutEvaluator
-from splittune.server.dashboard import build_dashboard_routes
-from splittune.server.device_api import DeviceApi
 from splittune.server.history_handover import wait_for_history_copies
-from splittune.server.listener import HttpsListener
-from splittune.server.metrics import build_metrics_route
-from splittune.server.operator_api import OperatorApi
+from splittune.server.monitoring.curves import HeldoutEvaluator
+from splittune.server.monitoring.metrics import build_metrics_route
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings
-from splittune.training.workers import WorkerPool
 
 _logger = logging.getLogger(__name__)
 # Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.

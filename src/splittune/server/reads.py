@@ -5,12 +5,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splittune.engine.trainer import EngineTrainer
 from splittune.model.transformer import Weights
 from splittune.protocol.messages import HistoryPage
 from splittune.protocol.operator import PoolVersion
 from splittune.protocol.step_records import StepRecords, build_ack
-from splittune.rounds.member import Member
-from splittune.training.trainer import EngineTrainer
+from splittune.replication.member import Member
 
 _HISTORY_PAGE_SIZE = 2_048  # Building this many acks holds the event loop for about 10 ms.
 

@@ -7,30 +7,30 @@ import uuid
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
-from splittune.metadata.stores import open_metadata_store
+from splittune.common.secrets import SecretsDirectory
+from splittune.engine.trainer import EngineTrainer, load_engine
+from splittune.engine.workers import WorkerPool
+from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.connection import normalize_url
-from splittune.protocol.job import JobDirectory, JobSettings
-from splittune.protocol.ports import MetadataStore
-from splittune.rounds.interface import MemberInfo, MemberSettings
-from splittune.rounds.member import Member
-from splittune.security.secrets import SecretsDirectory
+from splittune.replication.interface import MemberInfo, MemberSettings
+from splittune.replication.member import Member
+from splittune.replication.metadata.stores import open_metadata_store
+from splittune.replication.ports import MetadataStore
+from splittune.replication.storage.disk import DirectoryDisk
+from splittune.replication.transport.network import TcpNetwork
+from splittune.server.admission.scheduler import StepScheduler
+from splittune.server.admission.steps import StepService
+from splittune.server.api.listener import HttpsListener, get_advertised_address
+from splittune.server.api.prediction import Predictor
 from splittune.server.checkpoints import CheckpointStore
 from splittune.server.config import ServerConfig
-from splittune.server.curves import HeldoutCurve
-from splittune.server.listener import HttpsListener, get_advertised_address
+from splittune.server.monitoring.curves import HeldoutCurve
+from splittune.server.monitoring.reports import ServerReporter
+from splittune.server.monitoring.statistics import ServerStatistics
+from splittune.server.monitoring.status import StatusCollector
 from splittune.server.peers import PeerClient
-from splittune.server.prediction import Predictor
 from splittune.server.reads import PoolReader
-from splittune.server.reports import ServerReporter
-from splittune.server.scheduler import StepScheduler
-from splittune.server.statistics import ServerStatistics
-from splittune.server.status import StatusCollector
-from splittune.server.steps import StepService
-from splittune.storage.disk import DirectoryDisk
-from splittune.training.trainer import EngineTrainer, load_engine
-from splittune.training.workers import WorkerPool
-from splittune.transport.network import TcpNetwork
 
 CHECKPOINT_DIRECTORY_NAME = "checkpoints"
 

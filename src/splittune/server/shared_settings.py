@@ -6,9 +6,9 @@ from typing import Any
 
 import msgspec
 
-from splittune.protocol.job import JobSettings
-from splittune.protocol.ports import MetadataStore, MetadataUnavailableError
-from splittune.rounds.interface import PoolMismatchError
+from splittune.job.settings import JobSettings
+from splittune.replication.interface import PoolMismatchError
+from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
 _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.5

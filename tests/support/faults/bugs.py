@@ -8,14 +8,14 @@ import itertools
 import msgspec
 import numpy as np
 
+from splittune.engine.engine import Engine
+from splittune.engine.interface import StepScore
+from splittune.engine.trainer import EngineTrainer
+from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.identifiers import hash_payload
-from splittune.protocol.pool_settings import PoolSettings
-from splittune.protocol.ports import StepScore
-from splittune.rounds.records import LEDGER_PART
-from splittune.rounds.transaction import RoundAttempt
+from splittune.replication.records import LEDGER_PART
+from splittune.replication.transaction import RoundAttempt
 from splittune.server.reads import PoolReader
-from splittune.training.engine import Engine
-from splittune.training.trainer import EngineTrainer
 from tests.support.engines import generate_weights
 from tests.support.faults.control import Injector, wrap_function
 

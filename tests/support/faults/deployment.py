@@ -10,17 +10,22 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Self
 
-from splittune.administration.client import OperatorClient
-from splittune.emulation.local_pool import LocalPool
-from splittune.emulation.processes import ProcessGroup
-from splittune.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.emulation.pool.processes import ProcessGroup
+from splittune.operations.client import OperatorClient
+from splittune.operations.verification.pool_evidence import save_pool_evidence
+from splittune.operations.verification.read_recorder import (
+    PoolReader,
+    ReadRecorder,
+    append_read,
+    create_read_log,
+)
+from splittune.operations.verification.report import Report
+from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetPaused
-from splittune.protocol.ports import MetadataUnavailableError
-from splittune.rounds.records import POOL_KEY, PoolRecord, decode_record
-from splittune.verification.pool_evidence import save_pool_evidence
-from splittune.verification.read_recorder import PoolReader, ReadRecorder, append_read, create_read_log
-from splittune.verification.report import Report
-from splittune.verification.verifier import verify_run
+from splittune.replication.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.records import POOL_KEY, PoolRecord, decode_record
 from tests.support.etcd import EtcdCluster
 from tests.support.faults.control import FaultFile
 from tests.support.faults.device_process import DeviceProcess

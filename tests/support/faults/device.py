@@ -12,9 +12,9 @@ import msgspec
 
 from splittune.cli.main import main
 from splittune.device.ack_log import AckLog
+from splittune.device.replay.front import Front
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection
 from splittune.protocol.messages import Ack, Refusal, Rejection
-from splittune.replay.front import Front
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
 
 _LOSS_TIMEOUT_SECONDS = 0.2  # Replaces the device's request timeout for a request that is known to be lost.

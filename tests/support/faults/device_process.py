@@ -6,12 +6,12 @@ import subprocess
 import sys
 from pathlib import Path
 
-from splittune.emulation.local_pool import LocalPool
-from splittune.emulation.pick_notes import PickNoteGenerator
-from splittune.emulation.processes import ProcessGroup
-from splittune.protocol.credentials import write_credential
+from splittune.common.credentials import write_credential
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.emulation.pool.processes import ProcessGroup
+from splittune.operations.verification.read_recorder import read_last_acks
 from splittune.protocol.events import AckFields, read_events
-from splittune.verification.read_recorder import read_last_acks
 from tests.support.faults.control import FaultFile
 
 

@@ -10,16 +10,16 @@ from contextlib import suppress
 from pathlib import Path
 
 from splittune.cli.main import main
-from splittune.metadata.etcd import EtcdMetadataStore
-from splittune.protocol.ports import MetadataUnavailableError
-from splittune.rounds.catch_up import StateTransfer
-from splittune.rounds.peer_messages import FetchPart
-from splittune.rounds.records import POOL_KEY, decode_record
-from splittune.rounds.replica import Replica
-from splittune.rounds.transaction import RoundAttempt
-from splittune.storage.disk import DirectoryDisk
-from splittune.training.trainer import EngineTrainer
-from splittune.transport.network import TcpNetwork
+from splittune.engine.trainer import EngineTrainer
+from splittune.replication.catch_up import StateTransfer
+from splittune.replication.metadata.etcd import EtcdMetadataStore
+from splittune.replication.peer_messages import FetchPart
+from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.records import POOL_KEY, decode_record
+from splittune.replication.replica import Replica
+from splittune.replication.storage.disk import DirectoryDisk
+from splittune.replication.transaction import RoundAttempt
+from splittune.replication.transport.network import TcpNetwork
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
 

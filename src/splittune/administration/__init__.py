@@ -1,1 +1,0 @@
-"""Tools that operate a running pool through its operator API."""

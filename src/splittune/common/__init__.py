@@ -1,0 +1,1 @@
+"""Errors, durable files, certificates and tokens."""

@@ -1,0 +1,180 @@
+"""The secrets directory of a job.
+
+| File            | Content                           | Needed by                          |
+|-----------------|-----------------------------------|------------------------------------|
+| `ca.crt`        | CA certificate                    | servers, `enroll`                  |
+| `ca.key`        | CA private key                    | reissuing the server certificate   |
+| `server.pem`    | Server certificate and key        | servers                            |
+| `signing.json`  | Key that signs tokens and tickets | servers, `enroll`                  |
+| `operator.json` | Operator credential               | administration                     |
+| `monitor.json`  | Read-only credential              | Prometheus, the dashboard          |
+| `enrolled.json` | Enrolled device ids and sites     | `enroll`, `limit-site`             |
+| `access.json`   | Access rules at the last `export` | `prepare` of a successor job       |
+"""
+
+import os
+import shutil
+import ssl
+import tempfile
+import unicodedata
+from collections.abc import Sequence
+from datetime import datetime
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from cryptography import x509
+
+from splittune.common.certificates import (
+    SERVER_VALIDITY_DAYS,
+    create_authority,
+    decode_certified_key,
+    issue_server_certificate,
+)
+from splittune.common.credentials import (
+    Credential,
+    Role,
+    create_client_context,
+    write_credential,
+    write_private_file,
+)
+from splittune.common.durability import sync_path
+from splittune.common.errors import InvalidInputError
+from splittune.common.names import normalize_name
+from splittune.common.signing import SIGNING_KEY_SIZE_BYTES, Identity, Signer
+
+# Percent-encoding triples a byte at most, so an id always fits in a 255-byte file name.
+MAX_NAME_SIZE_BYTES = 80
+
+
+class _SigningKeyFile(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    key: Annotated[bytes, msgspec.Meta(min_length=SIGNING_KEY_SIZE_BYTES)]
+
+
+def validate_name(parameter: str, value: str) -> None:
+    """Raise InvalidInputError unless value is usable as a device id, an operator id or a site."""
+    if not value or not value.isprintable() or value != value.strip():
+        raise InvalidInputError(
+            f"{parameter}={value[:100]!r} must be non-empty printable text without surrounding spaces"
+        )
+    if len(value.encode()) > MAX_NAME_SIZE_BYTES:
+        raise InvalidInputError(f"{parameter}={value[:100]!r} exceeds {MAX_NAME_SIZE_BYTES} bytes of UTF-8")
+
+
+def parse_name(parameter: str, value: str) -> str:
+    """Return the normalized device id or site. Raises InvalidInputError."""
+    name = normalize_name(value)
+    validate_name(parameter, name)
+    return name
+
+
+class SecretsDirectory:
+    """Reads each file on first use, so a machine needs only the files of its role."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.ca_certificate_path = path / "ca.crt"
+        self.ca_key_path = path / "ca.key"
+        # One file holds the certificate and its key, so that a rename replaces both atomically.
+        self.server_certificate_path = path / "server.pem"
+        self.signing_key_path = path / "signing.json"
+        self.operator_credential_path = path / "operator.json"
+        self.monitor_credential_path = path / "monitor.json"
+        self.enrolled_devices_path = path / "enrolled.json"
+
+    @cached_property
+    def ca_certificate(self) -> str:
+        return self.ca_certificate_path.read_text(encoding="ascii", errors="replace")
+
+    @cached_property
+    def signer(self) -> Signer:
+        try:
+            return Signer(msgspec.json.decode(self.signing_key_path.read_bytes(), type=_SigningKeyFile).key)
+        except msgspec.DecodeError as error:
+            raise InvalidInputError(f"{self.signing_key_path} is not a signing key: {error}") from error
+
+    def issue_credential(self, holder_id: str, site: str = "", role: Role = Role.DEVICE) -> Credential:
+        """Return a credential without writing anything. Equal arguments give an equal credential."""
+        validate_name(f"{role}_id", holder_id)
+        if not unicodedata.is_normalized("NFC", holder_id):
+            # Otherwise revoking the id, as an operator types it, would not match the credential.
+            raise InvalidInputError(f"{role}_id={holder_id!a} must use composed accents (Unicode NFC)")
+        if site:
+            validate_name("site", site)
+        token = self.signer.sign_token(Identity(role=role, id=holder_id, site=site))
+        return Credential(id=holder_id, site=site, role=role, token=token, ca_certificate=self.ca_certificate)
+
+    def write_monitor_credential(self) -> None:
+        write_credential(self.monitor_credential_path, self.issue_credential("monitor", role=Role.MONITOR))
+
+    def create_server_context(self) -> ssl.SSLContext:
+        """Return the context of the HTTPS listener, whose clients authenticate with tokens."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.minimum_version = ssl.TLSVersion.TLSv1_2  # Android 9 and older lack TLS 1.3.
+        self.load_server_certificate(context)
+        return context
+
+    def create_peer_contexts(self) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+        """Return the (client, server) contexts for mutual TLS between servers."""
+        client_context = create_client_context(self.ca_certificate)
+        self.load_server_certificate(client_context)
+        server_context = self.create_server_context()
+        server_context.minimum_version = ssl.TLSVersion.TLSv1_3
+        server_context.verify_mode = ssl.CERT_REQUIRED
+        server_context.num_tickets = 0
+        server_context.load_verify_locations(cadata=self.ca_certificate)
+        return client_context, server_context
+
+    def load_server_certificate(self, context: ssl.SSLContext) -> None:
+        """Make new connections of context use the certificate that is on disk now."""
+        try:
+            context.load_cert_chain(self.server_certificate_path)
+        except OSError as error:
+            raise InvalidInputError(f"cannot load {self.server_certificate_path}: {error}") from error
+
+    def read_certificate_expiry(self) -> datetime:
+        """Return the time at which the server certificate or the CA expires, whichever is earlier."""
+        return min(
+            x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
+            for path in (self.server_certificate_path, self.ca_certificate_path)
+        )
+
+    def reissue_server_certificate(
+        self, *, hosts: Sequence[str] = (), validity_days: int = SERVER_VALIDITY_DAYS
+    ) -> None:
+        """Replace the server key and certificate. Credentials and the previous certificate stay valid."""
+        try:
+            authority = decode_certified_key(self.ca_certificate.encode(), self.ca_key_path.read_bytes())
+        except ValueError as error:
+            raise InvalidInputError(f"cannot use {self.ca_key_path}: {error}") from error
+        server = issue_server_certificate(authority, hosts=hosts, validity_days=validity_days)
+        content = server.encode_certificate() + server.encode_private_key()
+        write_private_file(self.server_certificate_path, content, is_durable=True)
+        sync_path(self.path)
+
+
+def create_secrets(path: Path) -> SecretsDirectory:
+    """Create a secrets directory of mode 0700 at path, atomically. Existing secrets are never replaced."""
+    if path.exists() and any(path.iterdir()):
+        raise InvalidInputError(f"secrets directory {path} is not empty")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    staged = SecretsDirectory(Path(tempfile.mkdtemp(prefix=".secrets-", dir=path.parent)))
+    try:
+        authority = create_authority()
+        write_private_file(staged.ca_certificate_path, authority.encode_certificate())
+        write_private_file(staged.ca_key_path, authority.encode_private_key())
+        signing_key = _SigningKeyFile(format_version=1, key=os.urandom(SIGNING_KEY_SIZE_BYTES))
+        write_private_file(staged.signing_key_path, msgspec.json.encode(signing_key))
+        staged.reissue_server_certificate()
+        operator = staged.issue_credential("operator", role=Role.OPERATOR)
+        write_credential(staged.operator_credential_path, operator)
+        staged.write_monitor_credential()
+        for staged_path in (*staged.path.iterdir(), staged.path):
+            sync_path(staged_path)
+        staged.path.rename(path)
+    finally:
+        shutil.rmtree(staged.path, ignore_errors=True)
+    sync_path(path.parent)
+    return SecretsDirectory(path)

@@ -1,0 +1,159 @@
+"""Parses CSV as spreadsheets save it. Errors name the file, line and cause."""
+
+import csv
+import functools
+import itertools
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from splittune.common.errors import InvalidInputError
+from splittune.device.notes.text_files import (
+    MAX_LINE_CHARACTERS,
+    Line,
+    TextReader,
+    build_line_error,
+    open_input_file,
+)
+
+CSV_DELIMITERS = ",;\t|"
+MAX_HEADER_LINE_NUMBER = 20
+_UNUSED_DELIMITER = "\x1f"
+
+CsvRow = tuple[int, dict[str, str]]  # The line number, and the stripped value of each normalized header name.
+
+
+@functools.lru_cache(maxsize=64)
+def normalize_field_name(name: str) -> str:
+    """Return name in lowercase with underscores, so that " Device ID" becomes "device_id"."""
+    return re.sub(r"[\s-]+", "_", name.strip().lower())
+
+
+def split_field_names(line: str, delimiter: str) -> list[str]:
+    """Return the normalized fields of one line, up to the last nonempty one."""
+    reader = csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True)
+    names = [normalize_field_name(name) for name in next(reader, [])]
+    while names and not names[-1]:
+        names.pop()
+    return names
+
+
+class CsvParser:
+    """The header is the first row that names required_column. Only narrower title rows may precede it."""
+
+    def __init__(
+        self, path: Path, required_column: str, optional_columns: Sequence[str], header_hint: str
+    ) -> None:
+        self._path = path
+        self._required_column = required_column
+        self._optional_columns = optional_columns
+        self._header_hint = header_hint
+        self._title_lines: list[Line] = []
+        self._names: list[str] = []
+        self._delimiter = ""
+        self._row_lines: list[Line] = []  # Of the row that is being parsed.
+
+    def read_rows(self, encoding: str) -> Iterator[CsvRow]:
+        """Yield the nonempty rows of the whole file."""
+        reader = TextReader(self._path, encoding)
+        with open_input_file(self._path) as file:
+            lines = reader.split_lines(reader.read_chunks(file, is_complete=True), is_complete=True)
+            yield from self.parse_rows(lines, is_complete=True)
+
+    def parse_rows(self, lines: Iterator[Line], *, is_complete: bool) -> Iterator[CsvRow]:
+        """Yield nonempty rows. Unless is_complete, a row with an open quote continues in the next call."""
+        if not self._names and not self._find_header(lines):
+            if is_complete and any(line.strip() for _, line in self._title_lines):
+                raise self._build_header_error()
+            return
+        held_lines, self._row_lines = self._row_lines, []
+        has_ended = False
+
+        def record_lines() -> Iterator[str]:
+            nonlocal has_ended
+            character_count = 0
+            for line in itertools.chain(held_lines, lines):
+                character_count = len(line[1]) + 1 + (character_count if self._row_lines else 0)
+                self._row_lines.append(line)
+                if character_count > MAX_LINE_CHARACTERS + 1:
+                    raise csv.Error(f"the row exceeds the limit of {MAX_LINE_CHARACTERS:,} characters")
+                yield line[1] + "\n"
+            has_ended = True
+
+        titles = {line for _, line in self._title_lines}
+        name_prefix = self._required_column.partition("_")[0]
+        reader = csv.reader(record_lines(), delimiter=self._delimiter, skipinitialspace=True, strict=True)
+        try:
+            for row in reader:
+                line_number, line = self._row_lines[0]
+                self._row_lines.clear()
+                values = [value.strip() for value in row]
+                if not any(values) or line in titles:
+                    continue
+                if name_prefix in line.lower() and self._is_repeated_header(line):
+                    self._set_header(line_number, split_field_names(line, self._delimiter))
+                else:
+                    yield line_number, self._build_row(line_number, values)
+        except csv.Error as error:
+            if is_complete or not has_ended:
+                detail = str(error).replace(f"'{_UNUSED_DELIMITER}'", "end of line")
+                cause = f'invalid CSV ({detail}); enclose a value in quotes and write its own quotes as ""'
+                raise build_line_error(self._path, self._row_lines[0][0], cause) from error
+
+    def _build_row(self, line_number: int, values: list[str]) -> dict[str, str]:
+        names = self._names
+        if len(values) != len(names):
+            if any(values[len(names) :]) or len(values) <= names.index(self._required_column):
+                cause = f"the row has {len(values)} fields but the header has {len(names)}"
+                hint = f"separate fields with {self._delimiter!r} and quote values that contain it"
+                raise build_line_error(self._path, line_number, f"{cause}; {hint}")
+            values += [""] * (len(names) - len(values))
+        return dict(zip(names, values, strict=False))
+
+    def _find_header(self, lines: Iterator[Line]) -> bool:
+        for line_number, line in lines:
+            for delimiter in CSV_DELIMITERS:
+                if self._required_column in (names := split_field_names(line, delimiter)):
+                    self._reject_data_row(len(names), delimiter)
+                    # A file with one column has no delimiter, so its commas are part of the values.
+                    self._delimiter = delimiter if delimiter in line else _UNUSED_DELIMITER
+                    self._set_header(line_number, names)
+                    return True
+            self._title_lines.append((line_number, line))
+            if line_number >= MAX_HEADER_LINE_NUMBER:
+                if any(title.strip() for _, title in self._title_lines):
+                    raise self._build_header_error()
+                self._title_lines.clear()
+        return False
+
+    def _reject_data_row(self, field_count: int, delimiter: str) -> None:
+        """Raise if an earlier row is as wide as the candidate header, which is then a row of data."""
+        widths = [len(split_field_names(line, delimiter)) for _, line in self._title_lines]
+        is_separated_title = field_count == 1 and widths[-1:] == [0]
+        if max(widths, default=0) >= field_count and not is_separated_title:
+            raise self._build_header_error()
+
+    def _is_repeated_header(self, line: str) -> bool:
+        """Concatenated files repeat their header, possibly with reordered, added or removed columns."""
+        names, header = set(split_field_names(line, self._delimiter)) - {""}, set(self._names) - {""}
+        return names == header or (
+            self._required_column in names
+            and min(len(names), len(header)) > 1
+            and (names < header or names > header)
+        )
+
+    def _set_header(self, line_number: int, names: list[str]) -> None:
+        for column in (self._required_column, *self._optional_columns):
+            if names.count(column) > 1:
+                raise build_line_error(self._path, line_number, f"the header repeats the {column!r} column")
+        self._names = names
+
+    def _build_header_error(self) -> InvalidInputError:
+        rows = [
+            (line_number, split_field_names(line, delimiter))
+            for line_number, line in self._title_lines
+            for delimiter in CSV_DELIMITERS
+        ]
+        line_number, names = max(rows, key=lambda row: len(row[1]))
+        cause = f"expected a header with a {self._required_column!r} column; found the columns {names!r:.200}"
+        return build_line_error(self._path, line_number, cause + self._header_hint)

@@ -1,0 +1,1 @@
+"""The capacity benchmark and its references."""

@@ -1,0 +1,1 @@
+"""Emulated devices, their notes and their schedules."""

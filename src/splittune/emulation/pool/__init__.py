@@ -1,0 +1,1 @@
+"""Pools of server processes on one machine."""

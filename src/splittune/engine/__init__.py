@@ -1,0 +1,1 @@
+"""The kernels, optimizer and schedule that train the back."""

@@ -1,0 +1,110 @@
+"""Concatenates a round's steps, checks them before the kernels trust their sizes, and splits them."""
+
+import math
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.common.errors import InvalidInputError
+from splittune.engine.kernels.clipping import SEGMENT_LENGTH
+from splittune.engine.kernels.interpreter import RESULT_COUNT
+from splittune.engine.kernels.matrices import round_up
+from splittune.engine.kernels.task_graph import Int64Array, Tokens
+from splittune.job.architecture import Architecture
+from splittune.protocol.messages import StepPayload
+
+# The split depends on the notes alone, so results do not depend on thread_count.
+_MIN_MEAN_TOKEN_COUNT = 48  # Below this, reading the weights takes longer than multiplying by them.
+_MAX_MEAN_TOKEN_COUNT = 192  # Above this, a product's operands no longer fit the L2 cache.
+_PARALLEL_MICROBATCH_COUNT = 8
+# A stage's gradients wait for its slowest microbatch, so a round with few microbatches uses shorter ones.
+_SHORT_TOKEN_COUNT = 96
+_MAX_SHORT_MICROBATCH_COUNT = 48
+
+
+def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture, clip_count: int) -> Tokens:
+    """Return the tokens of payloads, which must outlive the result: their activations are not copied."""
+    for payload in payloads:
+        _check_sizes(payload, architecture)
+    note_lengths = np.frombuffer(b"".join(step.note_lengths for step in payloads), "<u2")
+    labels = np.frombuffer(b"".join(step.labels for step in payloads), "<i4")
+    if (labels.view("<u4") >= architecture.vocabulary_size).any():
+        raise InvalidInputError(f"labels must be in [0, vocabulary_size={architecture.vocabulary_size})")
+
+    token_counts = np.array([step.token_count for step in payloads], np.int64)
+    addresses = [
+        np.frombuffer(data, np.uint8).ctypes.data for step in payloads for data in (step.plus, step.minus)
+    ]
+    upload_addresses = np.array(addresses, np.int64).reshape(-1, 2).repeat(token_counts, axis=0)
+    rows = np.arange(len(labels)) - (token_counts.cumsum() - token_counts).repeat(token_counts)
+    upload_addresses += rows[:, None] * (2 * architecture.hidden_size)
+    return Tokens(
+        note_lengths,
+        labels,
+        upload_addresses,
+        results=np.zeros((len(labels), RESULT_COUNT)),
+        segment_lengths=_compute_segment_lengths(note_lengths, rows),
+        gradient_sizes=np.zeros((len(labels), clip_count)),
+    )
+
+
+def _compute_segment_lengths(note_lengths: npt.NDArray[np.uint16], rows: Int64Array) -> Int64Array:
+    """Return the length of each token's segment, given each token's row within its step.
+
+    A segment is the notes that start in one block of SEGMENT_LENGTH rows, so it depends on its step alone.
+    """
+    token_starts = note_lengths.cumsum(dtype=np.int64) - note_lengths
+    note_rows = rows[token_starts]
+    is_first_note = (note_rows == 0) | (np.diff(note_rows // SEGMENT_LENGTH, prepend=0) != 0)
+    lengths: Int64Array = np.diff(token_starts[is_first_note], append=len(rows))
+    return lengths.repeat(lengths)
+
+
+def _check_sizes(payload: StepPayload, architecture: Architecture) -> None:
+    lengths = struct.unpack_from(f"<{len(payload.note_lengths) // 2}H", payload.note_lengths)
+    if 0 in lengths or not 0 < max(lengths, default=0) <= architecture.max_position_count:
+        raise InvalidInputError(
+            f"note_lengths={lengths} must be from 1 to max_position_count={architecture.max_position_count}"
+        )
+    sizes = len(payload.note_lengths), len(payload.labels), len(payload.plus), len(payload.minus)
+    upload_bytes = 2 * sum(lengths) * architecture.hidden_size
+    if sizes != (2 * len(lengths), 4 * sum(lengths), upload_bytes, upload_bytes):
+        raise InvalidInputError(f"payload fields of {sizes} bytes do not match note_lengths={lengths}")
+
+
+class Partition(NamedTuple):
+    """Each array holds the start of each part, and then the end of the last."""
+
+    token_starts: Int64Array  # Of the microbatches.
+    note_starts: Int64Array  # Of the microbatches.
+    microbatch_starts: Int64Array  # Of the chunks.
+
+
+def partition_notes(
+    note_lengths: npt.NDArray[np.uint16], segment_lengths: Int64Array, max_chunk_token_count: int
+) -> Partition:
+    """Split notes evenly into chunks of microbatches, which hold whole segments.
+
+    segment_lengths is by token. A chunk exceeds its limit by at most one segment.
+    """
+    token_starts = np.concatenate([[0], note_lengths.cumsum(dtype=np.int64)])
+    token_count = int(token_starts[-1])
+    chunk_count = math.ceil(token_count / max_chunk_token_count)
+    count = min(math.ceil(token_count / _SHORT_TOKEN_COUNT), _MAX_SHORT_MICROBATCH_COUNT)
+    count = max(count, math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT))
+    count = round_up(count, _PARALLEL_MICROBATCH_COUNT * chunk_count)
+    count = min(count, round_up(math.ceil(token_count / _MIN_MEAN_TOKEN_COUNT), chunk_count))
+    segment_centers: list[float] = []  # By note.
+    start = stop = 0
+    for token_start in token_starts[:-1].tolist():
+        if token_start == stop:
+            start, stop = stop, stop + int(segment_lengths[stop])
+        segment_centers.append((start + stop) / 2)
+    boundaries = np.searchsorted(segment_centers, np.linspace(0, token_count, count + 1))
+    note_starts, microbatch_indexes = np.unique(boundaries, return_inverse=True)  # Drops empty microbatches.
+    return Partition(
+        token_starts[note_starts], note_starts, np.unique(microbatch_indexes[:: count // chunk_count])
+    )

@@ -1,0 +1,58 @@
+"""The configuration of an `Engine`."""
+
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Literal, Self
+
+import torch
+
+from splittune.common.errors import InvalidInputError
+from splittune.job.architecture import Architecture
+from splittune.job.settings import JobSettings
+from splittune.job.training_settings import TensorEncoding, TrainingSettings
+
+Precision = Literal["auto", "float32", "bfloat16"]
+
+
+def select_gemm_dtype(precision: Precision) -> torch.dtype:
+    """Return the input type of matrix products; "auto" selects bfloat16 on CPUs with native support."""
+    if precision == "auto":
+        return torch.bfloat16 if torch.cpu.get_capabilities().get("avx512_bf16") else torch.float32
+    return torch.bfloat16 if precision == "bfloat16" else torch.float32
+
+
+@dataclass(frozen=True, kw_only=True)
+class EngineSettings:
+    architecture: Architecture
+    cut_layer: int
+    epsilon: float  # The size of the devices' perturbation.
+    training: TrainingSettings = field(default_factory=TrainingSettings)
+    precision: Precision = "auto"
+    thread_count: int = 1
+    # A round whose saved activations exceed this runs in several chunks, and emits gradients in the last.
+    max_activation_bytes: int = 4 << 30
+    uses_midpoint_gradient: bool = False  # See `PoolSettings.uses_midpoint_gradient`.
+
+    def __post_init__(self) -> None:
+        if self.thread_count < 1:
+            raise InvalidInputError(f"thread_count={self.thread_count} must be at least 1")
+
+    @classmethod
+    def from_job(cls, job: JobSettings, thread_count: int) -> Self:
+        return cls(
+            architecture=job.architecture,
+            cut_layer=job.cut_layer,
+            epsilon=job.device.epsilon,
+            training=job.training,
+            precision=job.pool.precision,
+            uses_midpoint_gradient=job.pool.uses_midpoint_gradient,
+            thread_count=thread_count,
+        )
+
+    @cached_property
+    def gemm_dtype(self) -> torch.dtype:
+        return select_gemm_dtype(self.precision)
+
+    @property
+    def gradient_encoding(self) -> TensorEncoding:
+        return TensorEncoding.FLOAT32 if self.precision == "float32" else self.training.gradient_encoding

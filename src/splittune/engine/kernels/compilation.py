@@ -1,0 +1,77 @@
+# mypy: disable-error-code="attr-defined, no-untyped-call"
+"""Decorators that compile kernels with Numba, and the features of the CPU that they target."""
+
+import contextlib
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+from numba.core import codegen, config, types
+from numba.core.typing.templates import AbstractTemplate, infer_global
+from numba.extending import lower_builtin, register_jitable
+
+from splittune.engine.kernels.code_cache import CodeCache
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+Intrinsic = Callable[..., Any]
+
+# NUMBA_CPU_NAME and NUMBA_CPU_FEATURES select a lower instruction level than the host's.
+_FEATURES = (codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES).split(
+    ","
+)
+HAS_AVX2 = "+avx2" in _FEATURES
+HAS_AVX512 = "+avx512f" in _FEATURES
+HAS_NATIVE_BFLOAT16 = "+avx512bf16" in _FEATURES
+
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}
+
+
+def compile_entry_point(function: Function) -> Function:
+    """Compile a function that Python calls. It releases the GIL."""
+    dispatcher = numba.njit(nogil=True, **_OPTIONS)(function)
+    # Without a writable cache directory, Numba raises RuntimeError; each process then compiles anew.
+    with contextlib.suppress(RuntimeError):
+        dispatcher._cache = CodeCache(function)
+    return cast(Function, dispatcher)
+
+
+def compile_kernel(function: Function) -> Function:
+    """Make function callable from compiled code."""
+    return register_jitable(**_OPTIONS)(function)
+
+
+def compile_inline(function: Function) -> Function:
+    """Make function callable from compiled code, which inlines it."""
+    return register_jitable(forceinline=True, **_OPTIONS)(function)
+
+
+def register_intrinsic(
+    function: Intrinsic, signature: Any, generate: Intrinsic, required_type: Any = None
+) -> None:
+    """Compile calls of function to the LLVM IR that generate(builder, *arguments) emits.
+
+    With required_type, only calls with an argument of that type match, as an overloaded operator needs.
+    """
+
+    class Template(AbstractTemplate):
+        key = staticmethod(function)
+
+        def generic(self, argument_types: Any, keyword_types: Any) -> Any:
+            return signature if required_type is None or required_type in argument_types else None
+
+    def lower_call(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        result = generate(builder, *arguments)
+        return context.get_dummy_value() if result is None else result
+
+    infer_global(function, types.Function(Template))
+    lower_builtin(function, *signature.args)(lower_call)
+
+
+def define_intrinsic(signature: Any) -> Callable[[Intrinsic], Intrinsic]:
+    """Decorate generate(builder, *arguments), which compiled code then calls without builder."""
+
+    def decorate_generator(generate: Intrinsic) -> Intrinsic:
+        register_intrinsic(generate, signature, generate)
+        return generate
+
+    return decorate_generator

@@ -1,0 +1,223 @@
+"""Kernels that treat each token separately: norms, activations, the loss and element-wise arithmetic."""
+
+import math
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.engine.kernels import memory
+from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.matrices import (
+    Matrix,
+    get_address,
+    load_converted,
+    load_vector,
+    slice_columns,
+    store_converted,
+    store_vector,
+)
+from splittune.engine.kernels.vectors import (
+    LANE_COUNT,
+    Vector,
+    broadcast_scalar,
+    compute_exponential,
+    keep_lanes,
+    multiply_add,
+    reduce_maximum,
+    reduce_sum,
+    select_less,
+    select_maximum,
+)
+from splittune.job.architecture import ActivationKind
+
+_FLOAT16_BYTES = 2
+_GELU, _GELU_TANH, _RELU, _SILU = range(4)
+ACTIVATION_CODES = {
+    ActivationKind.GELU: _GELU,
+    ActivationKind.GELU_TANH: _GELU_TANH,
+    ActivationKind.RELU: _RELU,
+    ActivationKind.SILU: _SILU,
+}
+
+
+@compile_inline
+def _load_upload(address: int, column: int, column_count: int) -> Vector:
+    return memory.load_float16(address + column * _FLOAT16_BYTES, column_count - column)
+
+
+@compile_kernel
+def average_uploads(addresses: npt.NDArray[np.int64], first: int, second: int, outputs: Matrix) -> None:
+    """Set each row of outputs to the mean of the float16 values at two of that row's addresses."""
+    width = outputs.column_count
+    for row in range(outputs.row_count):
+        for column in range(0, width, LANE_COUNT):
+            total = _load_upload(addresses[row, first], column, width)
+            total += _load_upload(addresses[row, second], column, width)
+            store_vector(outputs, row, column, total * 0.5)
+
+
+@compile_kernel
+def project_difference(
+    gradients: Matrix, addresses: npt.NDArray[np.int64], results: npt.NDArray[np.float64]
+) -> None:
+    """Set each token's result to dot(gradient, plus - minus), given the addresses of (plus, minus)."""
+    width = gradients.column_count
+    for row in range(gradients.row_count):
+        plus, minus, total = addresses[row, 0], addresses[row, 1], broadcast_scalar(0.0)
+        for column in range(0, width, LANE_COUNT):
+            difference = _load_upload(plus, column, width) - _load_upload(minus, column, width)
+            total = multiply_add(load_vector(gradients, row, column), difference, total)
+        results[row] = reduce_sum(total)
+
+
+@compile_inline
+def _compute_statistics(inputs: Matrix, row: int, is_centered: bool, epsilon: float) -> tuple[float, float]:
+    """Return a row's mean (0 unless is_centered) and the reciprocal of its deviation from that mean."""
+    total, squares = broadcast_scalar(0.0), broadcast_scalar(0.0)
+    if is_centered:
+        for column in range(0, inputs.column_count, LANE_COUNT):
+            total += load_vector(inputs, row, column)
+    mean = reduce_sum(total) / inputs.column_count
+    for column in range(0, inputs.column_count, LANE_COUNT):
+        centered = keep_lanes(load_vector(inputs, row, column) - mean, inputs.column_count - column, 0.0)
+        squares = multiply_add(centered, centered, squares)
+    return mean, 1 / math.sqrt(reduce_sum(squares) / inputs.column_count + epsilon)
+
+
+@compile_kernel
+def apply_norm(inputs: Matrix, weight: Matrix, bias: Matrix, outputs: Matrix, epsilon: float) -> None:
+    """Apply a layer norm, or an RMS norm if bias is absent. weight and bias have a row_stride of 0."""
+    for row in range(inputs.row_count):
+        mean, scale = _compute_statistics(inputs, row, bias.address != 0, epsilon)
+        for column in range(0, inputs.column_count, LANE_COUNT):
+            value = (load_vector(inputs, row, column) - mean) * scale * load_vector(weight, row, column)
+            if bias.address:
+                value += load_vector(bias, row, column)
+            store_converted(outputs, row, column, value)
+
+
+@compile_kernel
+def backpropagate_norm(
+    inputs: Matrix,
+    weight: Matrix,
+    gradients: Matrix,
+    weight_gradient: Matrix,
+    is_centered: bool,
+    epsilon: float,
+) -> None:
+    """Replace the gradients of a norm's outputs with those of its inputs, and add to weight_gradient."""
+    for row in range(inputs.row_count):
+        mean, scale = _compute_statistics(inputs, row, is_centered, epsilon)
+        total, projection = broadcast_scalar(0.0), broadcast_scalar(0.0)
+        for column in range(0, inputs.column_count, LANE_COUNT):
+            normalized = (load_vector(inputs, row, column) - mean) * scale
+            gradient = load_vector(gradients, row, column)
+            accumulated = multiply_add(gradient, normalized, load_vector(weight_gradient, row, column))
+            store_vector(weight_gradient, row, column, accumulated)
+            weighted = gradient * load_vector(weight, row, column)
+            total += weighted
+            projection = multiply_add(weighted, normalized, projection)
+        mean_gradient = reduce_sum(total) / inputs.column_count if is_centered else 0.0
+        mean_projection = reduce_sum(projection) / inputs.column_count
+        for column in range(0, inputs.column_count, LANE_COUNT):
+            normalized = (load_vector(inputs, row, column) - mean) * scale
+            weighted = load_vector(gradients, row, column) * load_vector(weight, row, column)
+            store_vector(
+                gradients, row, column, (weighted - mean_gradient - normalized * mean_projection) * scale
+            )
+
+
+@compile_inline
+def _evaluate_activation(code: int, value: Vector) -> tuple[Vector, Vector]:
+    """Return the activation of value and its derivative. Each activation is value * gate(value)."""
+    if code == _GELU:
+        # The normal distribution function, within 7.5e-8: Abramowitz and Stegun, formula 26.2.17.
+        density = compute_exponential(value * value * -0.5) * (1 / math.sqrt(2 * math.pi))
+        variable = 1.0 / multiply_add(select_maximum(value, 0.0 - value), 0.2316419, 1.0)
+        series = broadcast_scalar(1.330274429)
+        for coefficient in (-1.821255978, 1.781477937, -0.356563782, 0.319381530):
+            series = multiply_add(series, variable, coefficient)
+        tail = series * variable * density
+        gate, gate_derivative = select_less(value, 0.0, tail, 1.0 - tail), density
+    elif code == _RELU:
+        gate, gate_derivative = select_less(0.0, value, 1.0, 0.0), broadcast_scalar(0.0)
+    else:
+        linear = 1.0 if code == _SILU else math.sqrt(8 / math.pi)
+        quadratic = value * value * (0.0 if code == _SILU else 0.044715 * linear)
+        gate = 1.0 / (1.0 + compute_exponential(0.0 - value * (linear + quadratic)))
+        gate_derivative = gate * (1.0 - gate) * multiply_add(quadratic, 3.0, linear)
+    return value * gate, multiply_add(value, gate_derivative, gate)
+
+
+@compile_kernel
+def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
+    """Apply the activation, gated if inputs is wider than outputs. derivatives, like inputs, is optional."""
+    width = outputs.column_count
+    is_gated = inputs.column_count > width
+    first_derivatives = slice_columns(derivatives, 0, width)
+    for row in range(outputs.row_count):
+        for column in range(0, width, LANE_COUNT):
+            value, derivative = _evaluate_activation(code, load_vector(inputs, row, column))
+            if is_gated:
+                if derivatives.address:
+                    store_converted(derivatives, row, width + column, value)
+                factor = load_vector(inputs, row, width + column)
+                value, derivative = value * factor, derivative * factor
+            store_converted(outputs, row, column, value)
+            if derivatives.address:
+                store_converted(first_derivatives, row, column, derivative)
+
+
+@compile_kernel
+def backpropagate_activation(derivatives: Matrix, output_gradients: Matrix, input_gradients: Matrix) -> None:
+    width = output_gradients.column_count
+    for start in range(0, derivatives.column_count, width):
+        factors, targets = (
+            slice_columns(derivatives, start, width),
+            slice_columns(input_gradients, start, width),
+        )
+        for row in range(targets.row_count):
+            for column in range(0, width, LANE_COUNT):
+                product = load_vector(output_gradients, row, column) * load_converted(factors, row, column)
+                store_converted(targets, row, column, product)
+
+
+@compile_kernel
+def compute_losses(
+    logits: Matrix, gradients: Matrix, labels: npt.NDArray[np.int32], losses: npt.NDArray[np.float64]
+) -> None:
+    """Set each token's cross-entropy and, optionally, its gradient. Overwrites logits."""
+    width = logits.column_count
+    for row in range(logits.row_count):
+        label = labels[row]
+        label_logit = memory.load_scalar(get_address(logits, row, label))
+        maxima, totals = broadcast_scalar(label_logit), broadcast_scalar(0.0)
+        for column in range(0, width, LANE_COUNT):
+            maxima = select_maximum(
+                maxima, keep_lanes(load_vector(logits, row, column), width - column, label_logit)
+            )
+        maximum = reduce_maximum(maxima)
+        for column in range(0, width, LANE_COUNT):
+            exponential = compute_exponential(load_vector(logits, row, column) - maximum)
+            store_vector(logits, row, column, exponential)
+            totals += keep_lanes(exponential, width - column, 0.0)
+        total = np.float64(reduce_sum(totals))
+        losses[row] = math.log(total) + maximum - label_logit
+        if gradients.address:
+            address = get_address(logits, row, label)
+            memory.store_float32(address, 1, memory.load_scalar(address) - total)
+            for column in range(0, width, LANE_COUNT):
+                store_converted(gradients, row, column, load_vector(logits, row, column) * (1 / total))
+
+
+@compile_kernel
+def correct_losses(
+    exact: Matrix, rounded: Matrix, gradients: Matrix, losses: npt.NDArray[np.float64]
+) -> None:
+    """Remove from each token's loss the first-order error of computing it from rounded instead of exact."""
+    for row in range(exact.row_count):
+        total = broadcast_scalar(0.0)
+        for column in range(0, exact.column_count, LANE_COUNT):
+            error = load_vector(exact, row, column) - load_converted(rounded, row, column)
+            total = multiply_add(error, load_converted(gradients, row, column), total)
+        losses[row] += reduce_sum(total)

@@ -1,0 +1,153 @@
+# mypy: disable-error-code="import-untyped, no-untyped-call, untyped-decorator"
+"""A SIMD vector of 16 float32 lanes for compiled code. A scalar argument is broadcast to all lanes.
+
+Operations are never reassociated, so a value has the same bits in every kernel that computes it.
+"""
+
+import math
+import operator
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from llvmlite import ir
+from numba.core import cgutils, types
+from numba.extending import lower_cast, models, register_model
+
+from splittune.engine.kernels.compilation import compile_inline, define_intrinsic, register_intrinsic
+
+LANE_COUNT = 16
+VECTOR_BYTES = 4 * LANE_COUNT
+
+Vector = Any  # VECTOR in compiled code, and FLOATS in an intrinsic's generator.
+INT32 = ir.IntType(32)
+FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
+INTEGERS = ir.VectorType(INT32, LANE_COUNT)
+
+_MAX_EXPONENT = 50.0  # Keeps products of exponentials normal; subnormal operands are slow on Intel CPUs.
+_ROUNDING_OFFSET = 1.5 * 2**23 + 127  # Adding it leaves round(x) plus the exponent bias in the low bits.
+
+
+class _VectorType(types.Type):
+    pass
+
+
+VECTOR = _VectorType("float32x16")
+
+
+@register_model(_VectorType)
+class _VectorModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, numba_type: Any) -> None:
+        super().__init__(manager, numba_type, FLOATS)
+
+
+def emit_call(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
+    """Emit a call of the LLVM intrinsic with that name."""
+    function_type = ir.FunctionType(return_type, [argument.type for argument in arguments])
+    return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
+
+
+def emit_shuffle(builder: Any, first: Any, second: Any, lane_indexes: Iterable[int]) -> Any:
+    """Emit a selection from the concatenated lanes of first and second."""
+    indexes = list(lane_indexes)
+    return builder.shuffle_vector(first, second, ir.VectorType(INT32, len(indexes))(indexes))
+
+
+def emit_broadcast(builder: Any, scalar: Any) -> Any:
+    vector = builder.insert_element(ir.VectorType(scalar.type, LANE_COUNT)(None), scalar, INT32(0))
+    return emit_shuffle(builder, vector, vector, [0] * LANE_COUNT)
+
+
+@lower_cast(types.Number, _VectorType)
+def _cast_scalar(context: Any, builder: Any, scalar_type: Any, _: Any, scalar: Any) -> Vector:
+    return emit_broadcast(builder, context.cast(builder, scalar, scalar_type, types.float32))
+
+
+for _operator, _generate in (
+    (operator.add, ir.IRBuilder.fadd),
+    (operator.iadd, ir.IRBuilder.fadd),
+    (operator.sub, ir.IRBuilder.fsub),
+    (operator.mul, ir.IRBuilder.fmul),
+    (operator.truediv, ir.IRBuilder.fdiv),
+):
+    register_intrinsic(_operator, VECTOR(VECTOR, VECTOR), _generate, required_type=VECTOR)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def broadcast_scalar(builder: Any, value: Vector) -> Vector:
+    return value
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def compute_square_root(builder: Any, value: Vector) -> Vector:
+    return emit_call(builder, "llvm.sqrt.v16f32", FLOATS, value)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))
+def multiply_add(builder: Any, left: Vector, right: Vector, addend: Vector) -> Vector:
+    return emit_call(builder, "llvm.fmuladd.v16f32", FLOATS, left, right, addend)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR, VECTOR))
+def select_less(builder: Any, left: Vector, right: Vector, if_less: Vector, otherwise: Vector) -> Vector:
+    return builder.select(builder.fcmp_ordered("<", left, right), if_less, otherwise)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def select_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
+    """Return the larger value of each lane, or left if either is NaN."""
+    return select_less(builder, left, right, right, left)
+
+
+def emit_lane_mask(builder: Any, lane_count: Any) -> Any:
+    """Emit a mask that selects the first lane_count lanes."""
+    limits = emit_broadcast(builder, builder.trunc(lane_count, INT32))
+    return builder.icmp_signed("<", INTEGERS(list(range(LANE_COUNT))), limits)
+
+
+@define_intrinsic(VECTOR(VECTOR, types.int64, VECTOR))
+def keep_lanes(builder: Any, value: Vector, lane_count: Any, fill: Vector) -> Vector:
+    """Return value in the first lane_count lanes, and fill in the others."""
+    return builder.select(emit_lane_mask(builder, lane_count), value, fill)
+
+
+def _emit_reduction(builder: Any, value: Vector, combine: Callable[[Any, Vector, Vector], Vector]) -> Any:
+    for distance in (8, 4, 2, 1):
+        swapped = emit_shuffle(builder, value, value, (lane ^ distance for lane in range(LANE_COUNT)))
+        value = combine(builder, value, swapped)
+    return builder.extract_element(value, INT32(0))
+
+
+@define_intrinsic(types.float32(VECTOR))
+def reduce_sum(builder: Any, value: Vector) -> Any:
+    return _emit_reduction(builder, value, ir.IRBuilder.fadd)
+
+
+@define_intrinsic(types.float32(VECTOR))
+def reduce_maximum(builder: Any, value: Vector) -> Any:
+    return _emit_reduction(builder, value, select_maximum)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _shift_into_exponent(builder: Any, value: Vector) -> Vector:
+    return builder.bitcast(builder.shl(builder.bitcast(value, INTEGERS), INTEGERS(23)), FLOATS)
+
+
+@compile_inline
+def compute_exponential(value: Vector) -> Vector:
+    """Return exp(value) within 3e-7 relative, with value clamped to +-50. NaN stays NaN."""
+    value = select_maximum(select_less(_MAX_EXPONENT, value, _MAX_EXPONENT, value), -_MAX_EXPONENT)
+    power = multiply_add(value, 1 / math.log(2.0), _ROUNDING_OFFSET)
+    remainder = multiply_add(power - _ROUNDING_OFFSET, -math.log(2.0), value)
+    series = broadcast_scalar(1 / 720)
+    for coefficient in (1 / 120, 1 / 24, 1 / 6, 0.5, 1.0, 1.0):
+        series = multiply_add(series, remainder, coefficient)
+    return series * _shift_into_exponent(power)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def extend_hashes(builder: Any, hashes: Vector, value: Vector) -> Vector:
+    """Apply the round function of XXH32 to each lane's bits. It is a bijection in either argument."""
+    scaled = builder.mul(builder.bitcast(value, INTEGERS), INTEGERS(0x85EBCA77))
+    total = builder.add(builder.bitcast(hashes, INTEGERS), scaled)
+    rotated = builder.or_(builder.shl(total, INTEGERS(13)), builder.lshr(total, INTEGERS(32 - 13)))
+    return builder.bitcast(builder.mul(rotated, INTEGERS(0x9E3779B1)), FLOATS)

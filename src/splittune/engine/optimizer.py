@@ -1,0 +1,96 @@
+"""The server optimizer, as a pure function of one tile's gradient and state.
+
+Only a tile's owner runs it, so it need not be bit-exact across CPUs; `kernels.encodings.add_encoded` is.
+"""
+
+import math
+from collections.abc import Sequence
+from enum import StrEnum
+
+import numpy as np
+import torch
+
+from splittune.common.buffers import Buffer
+from splittune.engine.codecs import MatrixShape, allocate_matrices, view_matrices
+from splittune.engine.interface import RoundProgress
+from splittune.engine.kernels import tile_update
+from splittune.engine.kernels.matrices import ThreadArena, build_table
+from splittune.engine.schedule import compute_learning_rate_factor, compute_round_fraction
+from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
+
+_SECOND_MOMENT_DECAY = 0.95
+NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
+_WORKSPACE = ThreadArena()
+
+
+class TileKind(StrEnum):
+    MATRIX = "matrix"  # Part of a block's weight matrix, [output features, input features].
+    HEAD = "head"  # Rows of the output head, [tokens, input features].
+    VECTOR = "vector"  # Concatenated biases and norm weights.
+
+
+def compute_update(
+    kind: TileKind,
+    shape: MatrixShape,
+    gradients: Sequence[Buffer],
+    state: Buffer,
+    progress: RoundProgress,
+    settings: TrainingSettings,
+    gemm_dtype: torch.dtype = torch.float32,
+    key_rows: range = range(0),
+) -> tuple[Buffer, Buffer]:
+    """Return (encoded update, new state) without changing gradients or state.
+
+    The sum of gradients is that over the round's tokens. An empty state is the initial one, and the
+    state of a tile without momentum stays empty.
+    """
+    uses_muon = kind is not TileKind.VECTOR and settings.matrix_optimizer is MatrixOptimizer.MUON
+    block_row_count = min(shape[0], settings.muon_block_rows)
+    learning_rate, momentum = {
+        TileKind.MATRIX: (
+            settings.learning_rate,
+            settings.matrix_momentum if uses_muon else settings.momentum,
+        ),
+        TileKind.HEAD: (settings.head_learning_rate, settings.momentum),
+        TileKind.VECTOR: (settings.vector_learning_rate, settings.momentum),
+    }[kind]
+    factor = -learning_rate * compute_learning_rate_factor(progress, settings)
+    if uses_muon:  # Gives the direction a root mean square of about 1.
+        factor *= math.sqrt(max(block_row_count, shape[1]))
+        momentum **= compute_round_fraction(progress, settings)
+    else:
+        count = progress.update_count + 1
+        factor *= math.sqrt(1 - _SECOND_MOMENT_DECAY**count) / (1 - momentum**count)
+    hyperparameters = tile_update.Hyperparameters(
+        gradient_norm=math.sqrt(progress.round_token_count),
+        first_moment_decay=float(momentum),
+        second_moment_decay=_SECOND_MOMENT_DECAY,
+        factor=factor,
+        key_factor=float(settings.key_learning_rate_fraction),
+        key_start=key_rows.start,
+        key_stop=key_rows.stop,
+        block_row_count=block_row_count,
+        coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
+        item_size=gemm_dtype.itemsize,
+    )
+
+    moment_count, state_encoding = (
+        (int(momentum > 0), settings.state_encoding) if uses_muon else (2, TensorEncoding.BFLOAT16)
+    )
+    update_encoding = settings.update_encoding
+    if update_encoding is TensorEncoding.INT4 and not uses_muon:
+        update_encoding = TensorEncoding.INT8  # Only Muon's rows are close to normally distributed.
+    update = allocate_matrices(shape, 1, update_encoding)
+    new_state = allocate_matrices(shape, moment_count, state_encoding)
+    [update_view] = view_matrices(update, shape, 1)
+    tile_update.compute_tile_update(
+        build_table([view_matrices(gradient, shape, 1)[0] for gradient in gradients]),
+        build_table(view_matrices(state, shape, moment_count if len(state) else 0)),
+        build_table(view_matrices(new_state, shape, moment_count)),
+        update_view,
+        hyperparameters,
+        _WORKSPACE.reserve_bytes(
+            tile_update.get_workspace_size(update_view, block_row_count if uses_muon else None)
+        ),
+    )
+    return update, new_state

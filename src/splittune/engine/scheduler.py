@@ -1,0 +1,194 @@
+"""Allocates a round's memory, starts the compute threads on its task graph, and emits their gradients."""
+
+import contextlib
+import itertools
+import os
+import select
+import sys
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import CancelledError, ThreadPoolExecutor
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.common.buffers import Buffer
+from splittune.engine.batches import concatenate_steps, partition_notes
+from splittune.engine.codecs import allocate_matrices, view_matrices
+from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.kernels import task_graph
+from splittune.engine.kernels.interpreter import PROJECTION
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, Arena, Matrix, ThreadArena, build_table, round_up
+from splittune.engine.kernels.packed_weights import PackedWeights
+from splittune.engine.kernels.products import BLOCK_HEIGHT
+from splittune.engine.kernels.task_graph import Chunk, Int64Array, Outputs, Tokens
+from splittune.engine.kernels.tracing import Trace
+from splittune.engine.optimizer import TileKind
+from splittune.engine.tiles import Tile
+from splittune.protocol.messages import StepPayload
+
+# A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
+_MAX_SQUARED_NORM = 2.0**100
+_CANCELLATION_POLL_MILLISECONDS = 20
+_THREAD_EXIT = -1  # Sent through the pipe instead of a tile index.
+_NICENESS_INCREMENT = 5
+
+
+def _lower_thread_priority() -> None:
+    """Let the event loop and the optimizer, which other members wait for, preempt this thread."""
+    if sys.platform == "linux":  # Elsewhere, niceness applies to the whole process.
+        os.nice(_NICENESS_INCREMENT)
+
+
+class RoundScheduler:
+    def __init__(self, settings: EngineSettings, weights: PackedWeights, tiles: Sequence[Tile]) -> None:
+        self._settings = settings
+        self._tiles = tiles
+        self._trace = Trace(weights, settings.uses_midpoint_gradient)
+        self._tile_table = np.array([self._describe_tile(tile) for tile in tiles], task_graph.TILE_DTYPE)
+        self._threads = ThreadPoolExecutor(settings.thread_count, "compute", _lower_thread_priority)
+        self._scratch = ThreadArena()
+        self._saved_activations, self._vector_gradients, self._accumulators = Arena(), Arena(), Arena()
+        self._round_lock = threading.Lock()  # A cancelled round may still be using the arenas.
+
+    @property
+    def max_gradient_sizes(self) -> npt.NDArray[np.float64]:
+        """The limits of `kernels.clipping`, in the backward pass's order. Writable between rounds."""
+        return self._trace.code.max_gradient_sizes
+
+    def close(self) -> None:
+        self._threads.shutdown()
+
+    def run_round(
+        self,
+        payloads: Sequence[StepPayload],
+        emit_gradient: Callable[[int, Buffer], None],
+        cancellation: threading.Event,
+    ) -> Tokens:
+        """Emit each tile's gradient and return the tokens with their results, for at least one step.
+
+        Raises FloatingPointError or CancelledError.
+        """
+        tokens = concatenate_steps(payloads, self._settings.architecture, len(self.max_gradient_sizes))
+        shapes, encoding = [tile.shape for tile in self._tiles], self._settings.gradient_encoding
+        gradients = {index: allocate_matrices(shape, 1, encoding) for index, shape in enumerate(shapes)}
+        views = build_table([view_matrices(gradients[index], shapes[index], 1)[0] for index in gradients])
+
+        def emit_tile(tile_index: int, squared_norm: float) -> None:
+            if not squared_norm <= _MAX_SQUARED_NORM:
+                raise FloatingPointError(f"the gradient of {tile_index=} has {squared_norm=}")
+            emit_gradient(tile_index, gradients.pop(tile_index))
+
+        with self._round_lock:
+            for chunk in self._allocate_chunks(tokens):
+                self._run_chunk(tokens, chunk, views, emit_tile, cancellation)
+        self._restore_projections(tokens)
+        return tokens
+
+    def _restore_projections(self, tokens: Tokens) -> None:
+        """Undo the effect of clipping on the projections, which give scalars in the midpoint mode."""
+        with np.errstate(all="ignore"):
+            gains = np.fmax(tokens.gradient_sizes / self.max_gradient_sizes, 1)
+            tokens.results[:, PROJECTION] *= gains[:, self._trace.is_clip_propagated].prod(axis=1)
+
+    def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
+        if tile.kind is TileKind.VECTOR:
+            return self._trace.code.first_minus_stage - 1, True, 0, tile.columns.start, 0, 0
+        operands = self._trace.gradient_operands[tile.matrix_name]
+        offsets = operands.output_gradients.offset_per_row, operands.inputs.offset_per_row
+        return operands.stage_index, False, tile.rows.start, tile.columns.start, *offsets
+
+    def _allocate_chunks(self, tokens: Tokens) -> Iterator[Chunk]:
+        """Yield the round's chunks. Each reuses the memory of the one before."""
+        max_token_count = max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
+        token_starts, note_starts, microbatch_starts = partition_notes(
+            tokens.note_lengths, tokens.segment_lengths, max_token_count
+        )
+        row_capacities = [round_up(count, BLOCK_HEIGHT) for count in np.diff(token_starts).tolist()]
+        sizes_bytes = [capacity * self._trace.saved_bytes_per_row for capacity in row_capacities]
+        chunks = list(itertools.starmap(range, itertools.pairwise(microbatch_starts.tolist())))
+        offsets = np.cumsum([0, *sizes_bytes])
+        saved_bytes = max(int(offsets[chunk.stop] - offsets[chunk.start]) for chunk in chunks)
+        saved_address = self._saved_activations.reserve_bytes(saved_bytes)
+        vector_size = self._trace.vector_size
+        vector_address = self._vector_gradients.reserve_bytes(len(sizes_bytes) * vector_size * FLOAT32_BYTES)
+        accumulator_bytes = len(self._tiles) * task_graph.ACCUMULATOR_BYTES
+        for chunk in chunks:
+            boundaries = slice(chunk.start, chunk.stop + 1)
+            yield Chunk(
+                token_starts=token_starts[boundaries],
+                note_starts=note_starts[boundaries],
+                saved_addresses=saved_address + offsets[boundaries] - offsets[chunk.start],
+                vector_gradients=Matrix(
+                    vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, FLOAT32_BYTES
+                ),
+                accumulators=self._accumulators.reserve_bytes(accumulator_bytes) if len(chunks) > 1 else 0,
+                is_first=chunk is chunks[0],
+                is_last=chunk is chunks[-1],
+            )
+
+    def _run_chunk(
+        self,
+        tokens: Tokens,
+        chunk: Chunk,
+        gradient_views: Int64Array,
+        emit_tile: Callable[[int, float], None],
+        cancellation: threading.Event,
+    ) -> None:
+        """Return or raise only after all threads have stopped, because they write to the round's memory."""
+        code, token_counts = self._trace.code, np.diff(chunk.token_starts)
+        progress = task_graph.create_progress(len(self._tiles), len(code.stage_starts) - 1, len(token_counts))
+        scratch_bytes = task_graph.get_scratch_size(
+            code, int(token_counts.max()), int(tokens.note_lengths.max())
+        )
+
+        def run_thread() -> None:
+            try:
+                scratch = self._scratch.reserve_bytes(scratch_bytes)
+                task_graph.run_tasks(code, self._tile_table, tokens, chunk, outputs, progress, scratch)
+            finally:
+                pipe.report_exit()
+
+        with contextlib.closing(_TilePipe()) as pipe:
+            outputs, calls = Outputs(gradient_views, np.empty(len(self._tiles)), pipe.write_descriptor), []
+            try:
+                for _ in range(self._settings.thread_count):
+                    calls.append(self._threads.submit(run_thread))
+                    pipe.writer_count += 1
+                while pipe.writer_count:
+                    if cancellation.is_set():
+                        raise CancelledError
+                    for tile_index in pipe.read_tile_indexes():
+                        emit_tile(tile_index, outputs.squared_norms[tile_index])
+            finally:
+                progress.stop_flag[0] = 1
+        for call in calls:
+            call.result()
+
+
+class _TilePipe:
+    """Carries the indexes of finished tiles from the compute threads, which do not hold the GIL."""
+
+    def __init__(self) -> None:
+        self._read_descriptor, self.write_descriptor = os.pipe()
+        self.writer_count = 0  # Threads whose exit has not been read yet.
+        self._poller = select.poll()
+        self._poller.register(self._read_descriptor, select.POLLIN)
+
+    def report_exit(self) -> None:
+        os.write(self.write_descriptor, np.int32(_THREAD_EXIT).tobytes())
+
+    def read_tile_indexes(self) -> list[int]:
+        """Return the indexes that arrive within a short timeout."""
+        if not self._poller.poll(_CANCELLATION_POLL_MILLISECONDS):
+            return []
+        values = memoryview(os.read(self._read_descriptor, 4096)).cast("i").tolist()
+        self.writer_count -= values.count(_THREAD_EXIT)
+        return [value for value in values if value != _THREAD_EXIT]
+
+    def close(self) -> None:
+        """Wait until every writer has exited, then close the pipe."""
+        while self.writer_count:
+            self.read_tile_indexes()
+        os.close(self._read_descriptor)
+        os.close(self.write_descriptor)

@@ -1,0 +1,1 @@
+"""The settings and file formats of a job, without PyTorch."""

@@ -1,0 +1,67 @@
+"""The `[pool]` section of job.toml. Timeouts and the staleness bound follow from the round time."""
+
+import math
+from typing import Literal
+
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from splittune.common.errors import InvalidInputError
+
+_MAX_STALENESS_VERSIONS = 65_535  # Step records hold staleness as uint16.
+
+
+class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    # Duration of a round at full load. The slowest acks take about twice as long.
+    target_round_seconds: float = 0.7
+    # Minimum period between the starts of two rounds. Default: target_round_seconds / 7.
+    min_round_seconds: float | UnsetType = UNSET
+    # Time from `begin` to the end of the upload that the slowest supported device needs.
+    max_upload_seconds: float = 10.0
+    # Default: the versions that can commit in max_upload_seconds plus three full rounds.
+    max_staleness_versions: int | UnsetType = UNSET
+    # Silence after which a member counts as failed. Heartbeats do not depend on the model's size.
+    peer_timeout_seconds: float = 0.8
+    # Duration after which one disk or model operation counts as lagging. Default: six full rounds.
+    lag_timeout_seconds: float | UnsetType = UNSET
+    snapshot_interval_versions: int = 32
+    # Input type of matrix products. "auto" selects bfloat16 on CPUs with native support.
+    precision: Literal["auto", "float32", "bfloat16"] = "auto"
+    # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
+    # minus pass: about 1.3x the steps per second. Off because P2 specifies a loss difference, and because
+    # scalar agreement is then not monitored. Turn it on if the pool is compute-bound (journal/0013).
+    uses_midpoint_gradient: bool = False
+
+    def __post_init__(self) -> None:
+        for name, value in msgspec.structs.asdict(self).items():
+            is_checked = type(value) in (int, float) and name != "max_staleness_versions"
+            if is_checked and not 0 < value < math.inf:
+                raise InvalidInputError(f"pool.{name}={value} must be positive and finite")
+        if not 0 <= self.get_max_staleness_versions() <= _MAX_STALENESS_VERSIONS:
+            raise InvalidInputError(
+                f"pool.max_staleness_versions={self.get_max_staleness_versions()} must be between 0 and "
+                f"{_MAX_STALENESS_VERSIONS}"
+            )
+        if self.get_min_round_seconds() > self.target_round_seconds:
+            raise InvalidInputError(
+                f"pool.min_round_seconds={self.min_round_seconds} must not exceed "
+                f"target_round_seconds={self.target_round_seconds}"
+            )
+
+    def get_min_round_seconds(self) -> float:
+        return self.target_round_seconds / 7 if self.min_round_seconds is UNSET else self.min_round_seconds
+
+    def get_max_staleness_versions(self) -> int:
+        if self.max_staleness_versions is not UNSET:
+            return self.max_staleness_versions
+        max_age_seconds = self.max_upload_seconds + 3 * self.target_round_seconds
+        return math.ceil(max_age_seconds / self.get_min_round_seconds())
+
+    def get_lag_timeout_seconds(self) -> float:
+        if self.lag_timeout_seconds is not UNSET:
+            return self.lag_timeout_seconds
+        return max(4.0, 6 * self.target_round_seconds)
+
+    def get_request_timeout_seconds(self) -> float:
+        """Return how long a server holds a request that waits for a commit before it refuses."""
+        return max(10.0, 10 * self.target_round_seconds)

@@ -1,0 +1,85 @@
+"""The `[training]` section of the job settings: token budget and server optimizer."""
+
+import math
+from enum import StrEnum
+
+import msgspec
+
+from splittune.common.errors import InvalidInputError
+
+
+class MatrixOptimizer(StrEnum):
+    MUON = "muon"
+    ADAMW = "adamw"
+
+
+class TensorEncoding(StrEnum):
+    INT8 = "int8"  # One scale per row.
+    BFLOAT16 = "bfloat16"
+    FLOAT32 = "float32"
+    INT4 = "int4"  # One scale per row, with clipping. Only for Muon's updates; other updates then use int8.
+
+
+class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    # The job ends after this many tokens; the learning rate decays over them.
+    token_budget: int = 60_000_000
+    # A round admits about token_budget / min_round_count tokens at most.
+    min_round_count: int = 256
+
+    # Peak learning rates. For block matrices and the head, each is about the root mean square of an update.
+    learning_rate: float = 6e-4
+    head_learning_rate: float = 3e-4
+    vector_learning_rate: float = 2e-3
+    # The smallest round that gets the peak rates at a budget of 1M tokens; see `engine.schedule`.
+    reference_round_tokens: int = 8192
+    # A smaller round acts as a fraction of one of this size, to bound a token's influence (journal/0027).
+    linear_round_tokens: int = 512
+    # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
+    # saturates, which makes the loss jagged and the scalars noisy (journal/0012).
+    key_learning_rate_fraction: float = 0.05
+    warmup_fraction: float = 0.05
+    final_learning_rate_fraction: float = 0.02
+
+    # For block matrices and the head. AdamW takes less CPU time but loses 1 point or more; use it only to
+    # reproduce that comparison (journal/0025).
+    matrix_optimizer: MatrixOptimizer = MatrixOptimizer.MUON
+    momentum: float = 0.9  # Of the head, and of every tile that uses AdamW.
+    # Of Muon on block matrices. 0 removes their state, which is 43% of the log's bytes, and loses up
+    # to 2.5 points in small rounds; use it if disks limit a pool with only large rounds (journal/0025).
+    matrix_momentum: float = 0.85
+    muon_iteration_count: int = 5
+    # Muon orthogonalizes each group of this many rows of a tile separately; its cost is proportional.
+    muon_block_rows: int = 128
+
+    # Wider formats than these defaults gave no measurable gain in accuracy (journal/0026).
+    gradient_encoding: TensorEncoding = TensorEncoding.INT8
+    update_encoding: TensorEncoding = TensorEncoding.INT4
+    state_encoding: TensorEncoding = TensorEncoding.INT8
+
+    def __post_init__(self) -> None:
+        for name in (
+            "token_budget",
+            "min_round_count",
+            "reference_round_tokens",
+            "linear_round_tokens",
+            "muon_iteration_count",
+            "muon_block_rows",
+        ):
+            if getattr(self, name) < 1:
+                raise InvalidInputError(f"training.{name}={getattr(self, name)} must be at least 1")
+        for name in (
+            "learning_rate",
+            "head_learning_rate",
+            "vector_learning_rate",
+            "key_learning_rate_fraction",
+        ):
+            if not 0 <= getattr(self, name) < math.inf:
+                raise InvalidInputError(
+                    f"training.{name}={getattr(self, name)} must be finite and at least 0"
+                )
+        for name in ("warmup_fraction", "final_learning_rate_fraction", "momentum", "matrix_momentum"):
+            if not 0 <= getattr(self, name) < 1:
+                raise InvalidInputError(f"training.{name}={getattr(self, name)} must be in [0, 1)")
+        for name in ("gradient_encoding", "state_encoding"):
+            if getattr(self, name) is TensorEncoding.INT4:
+                raise InvalidInputError(f"training.{name}=int4 must be int8, bfloat16 or float32")

@@ -1,0 +1,138 @@
+"""Creation of a job directory from a Hugging Face model."""
+
+import hashlib
+import shutil
+import uuid
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import SecretsDirectory, create_secrets
+from splittune.common.staging import check_directory_is_empty, stage_directory
+from splittune.device.replay.step_rule import COEFFICIENT_QUANTUM
+from splittune.job import bundle
+from splittune.job.architecture import Architecture
+from splittune.job.pool_settings import PoolSettings
+from splittune.job.settings import JobDirectory, JobSettings, TunableSettings, apply_overrides, validate_split
+from splittune.model.families import read_architecture
+from splittune.model.job_weights import save_base_weights
+from splittune.model.preparation import source_model
+from splittune.model.preparation.calibration import calibrate_max_activation
+from splittune.model.preparation.device_cost import check_device_memory, count_parameters
+from splittune.model.preparation.front_graph import export_front_graph
+from splittune.model.preparation.settings_files import write_settings
+from splittune.protocol.access import AccessRules, read_access_rules, write_access_rules
+
+DEFAULT_CUT_LAYER = 2
+_REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default round time was chosen.
+
+
+@dataclass(frozen=True, kw_only=True)
+class PrepareOptions:
+    model: str  # A Hugging Face name or a directory.
+    cut_layer: int | None = None  # None selects that of previous_job, or DEFAULT_CUT_LAYER.
+    vocabulary_size: int | None = None  # None keeps the whole vocabulary.
+    texts: Sequence[str] = ()  # Sample notes that decide which tokens a trimmed vocabulary keeps.
+    overrides: Mapping[str, Any] = field(default_factory=dict)  # Such as {"training": {"token_budget": 1}}.
+    device_memory_bytes: int | None = None
+    # The new job starts from this job's settings and copies its secrets, so credentials stay valid.
+    previous_job: JobDirectory | None = None
+    # The revocations and site limits of previous_job. None selects those that `export` saved in it.
+    access_rules: AccessRules | None = None
+
+
+def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
+    """Create a job in job_directory, which must be absent or empty. A failure leaves no file in it."""
+    check_directory_is_empty("job_directory", job_directory)
+    previous = None if options.previous_job is None else options.previous_job.load_settings()
+    access_rules = _select_access_rules(options)
+    default_cut_layer = DEFAULT_CUT_LAYER if previous is None else previous.cut_layer
+    cut_layer = default_cut_layer if options.cut_layer is None else options.cut_layer
+
+    config = source_model.load_config(options.model)
+    read_architecture(config)  # Rejects an unsupported model before its other files are downloaded.
+    source = source_model.load_tokenizer(options.model, options.vocabulary_size, options.texts)
+    source.check_round_trip()
+    source_model.adapt_config(config, source)
+    architecture = read_architecture(config)
+    sections = apply_overrides(_get_default_sections(previous, architecture, cut_layer), options.overrides)
+    validate_split(architecture, cut_layer, sections.device)
+    if options.device_memory_bytes is not None:
+        check_device_memory(architecture, cut_layer, sections.device, options.device_memory_bytes)
+
+    weights = source_model.load_weights(options.model, source.original_ids)
+    # Updates of weights that are multiples of the quantum are exact, which lets replay batch them.
+    for name in architecture.get_block_shapes(range(cut_layer)):
+        weights[name] = (weights[name] / COEFFICIENT_QUANTUM).round_().mul_(COEFFICIENT_QUANTUM)
+    end_of_text_id = source.get_special_token_id("eos_token")
+    max_activation = calibrate_max_activation(architecture, cut_layer, weights, end_of_text_id)
+
+    job = JobDirectory(job_directory)
+    with stage_directory(job_directory, job.settings_path.name) as staging_directory:
+        staged = JobDirectory(staging_directory)
+        if options.previous_job is None:
+            create_secrets(staged.secrets_directory)
+        else:
+            shutil.copytree(options.previous_job.secrets_directory, staged.secrets_directory)
+            SecretsDirectory(staged.secrets_directory).write_monitor_credential()
+        write_access_rules(staging_directory, access_rules)
+        config.save_pretrained(staged.huggingface_directory)
+        source.save_pretrained(staged.huggingface_directory)
+        staged.bundle_directory.mkdir()
+        source.tokenizer.save(str(staged.bundle_directory / bundle.TOKENIZER_FILE_NAME), pretty=False)
+        save_base_weights(staged, architecture, cut_layer, weights)
+        export_front_graph(architecture, cut_layer, weights, staged.bundle_directory / bundle.GRAPH_FILE_NAME)
+        settings = JobSettings(
+            job_id=uuid.uuid4().hex,
+            base_digest=_compute_base_digest(staged.bundle_directory),
+            cut_layer=cut_layer,
+            end_of_text_id=end_of_text_id,
+            max_activation=max_activation,
+            architecture=architecture,
+            training=sections.training,
+            device=sections.device,
+            pool=sections.pool,
+        )
+        write_settings(staged, settings)
+    return job
+
+
+def _select_access_rules(options: PrepareOptions) -> AccessRules:
+    """Reusing a job's secrets without its revocations would make revoked credentials valid again."""
+    if options.previous_job is None:
+        return AccessRules()
+    previous_job_id = options.previous_job.load_settings().job_id
+    rules = options.access_rules or read_access_rules(options.previous_job.secrets_directory)
+    if rules.source_job_id != previous_job_id and options.access_rules is None:
+        rules = read_access_rules(Path(options.model))  # Release 0.1.0 saved them with the exported model.
+    if rules.source_job_id != previous_job_id:
+        source = "the pool" if options.access_rules else f"previous_job={options.previous_job.path}"
+        raise InvalidInputError(
+            f"{source} does not have the revocations of job_id={previous_job_id}; run `splittune export` "
+            "with that job directory, or pass --previous-url with a server that runs it"
+        )
+    # The previous pool may revoke more devices before it stops.
+    return msgspec.structs.replace(rules, format_version=2, is_confirmed=False)
+
+
+def _get_default_sections(
+    previous: JobSettings | None, architecture: Architecture, cut_layer: int
+) -> TunableSettings:
+    if previous is not None:
+        return TunableSettings(training=previous.training, device=previous.device, pool=previous.pool)
+    # A round's fixed costs (exchange, optimizer and log) are proportional to the size of the back.
+    size_ratio = count_parameters(architecture.get_back_shapes(cut_layer)) / _REFERENCE_BACK_SIZE
+    round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio), 1)
+    return TunableSettings(pool=PoolSettings(target_round_seconds=round_seconds))
+
+
+def _compute_base_digest(bundle_directory: Path) -> str:
+    digest = hashlib.sha256()
+    for name in (bundle.WEIGHTS_FILE_NAME, bundle.EMBEDDING_FILE_NAME, bundle.TOKENIZER_FILE_NAME):
+        with (bundle_directory / name).open("rb") as file:
+            digest.update(hashlib.file_digest(file, "sha256").digest())
+    return digest.hexdigest()[:32]

@@ -1,0 +1,1 @@
+"""The operator's client, enrolment, backup, preflight checks and verification."""

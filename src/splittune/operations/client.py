@@ -1,0 +1,229 @@
+"""A synchronous client of the operator API (see `protocol.operator`)."""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Self, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+import numpy as np
+
+from splittune.common.credentials import Credential
+from splittune.common.errors import SplittuneError
+from splittune.protocol.access import AccessRules
+from splittune.protocol.connection import (
+    PROGRESS_PREFERENCE,
+    ConnectionFailedError,
+    PoolConnection,
+    UntrustedServerError,
+)
+from splittune.protocol.control import Command, PinnedCheckpoint
+from splittune.protocol.messages import Ack, HistoryPage, Refusal, Rejection
+from splittune.protocol.operator import (
+    MAX_STEP_RECORDS_PER_REQUEST,
+    OPERATOR_PREFIX,
+    Checkpoint,
+    DeviceStatus,
+    PoolSize,
+    PoolVersion,
+    ShrinkRequest,
+    decode_checkpoint_metadata,
+)
+from splittune.protocol.status import JobState, PoolStatus
+from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
+
+_Reply = TypeVar("_Reply")
+_BodyConsumer = Callable[[Iterator[bytes]], None]
+_RETRY_SECONDS = 0.2
+
+
+class OperatorUnavailableError(SplittuneError):
+    """No server answered within the timeout. A command may or may not have committed."""
+
+
+class OperatorRejectedError(SplittuneError):
+    """The request cannot succeed unchanged."""
+
+    def __init__(self, rejection: Rejection) -> None:
+        super().__init__(f"{rejection.cause}: {rejection.message}")
+        self.rejection = rejection
+
+
+class _SafetensorsHeader(msgspec.Struct):
+    metadata: dict[str, str] = msgspec.field(name="__metadata__", default_factory=dict)
+
+
+class OperatorClient:
+    """Retries each request on all of urls for timeout_seconds. Not thread-safe.
+
+    A request may last longer while its server reports progress or sends the body.
+    Methods raise OperatorUnavailableError, OperatorRejectedError or UntrustedServerError.
+    """
+
+    def __init__(self, urls: Sequence[str], credential: Credential, timeout_seconds: float = 30.0) -> None:
+        self._connection = PoolConnection(urls, credential)
+        self._timeout_seconds = timeout_seconds
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def get_status(self) -> PoolStatus:
+        """Return the status from a serving member if one of urls is serving, or else from any server."""
+        for _ in self._connection.urls:
+            status = self._request_json("GET", "/status", PoolStatus)
+            if status.state is not JobState.UNAVAILABLE:
+                break
+            self._connection.fail_over()
+        return status
+
+    def wait_until_serving(self, server_count: int, timeout_seconds: float) -> PoolStatus:
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            try:
+                status = self.get_status()
+                if status.serving_server_count >= server_count:
+                    return status
+                cause = ", ".join(f"{server.member_id} is {server.state}" for server in status.servers)
+            except OperatorUnavailableError as error:
+                cause = str(error)
+            if time.monotonic() >= deadline:
+                raise OperatorUnavailableError(
+                    f"fewer than server_count={server_count} servers are serving after "
+                    f"timeout_seconds={timeout_seconds}: {cause}"
+                )
+            time.sleep(_RETRY_SECONDS)
+
+    def get_version(self) -> PoolVersion:
+        """Return a version that contains every step acked before the call."""
+        return self._request_json("GET", "/version", PoolVersion)
+
+    def download_checkpoint(self, is_pinned: bool = False) -> Checkpoint:
+        """Return the pinned checkpoint, or else one that contains every step acked before the call."""
+        content = self._send_request("GET", "/checkpoint/pinned" if is_pinned else "/checkpoint")
+        header = content[8 : 8 + int.from_bytes(content[:8], "little")]
+        version = decode_checkpoint_metadata(msgspec.json.decode(header, type=_SafetensorsHeader).metadata)
+        return Checkpoint(**msgspec.structs.asdict(version), safetensors=content)
+
+    def stream_body(self, path: str, consume_body: _BodyConsumer) -> None:
+        """Pass the body of `GET path` to consume_body in chunks. Each attempt calls it anew."""
+        self._send_request("GET", path, consume_body=consume_body)
+
+    def pin_checkpoint(self) -> PinnedCheckpoint:
+        """Pin the current version, which predictions use from then on."""
+        query = urlencode({"after_version": self.get_version().version})
+        return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
+
+    def read_steps(self, first_step_number: int, count: int) -> StepRecords:
+        """Return count consecutive records, or fewer at the end of the history."""
+        pages = [np.empty(0, STEP_RECORD_DTYPE)]
+        for offset in range(0, count, MAX_STEP_RECORDS_PER_REQUEST):
+            page_count = min(count - offset, MAX_STEP_RECORDS_PER_REQUEST)
+            query = urlencode({"first_step_number": first_step_number + offset, "count": page_count})
+            pages.append(np.frombuffer(self._send_request("GET", f"/steps?{query}"), STEP_RECORD_DTYPE))
+            if len(pages[-1]) < page_count:
+                break
+        return np.concatenate(pages)
+
+    def read_available_steps(self, first_step_number: int, count: int) -> StepRecords:
+        """Return the records of one page, without those that no reachable server holds."""
+        query = urlencode({"first_step_number": first_step_number, "count": count, "skip_missing": "true"})
+        return np.frombuffer(self._send_request("GET", f"/steps?{query}"), STEP_RECORD_DTYPE)
+
+    def read_device_acks(self, device_id: str) -> list[Ack]:
+        """Return all of a device's acks in ascending sequence."""
+        pages: list[HistoryPage] = []
+        while not pages or pages[-1].next_cursor is not None:
+            cursor = {"cursor": pages[-1].next_cursor} if pages else {}
+            query = urlencode({"device_id": device_id, **cursor})
+            pages.append(self._request_json("GET", f"/acks?{query}", HistoryPage))
+        return [ack for page in reversed(pages) for ack in page.acks]
+
+    def get_device_status(self, device_id: str) -> DeviceStatus:
+        return self._request_json("GET", f"/device?{urlencode({'device_id': device_id})}", DeviceStatus)
+
+    def get_access_rules(self) -> AccessRules:
+        return self._request_json("GET", "/access-rules", AccessRules)
+
+    def execute_command(self, command: Command) -> PoolVersion:
+        """Commit command and return a version in which it is in effect.
+
+        command.after_version defaults to the current version. Every attempt carries the same one.
+        """
+        if command.after_version is None:
+            command = msgspec.structs.replace(command, after_version=self.get_version().version)
+        return self._request_json("POST", "/commands", PoolVersion, msgspec.json.encode(command))
+
+    def shrink_pool(self, server_count: int) -> PoolSize:
+        """Make the pool count as one that never had more than server_count members."""
+        request = ShrinkRequest(server_count=server_count, epoch=self.get_status().epoch)
+        return self._request_json("POST", "/shrink", PoolSize, msgspec.json.encode(request))
+
+    def _request_json(
+        self, method: str, path: str, reply_type: type[_Reply], body: bytes | None = None
+    ) -> _Reply:
+        return msgspec.json.decode(self._send_request(method, path, body), type=reply_type)
+
+    def _send_request(
+        self, method: str, path: str, body: bytes | None = None, consume_body: _BodyConsumer | None = None
+    ) -> bytes:
+        deadline = time.monotonic() + self._timeout_seconds
+        url_count = len(self._connection.urls)
+        # An unresponsive server must leave time to try another. The timeout doubles for slow requests.
+        attempt_seconds = self._timeout_seconds / (4 if url_count > 1 else 1)
+        failure_count = 0
+        while True:
+            start_time = time.monotonic()
+            try:
+                timeout_seconds = min(attempt_seconds, max(deadline - start_time, _RETRY_SECONDS))
+                return self._send_attempt(method, path, body, timeout_seconds, consume_body)
+            except ConnectionFailedError as error:
+                failure_count += 1
+                if consume_body:  # A long download that breaks must leave time to try another server.
+                    excess_seconds = max(0, time.monotonic() - start_time - timeout_seconds)
+                    start_time, deadline = start_time + excess_seconds, deadline + excess_seconds
+                if isinstance(error, UntrustedServerError) and failure_count >= url_count:
+                    raise
+                if time.monotonic() >= deadline:
+                    raise OperatorUnavailableError(
+                        f"no answer within timeout_seconds={self._timeout_seconds:g}: {error}"
+                    ) from error
+            attempt_seconds = max(attempt_seconds, 2 * (time.monotonic() - start_time))
+            if failure_count % url_count == 0:
+                time.sleep(_RETRY_SECONDS)
+
+    def _send_attempt(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_seconds: float,
+        consume_body: _BodyConsumer | None,
+    ) -> bytes:
+        url = self._connection.url
+        headers = {"Content-Type": "application/json", "Prefer": PROGRESS_PREFERENCE}
+        response = self._connection.send_request(
+            method,
+            OPERATOR_PREFIX + path,
+            body,
+            timeout_seconds=timeout_seconds,
+            headers=headers,
+            consume_body=consume_body,
+        )
+        if response.status == 200:
+            return response.body
+        try:
+            reply: Refusal | Rejection = msgspec.json.decode(response.body, type=Refusal | Rejection)
+        except msgspec.DecodeError:
+            cause = f"HTTP status {response.status}"
+        else:
+            if isinstance(reply, Rejection):
+                raise OperatorRejectedError(reply)
+            cause = reply.cause
+        self._connection.fail_over()
+        raise ConnectionFailedError(f"{url} refused {method} {path}: {cause}")

@@ -1,0 +1,89 @@
+"""Issues credential files for devices. Servers take no part, since tokens are stateless."""
+
+import fcntl
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Literal
+from urllib.parse import quote
+
+import msgspec
+
+from splittune.common.credentials import read_credential, write_credential, write_private_file
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import SecretsDirectory
+from splittune.protocol.identifiers import derive_device_key
+
+
+class _EnrolledDevices(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    device_ids: list[str]
+    sites: list[str] = msgspec.field(default_factory=list)  # Release 0.1.0 recorded none.
+
+
+def get_credential_path(directory: Path, device_id: str) -> Path:
+    """Return the credential file of device_id. The id is percent-encoded, so it cannot leave directory."""
+    return directory / f"{quote(device_id, safe='')}.json"
+
+
+def enroll_devices(
+    secrets: SecretsDirectory, device_sites: Mapping[str, str], output_directory: Path
+) -> dict[str, Path]:
+    """Write a credential file for each (device id, site) and return the files by device id.
+
+    Invalid input raises InvalidInputError before anything is written. Repeating a call rewrites the same
+    content, so an interrupted enrolment can simply be run again.
+    """
+    credentials = [secrets.issue_credential(device_id, site) for device_id, site in device_sites.items()]
+    paths = {device_id: get_credential_path(output_directory, device_id) for device_id in device_sites}
+    for credential in credentials:
+        path = paths[credential.id]
+        if path.exists() and path.stat().st_size > 0:
+            existing = read_credential(path)
+            if (existing.role, existing.id) != (credential.role, credential.id):
+                raise InvalidInputError(f"{path} holds the credential of {existing.role} {existing.id!r}")
+    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    _register_devices(secrets, device_sites)
+    for credential in credentials:
+        write_credential(paths[credential.id], credential)
+    return paths
+
+
+def _register_devices(secrets: SecretsDirectory, device_sites: Mapping[str, str]) -> None:
+    """Record the device ids and sites, unless two ids would share a device key and so a step history."""
+    lock_descriptor = os.open(secrets.path, os.O_RDONLY)
+    try:
+        fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
+        ids_by_key: dict[int, str] = {}
+        previous = _read_enrolled_devices(secrets)
+        for device_id in (*previous.device_ids, *device_sites):
+            other_id = ids_by_key.setdefault(derive_device_key(device_id), device_id)
+            if other_id != device_id:
+                raise InvalidInputError(
+                    f"device_id={device_id!r} has the same device key as {other_id!r}; choose another id"
+                )
+        sites = sorted({*previous.sites, *device_sites.values()})
+        enrolled = _EnrolledDevices(format_version=1, device_ids=list(ids_by_key.values()), sites=sites)
+        write_private_file(secrets.enrolled_devices_path, msgspec.json.encode(enrolled), is_durable=True)
+    finally:
+        os.close(lock_descriptor)
+
+
+def read_enrolled_device_ids(secrets: SecretsDirectory) -> list[str]:
+    """Return the ids that enroll_devices has issued from this copy of the secrets, oldest first."""
+    return _read_enrolled_devices(secrets).device_ids
+
+
+def read_enrolled_sites(secrets: SecretsDirectory) -> list[str]:
+    """Return the sites that enroll_devices has issued from this copy of the secrets."""
+    return _read_enrolled_devices(secrets).sites
+
+
+def _read_enrolled_devices(secrets: SecretsDirectory) -> _EnrolledDevices:
+    path = secrets.enrolled_devices_path
+    if not path.exists():
+        return _EnrolledDevices(format_version=1, device_ids=[])
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_EnrolledDevices)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{path} is not a list of enrolled devices: {error}") from error

@@ -1,0 +1,152 @@
+"""Creates a job's pool, and refuses to create a second one, which would ack every step number again.
+
+A creation leaves the same marker in two stores, because neither sees every repetition. The one in the job
+directory outlasts the metadata store. The one under the job's default etcd prefix is visible from every
+copy of the job directory, whichever prefix the pool uses.
+"""
+
+import contextlib
+import dataclasses
+import fcntl
+import logging
+import os
+import secrets
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from splittune.common.durability import commit_file
+from splittune.common.errors import InvalidInputError
+from splittune.job.settings import JobDirectory
+from splittune.replication.metadata.etcd import EtcdSettings, build_default_prefix
+from splittune.replication.metadata.stores import open_metadata_store
+from splittune.replication.records import POOL_KEY, PoolRecord, decode_record, encode_record
+
+MARKER_NAME = "pool.json"
+_MARKER_KEY = "creation"
+_ETCD_TIMEOUT_SECONDS = 10.0
+
+_logger = logging.getLogger(__name__)
+
+
+class PoolMarker(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = 1
+    pool_id: str
+    metadata_options: str  # The options of `serve` that select the pool's record.
+
+
+class PoolExistsError(InvalidInputError):
+    """The job already has a pool."""
+
+    def __init__(self, job_id: str, marker: PoolMarker) -> None:
+        super().__init__(
+            f"job_id={job_id} already has pool_id={marker.pool_id}, with {marker.metadata_options}. Start "
+            "that pool's servers, or use `splittune recover-metadata` or `splittune restore` if its data is "
+            "lost. To train from the start again, prepare a new job"
+        )
+
+
+async def create_pool(job: JobDirectory, settings: EtcdSettings | Path) -> PoolMarker:
+    """Store the record of the job's first pool. Raises PoolExistsError if the job has had one."""
+    job_id = job.load_settings().job_id
+    with _lock_job(job):
+        if marker := await mark_existing_pool(job, settings) or await _find_marker(job, settings):
+            raise PoolExistsError(job_id, marker)
+        tempfile.TemporaryFile(dir=job.path).close()  # Fail now if the marker cannot be written.
+        marker = await store_first_record(job_id, settings)
+        await _write_markers(job, settings, marker)
+        return marker
+
+
+async def store_first_record(job_id: str, settings: EtcdSettings | Path) -> PoolMarker:
+    """Create a pool without reading or writing markers. Its first server adds the base digest."""
+    record = PoolRecord(pool_id=secrets.token_hex(8), job_id=job_id, base_digest=b"")
+    async with open_metadata_store(_extend_timeout(settings)) as metadata:
+        if not await metadata.compare_and_swap(POOL_KEY, None, encode_record(record)):
+            raise InvalidInputError(f"{_describe_store(settings)} already holds a pool")
+    return PoolMarker(pool_id=record.pool_id, metadata_options=_describe_store(settings))
+
+
+async def mark_existing_pool(job: JobDirectory, settings: EtcdSettings | Path) -> PoolMarker | None:
+    """Return the pool in the store, if any, and add its markers if the job directory has none.
+
+    A pool lacks them if release 0.1.0 created it, or if its creation was interrupted.
+    """
+    if (record := await _read_record(settings)) is None:
+        return None
+    job.check_job_id(record.job_id)
+    marker = PoolMarker(pool_id=record.pool_id, metadata_options=_describe_store(settings))
+    if not (job.path / MARKER_NAME).exists():
+        try:
+            await _write_markers(job, settings, marker)
+        except OSError as error:  # An existing pool also runs from a read-only job directory.
+            _logger.warning("cannot write %s: %s", job.path / MARKER_NAME, error)
+    return marker
+
+
+async def _find_marker(job: JobDirectory, settings: EtcdSettings | Path) -> PoolMarker | None:
+    with contextlib.suppress(FileNotFoundError):
+        return _decode_marker((job.path / MARKER_NAME).read_bytes(), str(job.path / MARKER_NAME))
+    if isinstance(settings, Path):
+        return None
+    default_settings = _select_default_prefix(job, settings)
+    async with open_metadata_store(_extend_timeout(default_settings)) as metadata:
+        if (value := await metadata.get(_MARKER_KEY)) is not None:
+            return _decode_marker(value, f"the etcd key {default_settings.prefix}{_MARKER_KEY}")
+    if record := await _read_record(default_settings):
+        return PoolMarker(pool_id=record.pool_id, metadata_options=_describe_store(default_settings))
+    return None
+
+
+async def _write_markers(job: JobDirectory, settings: EtcdSettings | Path, marker: PoolMarker) -> None:
+    content = msgspec.json.encode(marker)
+    if isinstance(settings, EtcdSettings):
+        async with open_metadata_store(_extend_timeout(_select_default_prefix(job, settings))) as metadata:
+            await metadata.compare_and_swap(_MARKER_KEY, None, content)
+    temporary_path = job.path / f".{MARKER_NAME}.tmp"
+    temporary_path.write_bytes(content)
+    commit_file(temporary_path, job.path / MARKER_NAME)
+
+
+async def _read_record(settings: EtcdSettings | Path) -> PoolRecord | None:
+    if isinstance(settings, Path) and not settings.exists():
+        return None
+    async with open_metadata_store(_extend_timeout(settings)) as metadata:
+        value = await metadata.get(POOL_KEY)
+    return None if value is None else decode_record(value)
+
+
+def _decode_marker(content: bytes, source: str) -> PoolMarker:
+    try:
+        return msgspec.json.decode(content, type=PoolMarker)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"{source} shows that the job has a pool, but is damaged: {error}") from error
+
+
+@contextlib.contextmanager
+def _lock_job(job: JobDirectory) -> Iterator[None]:
+    descriptor = os.open(job.path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _select_default_prefix(job: JobDirectory, settings: EtcdSettings) -> EtcdSettings:
+    return dataclasses.replace(settings, prefix=build_default_prefix(job.load_settings().job_id))
+
+
+def _extend_timeout(settings: EtcdSettings | Path) -> EtcdSettings | Path:
+    """Unlike a server, a command does not retry, so its timeout must cover an election."""
+    if isinstance(settings, Path):
+        return settings
+    return dataclasses.replace(settings, timeout_seconds=max(settings.timeout_seconds, _ETCD_TIMEOUT_SECONDS))
+
+
+def _describe_store(settings: EtcdSettings | Path) -> str:
+    if isinstance(settings, Path):
+        return f"--metadata-file {settings.absolute()}"
+    return f"--etcd {settings.endpoints[0]} --etcd-prefix {settings.prefix}"

@@ -1,0 +1,156 @@
+"""A backup directory, and its creation from a running pool.
+
+| Path                 | Content                                                     |
+|----------------------|-------------------------------------------------------------|
+| `backup.json`        | `BackupManifest`; written last                              |
+| `job/`               | The job directory, including its secrets                    |
+| `state.bin`          | Weights, optimizer state and ledger (`replication.state_export`) |
+| `history.bin`        | The pool's steps to step_count, as `STEP_RECORD_DTYPE` rows |
+| `pinned.safetensors` | The pinned checkpoint, if there is one                      |
+"""
+
+import shutil
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from splittune.common.credentials import Credential
+from splittune.common.durability import hash_file
+from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.staging import check_directory_is_empty, stage_directory
+from splittune.job.settings import JobDirectory
+from splittune.operations.client import OperatorClient
+from splittune.operations.downloads import download_file
+from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
+from splittune.protocol.status import WarningKind
+from splittune.replication.state_export import verify_state
+
+MANIFEST_NAME = "backup.json"
+JOB_NAME = "job"
+STATE_NAME = "state.bin"
+HISTORY_NAME = "history.bin"
+PINNED_NAME = "pinned.safetensors"
+
+
+class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    job_id: str
+    version: int
+    step_count: int
+    missing_step_ranges: list[tuple[int, int]] = []  # (first, last) steps whose records the pool lacked.
+    is_pinned_checkpoint_missing: bool = False
+    created_at: datetime
+    sha256_by_path: dict[str, str]
+    reset_tiles: list[int] = []  # Tiles whose optimizer state the pool had lost.
+
+    def describe_missing_data(self) -> str:
+        """Return lines to append to a command's output; empty if no history or checkpoint is missing."""
+        text = ""
+        if ranges := self.missing_step_ranges:
+            count = sum(last - first + 1 for first, last in ranges)
+            text += (
+                f"\nThe history lacks {count:,} steps between {ranges[0][0]:,} and {ranges[-1][1]:,}, which "
+                "no running server held. The weights include them."
+            )
+        if self.is_pinned_checkpoint_missing:
+            text += "\nThe backup lacks the pinned checkpoint, which no running server held."
+        return text
+
+
+def create_backup(
+    job: JobDirectory, urls: Sequence[str], credential: Credential, output_directory: Path
+) -> BackupManifest:
+    """Save one version that contains every step acked before the call. A failure leaves no backup."""
+    settings = job.load_settings()
+    timeout_seconds = 3 * settings.pool.get_request_timeout_seconds()
+    check_directory_is_empty("output_directory", output_directory)
+    if output_directory.resolve().is_relative_to(job.path.resolve()):
+        raise InvalidInputError(f"output_directory={output_directory} must be outside {job.path}")
+    with OperatorClient(urls, credential, timeout_seconds) as client:
+        job.check_job_id(client.get_version().job_id)
+        with stage_directory(output_directory, MANIFEST_NAME) as directory:
+            output_directory.chmod(0o700)
+            created_at = datetime.now(UTC)
+            download_file(urls, credential, "/state", directory / STATE_NAME, timeout_seconds)
+            with (directory / STATE_NAME).open("rb") as file:
+                header = verify_state(file)
+            pinned = header.pinned_checkpoint
+            if pinned and _has_warning(client, WarningKind.MISSING_CHECKPOINT):
+                pinned = None
+            if pinned:
+                path = directory / PINNED_NAME
+                download_file(urls, credential, "/checkpoint/pinned", path, timeout_seconds)
+            missing_step_ranges = _download_history(client, header.step_count, directory / HISTORY_NAME)
+            shutil.copytree(job.path, directory / JOB_NAME)
+            manifest = BackupManifest(
+                job_id=header.job_id,
+                version=header.version,
+                step_count=header.step_count,
+                missing_step_ranges=missing_step_ranges,
+                is_pinned_checkpoint_missing=pinned != header.pinned_checkpoint,
+                created_at=created_at,
+                sha256_by_path=_hash_files(directory),
+                reset_tiles=header.reset_tiles,
+            )
+            if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:
+                raise SplittuneError(f"version={pinned.version} was unpinned during the backup; run it again")
+            (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
+    return manifest
+
+
+def read_backup_manifest(directory: Path) -> BackupManifest:
+    path = directory / MANIFEST_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=BackupManifest)
+    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InvalidInputError(
+            f"{path} is not a backup manifest that this release reads: {error}"
+        ) from error
+
+
+def verify_backup(directory: Path) -> BackupManifest:
+    """Return the manifest. Raises InvalidInputError if a file is missing or damaged."""
+    manifest = read_backup_manifest(directory)
+    sha256_by_path = _hash_files(directory)
+    for name, sha256 in manifest.sha256_by_path.items():
+        if sha256_by_path.get(name) != sha256:
+            raise InvalidInputError(f"{directory / name} is missing or damaged; expected sha256={sha256}")
+    return manifest
+
+
+def _download_history(client: OperatorClient, step_count: int, path: Path) -> list[tuple[int, int]]:
+    """Write steps 1 to step_count, and return the inclusive ranges that the pool lacks."""
+    missing_ranges: list[tuple[int, int]] = []
+    last_step_number = 0
+    with path.open("wb") as file:
+        for first_step_number in range(1, step_count + 1, MAX_STEP_RECORDS_PER_REQUEST):
+            count = min(MAX_STEP_RECORDS_PER_REQUEST, step_count + 1 - first_step_number)
+            records = client.read_available_steps(first_step_number, count)
+            if len(records) < count and not _has_warning(client, WarningKind.MISSING_HISTORY):
+                # One request to a peer may have failed. This call retries, and raises on a gap.
+                records = client.read_steps(first_step_number, count)
+                if len(records) < count:
+                    raise SplittuneError(f"the pool did not send {count=} steps from {first_step_number=}")
+            file.write(records.tobytes())
+            numbers = np.append(last_step_number, records["step_number"].astype(np.int64))
+            missing_ranges += [
+                (int(numbers[index]) + 1, int(numbers[index + 1]) - 1)
+                for index in np.flatnonzero(np.diff(numbers) > 1)
+            ]
+            last_step_number = int(numbers[-1])
+    if last_step_number < step_count:
+        missing_ranges.append((last_step_number + 1, step_count))
+    return missing_ranges
+
+
+def _has_warning(client: OperatorClient, kind: WarningKind) -> bool:
+    return any(warning.kind is kind for warning in client.get_status().warnings)
+
+
+def _hash_files(directory: Path) -> dict[str, str]:
+    paths = sorted(filter(Path.is_file, directory.rglob("*")))
+    return {path.relative_to(directory).as_posix(): hash_file(path) for path in paths}

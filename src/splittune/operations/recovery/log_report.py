@@ -1,0 +1,86 @@
+"""A summary of the intact data in a stopped server's data directory."""
+
+from typing import Literal
+
+import msgspec
+
+from splittune.common.errors import InvalidInputError
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
+from splittune.protocol.step_records import build_ack
+from splittune.replication.ledger import Ledger
+from splittune.replication.ports import Disk
+from splittune.replication.records import (
+    LEDGER_PART,
+    MANIFEST_BLOB,
+    Manifest,
+    get_optimizer_blob_name,
+    get_part_blob_name,
+)
+from splittune.replication.storage.history_files import HistoryFiles
+from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
+
+
+class EntryReport(msgspec.Struct, frozen=True):
+    entry: LogEntry
+    manifest: Manifest | None  # None for a snapshot, and for a torn or damaged manifest.
+    blob_names: frozenset[str]  # Of the intact parts and optimizer states.
+
+
+class LogReport(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    member_id: str
+    pool_id: str
+    job_id: str
+    last_step_number: int  # The history holds only committed steps.
+    entries: list[EntryReport]
+
+
+async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: int) -> LogReport:
+    """Read and verify the whole log, changing nothing."""
+    log, history = RoundLog(disk), HistoryFiles(disk)
+    if (pool_id := await log.read_pool_id()) is None:
+        raise InvalidInputError(
+            f"the data directory of member_id={member_id} belongs to no pool; if its disk was replaced, "
+            "name it with `splittune recover-metadata --lost-member`"
+        )
+    names = [get_part_blob_name(part) for part in range(LEDGER_PART, tile_count)]
+    names += [get_optimizer_blob_name(index) for index in range(tile_count)]
+    entries = []
+    ledger = Ledger(job_id, token_budget=1)
+    for entry in await log.list_entries():
+        file = await log.open_entry(entry)
+        encoded_manifest = await file.read_blob(MANIFEST_BLOB)
+        manifest = msgspec.msgpack.decode(encoded_manifest, type=Manifest) if encoded_manifest else None
+        blob_names = frozenset([name for name in names if await file.read_blob(name) is not None])
+        entries.append(EntryReport(entry, manifest, blob_names))
+        if entry.kind is EntryKind.SNAPSHOT and (
+            ledger_state := await file.read_blob(get_part_blob_name(LEDGER_PART))
+        ):
+            ledger.import_state(ledger_state)
+    await _check_job_id(ledger, history)
+    return LogReport(
+        member_id=member_id,
+        pool_id=pool_id,
+        job_id=job_id,
+        last_step_number=await history.get_last_step_number(),
+        entries=entries,
+    )
+
+
+async def _check_job_id(ledger: Ledger, history: HistoryFiles) -> None:
+    """A disk does not name its job, but each device's chain hash covers seeds derived from the job_id."""
+    if not len(ledger.last_records):
+        return
+    record = ledger.last_records[ledger.last_records["sequence"].argmin()]
+    acks = [build_ack(ledger.job_id, record)]
+    while step_number := int(record["previous_step_number"]):
+        records = await history.read_records(step_number, 1)
+        if not len(records):
+            return  # The reports of servers with the full history make this check.
+        record = records[0]
+        acks.append(build_ack(ledger.job_id, record))
+    chain_hash = EMPTY_CHAIN_HASH
+    for ack in reversed(acks):
+        chain_hash = extend_chain_hash(chain_hash, ack.seed, ack.scalar)
+    if ledger.check_sequence(int(record["device_key"]), len(acks) + 1, chain_hash) is not None:
+        raise InvalidInputError(f"the data directory does not belong to job_id={ledger.job_id}")

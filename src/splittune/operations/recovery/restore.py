@@ -1,0 +1,121 @@
+"""Creates a new pool from a backup.
+
+The backup becomes one server's data directory: a snapshot, followed by one committed round without
+steps. The other servers start empty and copy it, as after any restart of a whole pool.
+"""
+
+import contextlib
+import secrets
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from splittune.common.buffers import Buffer
+from splittune.common.errors import InvalidInputError
+from splittune.common.staging import check_directory_is_empty, stage_directory
+from splittune.operations.recovery.backup import (
+    HISTORY_NAME,
+    PINNED_NAME,
+    STATE_NAME,
+    BackupManifest,
+    verify_backup,
+)
+from splittune.protocol.control import SetAccessConfirmed
+from splittune.protocol.step_records import STEP_RECORD_DTYPE
+from splittune.replication.ledger import LedgerUpdate
+from splittune.replication.ports import MetadataStore
+from splittune.replication.records import (
+    LEDGER_PART,
+    MANIFEST_BLOB,
+    POOL_KEY,
+    Holder,
+    Manifest,
+    PoolRecord,
+    decode_record,
+    encode_record,
+    get_optimizer_blob_name,
+    get_part_blob_name,
+)
+from splittune.replication.state_export import ExportedState, read_state
+from splittune.replication.storage.blob_file import compute_checksum
+from splittune.replication.storage.disk import DirectoryDisk
+from splittune.replication.storage.history_files import SEGMENT_RECORD_COUNT, HistoryFiles
+from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
+from splittune.server.services import CHECKPOINT_DIRECTORY_NAME
+
+_EPOCH = 1
+
+
+async def restore_backup(
+    backup_directory: Path, data_directory: Path, member_id: str, metadata: MetadataStore
+) -> BackupManifest:
+    """Fill data_directory and store the new pool's record. Never replaces an existing pool or its data."""
+    check_directory_is_empty("data_directory", data_directory)
+    await _check_store_is_empty(metadata)
+    backup = verify_backup(backup_directory)
+    with (backup_directory / STATE_NAME).open("rb") as file:
+        state = read_state(file)
+    header = state.header
+    record = PoolRecord(
+        pool_id=secrets.token_hex(8), job_id=header.job_id, base_digest=header.base_digest, epoch=_EPOCH
+    )
+    entry = LogEntry(EntryKind.ROUND, _EPOCH, header.version + 1)
+    with (
+        contextlib.closing(DirectoryDisk(data_directory)),  # Excludes a server.
+        stage_directory(data_directory, entry.file_name) as directory,
+        contextlib.closing(DirectoryDisk(directory)) as disk,
+    ):
+        await RoundLog(disk).write_pool_id(record.pool_id)
+        manifest = await _write_entries(RoundLog(disk), entry, state, member_id)
+        await _write_history(HistoryFiles(disk), backup_directory / HISTORY_NAME, backup)
+        if (pinned := header.pinned_checkpoint) and not backup.is_pinned_checkpoint_missing:
+            path = directory / CHECKPOINT_DIRECTORY_NAME / f"{pinned.sha256}.safetensors"
+            path.parent.mkdir()
+            shutil.copyfile(backup_directory / PINNED_NAME, path)
+    while not await metadata.compare_and_swap(POOL_KEY, None, encode_record(record.commit_round(manifest))):
+        await _check_store_is_empty(metadata)
+    return backup
+
+
+async def _check_store_is_empty(metadata: MetadataStore) -> None:
+    if (value := await metadata.get(POOL_KEY)) is not None:
+        record = decode_record(value)
+        raise InvalidInputError(
+            f"the metadata store already holds pool_id={record.pool_id} with step_count={record.step_count}; "
+            "restore with a new --etcd-prefix or --metadata-file before starting any server with it"
+        )
+
+
+async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, member_id: str) -> Manifest:
+    snapshot_blobs = {get_part_blob_name(part): content for part, content in state.parts.items()}
+    await log.write_entry(entry._replace(kind=EntryKind.SNAPSHOT), snapshot_blobs)
+    blobs: dict[str, Buffer] = {}
+    for index, optimizer_state in state.optimizer_states.items():
+        blobs |= {get_part_blob_name(index): b"", get_optimizer_blob_name(index): optimizer_state}
+    # The backup lacks the revocations made after it.
+    command = SetAccessConfirmed(False, after_version=state.header.version)
+    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command], state.header.reset_tiles))
+    manifest = Manifest(
+        parent_hash=b"",
+        epoch=entry.epoch,
+        version=entry.version,
+        snapshot_version=entry.version,
+        step_count=state.header.step_count,
+        parent_state_digest=state.header.state_digest,
+        holders=(Holder(member_id, ""),),
+        ledger_checksum=compute_checksum(ledger_update),
+        tiles_checksum=compute_checksum(b"".join(map(compute_checksum, blobs.values()))),
+    )
+    blobs |= {MANIFEST_BLOB: msgspec.msgpack.encode(manifest), get_part_blob_name(LEDGER_PART): ledger_update}
+    await log.write_entry(entry, blobs)
+    return manifest
+
+
+async def _write_history(files: HistoryFiles, path: Path, backup: BackupManifest) -> None:
+    with path.open("rb") as file:
+        while chunk := file.read(SEGMENT_RECORD_COUNT * STEP_RECORD_DTYPE.itemsize):
+            await files.write_records(np.frombuffer(chunk, STEP_RECORD_DTYPE))
+    prefix_counts = [first - 1 for first, _ in backup.missing_step_ranges]
+    await files.write_complete_count(min(prefix_counts, default=backup.step_count))

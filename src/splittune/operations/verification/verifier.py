@@ -1,0 +1,63 @@
+"""Collects the evidence of a run and returns the verdict on each promise."""
+
+from pathlib import Path
+
+from splittune.common.errors import InvalidInputError
+from splittune.job.settings import JobDirectory
+from splittune.operations.client import OperatorClient
+from splittune.operations.verification.checks import RecordChecker
+from splittune.operations.verification.device_evidence import (
+    HISTORY_DIRECTORY_NAME,
+    list_event_logs,
+    load_device_evidence,
+)
+from splittune.operations.verification.fronts import check_fronts
+from splittune.operations.verification.pool_evidence import fetch_pool_evidence, load_pool_evidence
+from splittune.operations.verification.read_recorder import PoolReader, load_reads
+from splittune.operations.verification.report import PROMISE_TITLES, Findings, Report
+
+
+def verify_run(
+    run_directory: Path,
+    job_directory: Path,
+    *,
+    client: OperatorClient | None = None,
+    is_deep: bool = False,
+    replay_seconds: float = 15.0,
+) -> Report:
+    """Check P1 to P5 for the devices whose event logs are in run_directory/history.
+
+    The pool's side comes from client, in which case devices may still be training, or else from what
+    `save_pool_evidence` saved. With is_deep, every round is recomputed from the devices' kept payloads.
+    """
+    history_directory = run_directory / HISTORY_DIRECTORY_NAME
+    if not history_directory.is_dir():
+        raise InvalidInputError(f"{history_directory} is not a directory of devices' event logs")
+    job = JobDirectory(job_directory)
+    settings = job.load_settings()
+
+    # The pool is read last, so that its step history must contain everything observed before.
+    devices = load_device_evidence(list_event_logs(run_directory), settings.job_id)
+    reads = load_reads(run_directory, settings.job_id)
+    if client:
+        reads.append(PoolReader(client, run_directory).read_pool(is_checkpoint=True))
+    pool = fetch_pool_evidence(client) if client else load_pool_evidence(run_directory)
+    if pool.summary.job_id != settings.job_id:
+        raise InvalidInputError(
+            f"the pool has job_id={pool.summary.job_id}, but {job_directory} has job_id={settings.job_id}"
+        )
+
+    findings = {name: Findings() for name in PROMISE_TITLES}
+    checker = RecordChecker(pool, devices)
+    checker.check_exactly_once(findings["P1"])
+    checker.check_scalars(findings["P2"])
+    check_fronts(findings["P3"], job.bundle_directory, pool.steps, devices, replay_seconds)
+    checker.check_versions(findings["P4"], reads)
+    checker.check_refusals(findings["P5"], settings.pool.get_max_staleness_versions())
+    if is_deep:
+        from splittune.operations.verification.deep import RoundChecker  # Imports PyTorch.
+
+        RoundChecker(job, history_directory, pool, devices, reads, findings).check_rounds()
+    else:
+        findings["P2"].add_note("scalars and weights are recomputed only with --deep")
+    return Report(is_deep=is_deep, promises={name: entry.build_report() for name, entry in findings.items()})

@@ -1,0 +1,1 @@
+"""The round protocol, its ports and their adapters."""

@@ -1,0 +1,135 @@
+"""Brings a replica to a committed version, part by part, from peers' memory and from logs.
+
+One procedure serves a new member, a member that missed rounds, and a whole pool after power loss.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+
+import msgspec
+
+from splittune.common.buffers import Buffer
+from splittune.replication.committed_log import CommittedLog
+from splittune.replication.context import MemberContext
+from splittune.replication.interface import MemberInfo
+from splittune.replication.peer_messages import FetchHistory, FetchOptimizerState, FetchPart, PartDelta, Query
+from splittune.replication.placement import place_tiles
+from splittune.replication.records import LEDGER_PART, PoolRecord
+from splittune.replication.waiting import run_all
+
+_CONCURRENT_FETCH_COUNT = 8
+_logger = logging.getLogger(__name__)
+
+
+class StateTransfer:
+    def __init__(self, context: MemberContext, committed_log: CommittedLog) -> None:
+        self.missing_data = ""  # Names the members needed, while committed data is unreachable.
+        self._context = context
+        self._committed_log = committed_log
+
+    async def catch_up(self, record: PoolRecord) -> bool:
+        """Try once to bring every part to record.version or later, and return whether all are."""
+        replica = self._context.replica
+
+        async def fetch_part(part: int, holder_ids: list[str]) -> bool:
+            for source in self._order_sources(part, holder_ids, record.version):
+                while not replica.has_part(part, record.version):
+                    query = FetchPart(part, replica.part_versions[part], record.version)
+                    answer = await self._query_member(source, query)
+                    if answer is None:
+                        break
+                    await replica.apply_delta(part, msgspec.msgpack.decode(answer, type=PartDelta))
+            return replica.has_part(part, record.version)
+
+        parts = [part for part in replica.part_versions if not replica.has_part(part, record.version)]
+        return await self._fetch_all(record, parts, fetch_part)
+
+    async def fetch_optimizer_states(
+        self, record: PoolRecord, tile_indexes: Iterable[int], states: dict[int, Buffer]
+    ) -> bool:
+        """Try once to add the missing tiles' states at record.version, and return whether all are there."""
+
+        async def fetch_state(tile_index: int, holder_ids: list[str]) -> bool:
+            query = FetchOptimizerState(tile_index, record.commit_epoch, record.version)
+            for source in self._order_sources(tile_index, holder_ids, None):
+                state = await self._query_member(source, query) if record.version else b""
+                if state is not None:
+                    states[tile_index] = state
+                    return True
+            return False
+
+        return await self._fetch_all(record, [i for i in tile_indexes if i not in states], fetch_state)
+
+    async def answer_query(self, query: Query) -> Buffer | None:
+        """Return the committed data that query asks for, if this member has any of it."""
+        context = self._context
+        match query:
+            case FetchHistory(first_step_number, count):
+                return (await context.history.read_local_steps(first_step_number, count)).tobytes()
+            case FetchOptimizerState():
+                return await self._committed_log.read_optimizer_state(query)
+            case FetchPart(part, held_version, target_version):
+                delta = None
+                if not context.replica.has_part(part, target_version):
+                    delta = await self._committed_log.read_delta(context.view.record, part, held_version)
+                    delta = delta or await self._read_spilled_tile(part, held_version)
+                delta = delta or await context.replica.read_delta(part, held_version)
+                return None if delta is None else msgspec.msgpack.encode(delta)
+
+    async def _read_spilled_tile(self, part: int, held_version: int | None) -> PartDelta | None:
+        record = self._context.view.record
+        if part == LEDGER_PART or (held_version is not None and held_version >= record.version):
+            return None
+        weights = await self._context.spilled_tiles.read_tile(record.version, record.manifest_hash, part)
+        return None if weights is None else PartDelta(record.version, memoryview(weights), [])
+
+    async def _fetch_all(
+        self, record: PoolRecord, parts: list[int], fetch: Callable[[int, list[str]], Awaitable[bool]]
+    ) -> bool:
+        missing_holder_ids: set[tuple[str, ...]] = set()
+        if parts:
+            member_ids = [holder.member_id for holder in record.holders]
+            zones = [holder.zone for holder in record.holders]
+            placement = place_tiles(self._context.replica.trainer.tile_sizes, zones) if zones else []
+            remaining_parts = iter(parts)
+
+            async def run_worker() -> None:
+                for part in remaining_parts:
+                    is_on_all = part == LEDGER_PART or not placement
+                    holder_ids = member_ids if is_on_all else [member_ids[rank] for rank in placement[part]]
+                    if not await fetch(part, holder_ids):
+                        missing_holder_ids.add(tuple(sorted(holder_ids)))
+                    self._context.activity.record_progress()
+                    await asyncio.sleep(0)
+
+            await run_all(run_worker() for _ in parts[:_CONCURRENT_FETCH_COUNT])
+        needed = " and ".join(f"one of [{', '.join(ids)}]" for ids in sorted(missing_holder_ids))
+        missing_data = needed and f"version {record.version} needs intact data from {needed}"
+        if missing_data and not self.missing_data and self._context.view.is_settled:
+            _logger.warning("%s", missing_data)
+        self.missing_data = missing_data if self._context.view.is_settled else ""
+        return not missing_holder_ids
+
+    def _order_sources(self, part: int, holder_ids: list[str], version: int | None) -> list[MemberInfo]:
+        """Return reachable members: those with about version in memory, then holders, then the rest."""
+        heartbeats = self._context.peers.get_heartbeats()
+        peers = [heartbeat.info for heartbeat in heartbeats.values()]
+        offset = part % max(1, len(peers))  # Spreads the parts over the peers.
+
+        def get_priority(source: MemberInfo) -> tuple[bool, bool]:
+            heartbeat = heartbeats.get(source.member_id)
+            state_version = heartbeat.state_version if heartbeat else None
+            is_current = version is not None and state_version is not None and state_version >= version - 1
+            return not is_current, source.member_id not in holder_ids
+
+        return sorted([self._context.info, *peers[offset:], *peers[:offset]], key=get_priority)
+
+    async def _query_member(self, source: MemberInfo, query: Query) -> Buffer | None:
+        if source != self._context.info:
+            return await self._context.peers.send_request(source, query)
+        try:
+            return await self._context.activity.track_operation(self.answer_query(query))
+        except OSError as error:
+            _logger.warning("cannot read the local log: %s", error)
+            return None

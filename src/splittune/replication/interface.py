@@ -1,0 +1,124 @@
+"""Types that a `Member` exchanges with the server process that hosts it."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import Protocol
+
+import msgspec
+
+from splittune.common.errors import SplittuneError
+from splittune.protocol.access import AccessRules
+from splittune.protocol.messages import Ack, RefusalCause, Rejection, StepPayload
+from splittune.protocol.step_records import StepRecords
+
+StepOutcome = Ack | RefusalCause | Rejection
+
+
+class PoolUnavailableError(SplittuneError):
+    """This member cannot answer now; another member or a later retry may."""
+
+
+class PoolMismatchError(SplittuneError):
+    """The metadata store is behind this member's data, or names another pool or job."""
+
+
+class MemberInfo(msgspec.Struct, frozen=True, kw_only=True):
+    member_id: str  # Stable across restarts.
+    incarnation: str  # Random for each process start.
+    peer_address: str
+    url: str
+    zone: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class MemberSettings:
+    job_id: str
+    token_budget: int  # Initial value; afterwards `JobControl` holds it.
+    min_round_count: int  # A round admits about token_budget / min_round_count tokens at most.
+    max_staleness_versions: int
+    min_round_seconds: float  # Minimum period between the starts of two rounds.
+    access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
+    min_member_count: int = 2  # 1 only with --single-server. `PoolRecord` raises it for a large pool.
+    snapshot_interval_versions: int = 32
+    peer_timeout_seconds: float = 0.8  # Silence after which a peer counts as failed.
+    lag_timeout_seconds: float = 4.0  # Duration after which one disk or model operation counts as lagging.
+
+    @property
+    def optimizer_state_timeout_seconds(self) -> float:
+        """How long a tile's owner asks for its optimizer state before it resets it (journal/0113)."""
+        return 5 * self.lag_timeout_seconds
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class PendingStep:
+    """A validated upload. The member sets outcome, or passes the step to `return_steps`."""
+
+    device_key: int
+    sequence: int
+    chain_hash: bytes
+    ticket_version: int
+    payload: StepPayload
+    payload_hash: bytes
+    outcome: asyncio.Future[StepOutcome]
+    site: str = ""
+
+    def set_outcome(self, outcome: StepOutcome) -> None:
+        """Answer the step, unless it is already answered or its request was cancelled."""
+        if not self.outcome.done():
+            self.outcome.set_result(outcome)
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundReport:
+    """One committed round, as this member saw it."""
+
+    version: int  # The version that the round produced.
+    records: StepRecords  # The steps of all members.
+    local_step_count: int
+    local_token_count: int
+    is_size_limited: bool  # Steps were deferred because of min_round_count.
+    phase_seconds: dict[str, float]  # Consecutive: propose, compute, reduce, persist, commit, apply.
+
+
+class StepSource(Protocol):
+    """The hosting server's queue of uploads."""
+
+    async def wait_for_steps(self) -> None:
+        """Return once the queue holds steps that justify starting a round."""
+
+    def take_steps(self) -> list[PendingStep]:
+        """Remove and return as many steps as this member can compute in one round; possibly none."""
+
+    def return_steps(self, steps: Sequence[PendingStep]) -> None:
+        """Put steps of an aborted or full round back at the head of the queue."""
+
+    def record_round(self, report: RoundReport) -> None:
+        """Observe a committed round after it is applied."""
+
+    def get_load_report(self) -> bytes:
+        """Return a few opaque bytes that heartbeats carry to the other members."""
+
+
+class MemberState(StrEnum):
+    CATCHING_UP = "catching_up"
+    JOINING = "joining"
+    REGROUPING = "regrouping"
+    SERVING = "serving"
+    LEFT = "left"
+
+
+class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
+    member_id: str
+    pool_id: str
+    state: MemberState
+    detail: str  # Why the member is not serving, such as which members hold the data that it needs.
+    epoch: int
+    version: int
+    snapshot_version: int
+    members: list[MemberInfo]  # The epoch's members in rank order; the first is the coordinator.
+    registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.
+    copy_count: int  # Reachable disks that hold the last committed round, for the tile with the fewest.
+    has_full_history: bool
+    aborted_round_count: int

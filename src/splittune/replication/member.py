@@ -1,0 +1,354 @@
+"""One server's part in the replicated state machine."""
+
+import asyncio
+import errno
+import logging
+import random
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+from splittune.engine.interface import Trainer
+from splittune.protocol.control import Command
+from splittune.protocol.operator import PoolSize, ShrinkRequest
+from splittune.replication.activity import ActivityMonitor
+from splittune.replication.catch_up import StateTransfer
+from splittune.replication.committed_log import CommittedLog
+from splittune.replication.context import MemberContext
+from splittune.replication.copies import count_tile_copies, shrink_pool
+from splittune.replication.epoch import RETRY_INTERVAL_SECONDS, EpochRunner
+from splittune.replication.history import StepHistory
+from splittune.replication.interface import (
+    MemberInfo,
+    MemberSettings,
+    MemberState,
+    MemberStatus,
+    PoolMismatchError,
+    PoolUnavailableError,
+    StepSource,
+)
+from splittune.replication.ledger import Ledger
+from splittune.replication.peers import Peers
+from splittune.replication.pool_view import POLL_INTERVAL_SECONDS, PoolView
+from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
+from splittune.replication.records import PoolRecord
+from splittune.replication.replica import Replica
+from splittune.replication.roll_forward import roll_record_forward
+from splittune.replication.spill import spill_tiles_forever
+from splittune.replication.startup import check_member_id_unused, open_pool
+from splittune.replication.state_export import ExportedState, StateHeader
+from splittune.replication.storage.history_files import HistoryFiles
+from splittune.replication.storage.round_log import RoundLog
+from splittune.replication.storage.spilled_tiles import SpilledTiles
+from splittune.replication.supervisor import Supervisor
+from splittune.replication.transaction import RoundAbortedError, StateDigestError
+from splittune.replication.waiting import ChangeSignal, cancel_tasks, get_time, run_all, run_until_first
+
+_logger = logging.getLogger(__name__)
+
+
+class Member:
+    """All methods run on the event loop that awaits `run`."""
+
+    def __init__(
+        self,
+        *,
+        settings: MemberSettings,
+        info: MemberInfo,
+        trainer: Trainer,
+        disk: Disk,
+        network: Network,
+        metadata: MetadataStore,
+        step_source: StepSource,
+        rng: random.Random,
+    ) -> None:
+        signal, activity = ChangeSignal(), ActivityMonitor()
+        view = PoolView(metadata, info, signal)
+        peers = Peers(
+            network=network, info=info, settings=settings, view=view, activity=activity, signal=signal
+        )
+        self._history_files = HistoryFiles(disk)
+        self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
+        self.history = StepHistory(self._history_files, self.ledger, peers)
+        self._context = MemberContext(
+            settings=settings,
+            info=info,
+            step_source=step_source,
+            signal=signal,
+            activity=activity,
+            view=view,
+            peers=peers,
+            replica=Replica(trainer, self.ledger, signal),
+            log=RoundLog(disk),
+            spilled_tiles=SpilledTiles(disk),
+            history=self.history,
+        )
+        self._metadata = metadata
+        self._committed_log = CommittedLog(self._context.log)
+        self._transfer = StateTransfer(self._context, self._committed_log)
+        self._runner = EpochRunner(self._context, self._transfer)
+        self._supervisor = Supervisor(self._context, self._runner, self._transfer, rng)
+        self._has_stopped = False
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether this member is in the pool and in contact with it, so that it may accept steps."""
+        return not self._supervisor.unavailable_reason
+
+    async def run(self) -> None:
+        """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
+        try:
+            await run_until_first(self._run_tasks(), self._wait_until_released())
+            if not self._is_holder():
+                with suppress(MetadataUnavailableError):
+                    await self._context.view.deregister_member()
+        finally:
+            self._has_stopped = True
+            self._supervisor.unavailable_reason = "stopped"
+            self._runner.refuse_pending_work()
+
+    def leave(self) -> None:
+        """Leave at a round boundary. `run` returns once the others hold this member's copies."""
+        self._supervisor.is_leaving = True
+        self._context.signal.notify()
+
+    def get_status(self) -> MemberStatus:
+        context = self._context
+        record = context.view.record
+        if self._has_stopped:
+            state = MemberState.LEFT
+        elif context.info not in record.members:
+            state = MemberState.JOINING if self._supervisor.is_caught_up else MemberState.CATCHING_UP
+        elif self.is_serving and record.commit_epoch == record.epoch:
+            state = MemberState.SERVING
+        else:
+            state = MemberState.REGROUPING
+        return MemberStatus(
+            member_id=context.info.member_id,
+            pool_id=record.pool_id,
+            state=state,
+            detail=self._supervisor.unavailable_reason,
+            epoch=record.epoch,
+            version=self.ledger.version,
+            snapshot_version=record.snapshot_version,
+            members=list(record.members),
+            registered_members=context.view.get_registered_members(),
+            copy_count=min(self._count_tile_copies()),
+            has_full_history=self._supervisor.is_caught_up and self.history.is_complete,
+            aborted_round_count=self._runner.aborted_round_count,
+        )
+
+    def get_peer_loads(self) -> list[tuple[MemberInfo, bytes]]:
+        """Return the load report of each other member that can take uploads."""
+        members = set(self._context.view.record.members)
+        return [
+            (heartbeat.info, heartbeat.load_report)
+            for heartbeat in self._context.peers.get_heartbeats().values()
+            if heartbeat.info in members and heartbeat.is_eligible and not heartbeat.is_leaving
+        ]
+
+    async def wait_until_current(self) -> int:
+        """Return this member's version once it includes every step acked before the call."""
+        context = self._context
+        if not self._supervisor.is_caught_up:
+            raise PoolUnavailableError(self._supervisor.unavailable_reason)
+        try:
+            version = (await context.view.read_record()).version
+        except (MetadataUnavailableError, PoolMismatchError) as error:
+            raise PoolUnavailableError(str(error)) from error
+        if not await context.signal.wait_until(
+            lambda: (own_version := context.replica.version) is not None and own_version >= version,
+            context.settings.lag_timeout_seconds,
+        ):
+            raise PoolUnavailableError(f"this server has not reached the committed version={version}")
+        return self.ledger.version
+
+    @asynccontextmanager
+    async def hold_version(self) -> AsyncIterator[int]:
+        """Keep the weights and the ledger unchanged. The whole pool waits meanwhile."""
+        async with self._context.replica.lock:
+            version = self._context.replica.version
+            if version is None or not self._supervisor.is_caught_up:
+                raise PoolUnavailableError("this server is copying the committed state")
+            yield version
+
+    async def export_state(self) -> ExportedState:
+        """Return one version that includes every step acked before the call.
+
+        Rounds wait only while the weights are copied in memory. Raises PoolUnavailableError, also if a
+        commit or a log truncation coincides with the call; a retry then selects a later version.
+        Optimizer states that no disk has within the lag timeout are replaced with the initial one.
+        """
+        replica = self._context.replica
+        tile_count = len(replica.trainer.tile_sizes)
+        await self.wait_until_current()
+        async with self.hold_version() as version:
+            record = self._context.view.record
+            if record.version != version:
+                raise PoolUnavailableError(f"this server has not applied version={record.version}")
+            header = StateHeader(
+                job_id=record.job_id,
+                base_digest=record.base_digest,
+                version=version,
+                step_count=record.step_count,
+                state_digest=await replica.compute_digest(),
+                tile_count=tile_count,
+                pinned_checkpoint=self.ledger.control.pinned_checkpoint,
+            )
+            contents = await run_all(map(replica.export_part, replica.part_versions))
+            state = ExportedState(header, dict(zip(replica.part_versions, contents, strict=True)), {})
+        # A separate transfer, because a failure of the member's own would make it refuse steps.
+        transfer = StateTransfer(self._context, self._committed_log)
+        deadline = get_time() + self._context.settings.lag_timeout_seconds
+        while not await transfer.fetch_optimizer_states(record, range(tile_count), state.optimizer_states):
+            if (await self._context.view.read_record()).version != version:
+                raise PoolUnavailableError(f"cannot read the optimizer state of version={version}")
+            if get_time() >= deadline:
+                state = state.reset_missing_optimizer_states()
+                _logger.warning("the backup lacks the optimizer state of tiles %s", state.header.reset_tiles)
+                break
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        return state
+
+    async def shrink_pool(self, request: ShrinkRequest) -> PoolSize:
+        """See `copies.shrink_pool`."""
+        return await shrink_pool(self._context, request)
+
+    async def execute_command(self, command: Command) -> int:
+        """Commit command and return the version that contains it."""
+        version = await self._runner.execute_command(command) if self.is_serving else None
+        if version is None:
+            raise PoolUnavailableError(self._supervisor.unavailable_reason)
+        return version
+
+    async def _run_tasks(self) -> None:
+        await self._open_pool()
+        await run_until_first(
+            self._context.view.poll_forever(),
+            self._context.peers.serve_requests(self._transfer.answer_query),
+            self._supervisor.send_heartbeats_forever(),
+            self._supervisor.regroup_forever(),
+            self.history.repair_forever(),
+            self._flush_history_forever(),
+            self._truncate_log_forever(),
+            spill_tiles_forever(self._context, self._count_tile_copies),
+            self._follow_pool(),
+        )
+
+    async def _open_pool(self) -> None:
+        context = self._context
+        base_digest = await context.replica.trainer.compute_digest()
+        while True:
+            try:
+                await check_member_id_unused(context.info, self._metadata)
+                member_id = context.info.member_id
+                await roll_record_forward(member_id, self._metadata, context.log, self._history_files)
+                context.view.record = await open_pool(
+                    context.settings.job_id, base_digest, self._metadata, context.log, self._history_files
+                )
+                return
+            except (MetadataUnavailableError, OSError) as error:
+                if isinstance(error, OSError) and error.errno != errno.ENOSPC:
+                    raise
+                _logger.warning("cannot start yet: %s", error)
+                self._supervisor.update_availability()
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _follow_pool(self) -> None:
+        """Run each epoch that includes this member, and copy committed state outside them."""
+        context, supervisor = self._context, self._supervisor
+        while True:
+            record = context.view.record
+            context.peers.discard_mailboxes_before(record.epoch, 0)
+            await self._runner.resolve_attempt(record)
+            if (
+                self._runner.logged_epoch != record.commit_epoch
+                and self._is_holder()
+                and await self._committed_log.has_committed_rounds(record)
+            ):
+                self._runner.logged_epoch = record.commit_epoch
+            if context.info in record.members and supervisor.failed_epoch != record.epoch:
+                if supervisor.is_caught_up and not supervisor.disk_error:
+                    await self._run_epoch(record)
+                    continue
+                supervisor.failed_epoch = record.epoch  # It was formed from an outdated heartbeat.
+            supervisor.is_caught_up = await self._transfer.catch_up(record)
+            await self._wait_for_record_change(record, RETRY_INTERVAL_SECONDS)
+            if supervisor.disk_error:
+                with suppress(OSError):
+                    await context.log.probe_disk()
+                    supervisor.disk_error = ""
+
+    async def _wait_for_record_change(self, record: PoolRecord, timeout_seconds: float | None) -> None:
+        await self._context.signal.wait_until(
+            lambda: self._context.view.record is not record, timeout_seconds
+        )
+
+    async def _run_epoch(self, record: PoolRecord) -> None:
+        context, supervisor = self._context, self._supervisor
+        member_ids = ", ".join(member.member_id for member in record.members)
+        _logger.info("epoch %d starts at version %d with %s", record.epoch, record.version, member_ids)
+        supervisor.update_availability()
+        task = asyncio.create_task(self._runner.run_epoch(record))
+        task.add_done_callback(lambda _: context.signal.notify())
+        try:
+            await context.signal.wait_until(lambda: task.done() or context.view.record.epoch > record.epoch)
+            if context.info not in context.view.record.members:
+                _logger.info("epoch %d does not include this member", context.view.record.epoch)
+                supervisor.record_eviction()
+            async with context.replica.lock:  # Cancelling a write would leave the weights torn.
+                if task.done():
+                    task.result()
+                await cancel_tasks([task])
+        except (RoundAbortedError, MetadataUnavailableError, OSError) as error:
+            _logger.warning("aborting the round in epoch %d: %s", record.epoch, error)
+            supervisor.failed_epoch = record.epoch
+            if isinstance(error, StateDigestError):
+                supervisor.record_eviction()
+                context.replica.invalidate_state()
+            elif isinstance(error, OSError):
+                supervisor.record_eviction()
+                supervisor.disk_error = f"the disk failed: {error}"
+        finally:
+            await cancel_tasks([task])
+        supervisor.update_availability()
+
+    async def _flush_history_forever(self) -> None:
+        """Write each round's records without waiting for the next round, which an idle pool never starts."""
+        while True:
+            await self._context.signal.wait_until(lambda: not self.history.is_flushed)
+            try:
+                await self.history.flush_records()
+            except OSError:  # The next round repeats the write and reports the failure.
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _truncate_log_forever(self) -> None:
+        truncated_at = None
+        while True:
+            record = self._context.view.record
+            if truncated_at != (record.epoch, record.snapshot_version):
+                truncated_at = (record.epoch, record.snapshot_version)
+                await self._committed_log.delete_obsolete_entries(record)
+            await self._wait_for_record_change(record, None)
+
+    def _count_tile_copies(self) -> list[int]:
+        context = self._context
+        own_heartbeat = self._supervisor.build_heartbeat()
+        heartbeats = context.peers.get_heartbeats() | {context.info.member_id: own_heartbeat}
+        return count_tile_copies(context.view.record, heartbeats, context.replica.trainer.tile_sizes)
+
+    def _is_holder(self) -> bool:
+        holders = self._context.view.record.holders
+        return any(holder.member_id == self._context.info.member_id for holder in holders)
+
+    async def _wait_until_released(self) -> None:
+        """Return after `leave`, once the pool no longer needs this member or cannot continue without it."""
+        context = self._context
+        await context.signal.wait_until(lambda: self._supervisor.is_leaving)
+        deadline = get_time() + 3 * context.settings.lag_timeout_seconds
+        while get_time() < deadline and (context.info in context.view.record.members or self._is_holder()):
+            heartbeats = context.peers.get_heartbeats().values()
+            successor_count = sum(peer.is_eligible and not peer.is_leaving for peer in heartbeats)
+            min_member_count = context.view.record.get_min_member_count(context.settings)
+            if successor_count < min_member_count and self._runner.is_between_rounds:
+                return
+            await self._wait_for_record_change(context.view.record, RETRY_INTERVAL_SECONDS / 4)

@@ -1,0 +1,99 @@
+"""Headers of the messages between members. Tensors and other large values travel as the body."""
+
+from enum import IntEnum
+
+import msgspec
+
+from splittune.protocol.control import Command
+from splittune.replication.interface import MemberInfo
+
+
+class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=0):
+    info: MemberInfo
+    epoch: int
+    state_version: int | None  # None while the parts of the replica have different versions.
+    heard_member_ids: frozenset[str]
+    is_eligible: bool  # Caught up, with a working disk and metadata store.
+    is_backing_off: bool = False  # Recently evicted; joins only a pool that cannot run without it.
+    is_leaving: bool = False
+    failed_epoch: int | None = None  # The last epoch in which the sender aborted a round.
+    busy_seconds: float = 0.0  # Age of the oldest running disk, model or commit operation.
+    waiting_seconds: float | None = None  # Time without progress in the open round; None between rounds.
+    missing_data: str = ""  # Describes committed data that the sender needs and cannot reach.
+    logged_epoch: int = 0  # The last epoch, from 1, whose committed rounds are on the sender's disk.
+    load_report: bytes = b""
+
+
+class Topic(IntEnum):
+    PROPOSAL = 0  # To all; value: Proposal.
+    GRADIENT = 1  # To the tile's owner; body: the gradient.
+    SCORES = 2  # To all; value: planning.encode_scores.
+    UPDATE = 3  # From the owner to all; value: checksum of the optimizer state; body: the update.
+    OPTIMIZER_STATE = 4  # From the owner to the other holders; body: the state.
+    DURABLE = 5  # To the coordinator; value: the manifest hash.
+    COMMITTED = 6  # From the coordinator to all; value: the manifest hash.
+
+
+class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    epoch: int
+    version: int
+    topic: Topic
+    sender_rank: int
+    tile_index: int
+    value: bytes
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True):
+    state_digest: bytes
+    identities: bytes
+    commands: list[Command]
+    reset_tiles: list[int]  # The sender's own tiles whose optimizer state is lost.
+
+
+class FetchPart(msgspec.Struct, frozen=True, array_like=True, tag=0):
+    """Asks for a PartDelta that takes part from held_version towards target_version."""
+
+    part: int
+    held_version: int | None
+    target_version: int
+
+
+class PartDelta(msgspec.Struct, frozen=True, array_like=True):
+    """Committed data of one part: its state at base_version if needed, then consecutive updates."""
+
+    base_version: int
+    state: memoryview | None
+    updates: list[memoryview]
+
+
+class FetchOptimizerState(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    tile_index: int
+    epoch: int
+    version: int
+
+
+class FetchHistory(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    first_step_number: int
+    count: int
+
+
+Query = FetchPart | FetchOptimizerState | FetchHistory
+
+
+class Request(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    request_id: str
+    reply_address: str
+    query: Query
+
+
+class Reply(msgspec.Struct, frozen=True, array_like=True, tag=3):
+    request_id: str
+    is_found: bool
+
+
+PeerMessage = Heartbeat | RoundMessage | Request | Reply
+
+
+class Envelope(msgspec.Struct, frozen=True, array_like=True):
+    pool_id: str
+    message: PeerMessage

@@ -1,0 +1,146 @@
+"""The pure function by which every member selects the same steps for a round."""
+
+from collections.abc import Sequence, Set
+from dataclasses import dataclass
+from enum import IntEnum
+from functools import lru_cache
+from itertools import accumulate
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.engine.interface import StepScore
+from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
+from splittune.replication.interface import MemberSettings, PendingStep
+from splittune.replication.ledger import SESSION_DTYPE, Ledger
+
+_HASH = f"V{HASH_SIZE_BYTES}"
+_IDENTITY_DTYPE = np.dtype(
+    [
+        ("device_key", "<u8"),
+        ("site_key", "<u8"),
+        ("sequence", "<i8"),
+        ("ticket_version", "<i8"),
+        ("token_count", "<i8"),
+        ("chain_hash", _HASH),
+        ("payload_hash", _HASH),
+    ]
+)
+_SCORE_DTYPE = np.dtype([("scalar", "<f4"), ("loss", "<f4"), ("chain_hash", _HASH)])
+_MAX_RECORDED_STALENESS = np.iinfo(np.uint16).max
+_derive_site_key = lru_cache(4_096)(derive_device_key)
+
+
+class Verdict(IntEnum):
+    ADMITTED = 0
+    OUT_OF_ORDER = 1
+    PAUSED = 2
+    FINISHED = 3
+    STALE = 4
+    DUPLICATE = 5
+    DEFERRED = 6  # The round is full.
+    REVOKED = 7
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundPlan:
+    verdicts: list[npt.NDArray[np.uint8]]  # For each rank, the verdict on each step that it proposed.
+    admitted: npt.NDArray[np.void]  # Identities in step-number order: by rank, then as proposed.
+
+    @property
+    def token_count(self) -> int:
+        return int(self.admitted["token_count"].sum())
+
+    def get_ranks_with(self, verdict: Verdict) -> list[int]:
+        return [rank for rank, verdicts in enumerate(self.verdicts) if verdict.value in verdicts]
+
+
+def encode_identities(steps: Sequence[PendingStep]) -> bytes:
+    """Return what the other members need to know about steps in order to plan a round."""
+    rows = [
+        (
+            s.device_key,
+            _derive_site_key(s.site),
+            s.sequence,
+            s.ticket_version,
+            s.payload.token_count,
+            s.chain_hash,
+            s.payload_hash,
+        )
+        for s in steps
+    ]
+    return np.array(rows, _IDENTITY_DTYPE).tobytes()
+
+
+def plan_round(proposals: Sequence[bytes], ledger: Ledger, settings: MemberSettings) -> RoundPlan:
+    """Decide on every proposed step. proposals holds each rank's encode_identities result."""
+    steps = np.frombuffer(b"".join(proposals), _IDENTITY_DTYPE)
+    step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals]
+    sessions = ledger.get_sessions(steps["device_key"])
+    staleness = ledger.version - steps["ticket_version"]
+
+    # Later assignments take precedence.
+    verdicts = np.full(len(steps), Verdict.ADMITTED, np.uint8)
+    max_staleness = min(settings.max_staleness_versions, _MAX_RECORDED_STALENESS)
+    verdicts[(staleness < 0) | (staleness > max_staleness)] = Verdict.STALE
+    control = ledger.control
+    paused_keys = {
+        _derive_site_key(site) for site, rate in control.site_steps_per_second.items() if rate == 0
+    }
+    verdicts[_find_indexes(steps["site_key"], paused_keys)] = Verdict.PAUSED
+    if control.is_paused or control.is_access_unconfirmed:
+        verdicts[:] = Verdict.PAUSED
+    if ledger.is_finished:
+        verdicts[:] = Verdict.FINISHED
+    verdicts[_find_indexes(steps["device_key"], ledger.revoked_device_keys)] = Verdict.REVOKED
+    verdicts[steps["sequence"] != sessions["record"]["sequence"] + 1] = Verdict.OUT_OF_ORDER
+    verdicts[steps["chain_hash"] != sessions["chain_hash"]] = Verdict.OUT_OF_ORDER
+
+    # A full round admits the oldest tickets, and alternates between ranks among equally old ones.
+    queue_indexes = np.concatenate([np.arange(count) for count in step_counts])
+    candidates = np.lexsort((queue_indexes, steps["ticket_version"]))
+    candidates = candidates[verdicts[candidates] == Verdict.ADMITTED.value]
+    verdicts[candidates] = Verdict.DUPLICATE
+    candidates = candidates[np.sort(np.unique(steps["device_key"][candidates], return_index=True)[1])]
+    token_counts = steps["token_count"][candidates]
+    budget = ledger.control.token_budget
+    token_limit = min(max(1, budget // settings.min_round_count), budget - ledger.token_count)
+    is_within_limit = np.cumsum(token_counts) - token_counts < token_limit
+    verdicts[candidates] = np.where(is_within_limit, Verdict.ADMITTED.value, Verdict.DEFERRED.value)
+
+    return RoundPlan(
+        verdicts=np.split(verdicts, list(accumulate(step_counts[:-1]))),
+        admitted=steps[verdicts == Verdict.ADMITTED.value],
+    )
+
+
+def _find_indexes(keys: npt.NDArray[np.uint64], selected_keys: Set[int]) -> list[int]:
+    return [index for index, key in enumerate(keys.tolist()) if key in selected_keys] if selected_keys else []
+
+
+def encode_scores(job_id: str, steps: Sequence[PendingStep], scores: Sequence[StepScore]) -> bytes:
+    """Return the results of one member's admitted steps, each with the device's next chain hash."""
+    rows = []
+    for step, score in zip(steps, scores, strict=True):
+        seed = derive_seed(job_id, step.device_key, step.sequence)
+        rows.append((score.scalar, score.loss, extend_chain_hash(step.chain_hash, seed, score.scalar)))
+    return np.array(rows, _SCORE_DTYPE).tobytes()
+
+
+def build_sessions(plan: RoundPlan, encoded_scores: Sequence[bytes], ledger: Ledger) -> bytes:
+    """Number the admitted steps and return their sessions. encoded_scores is in rank order."""
+    steps = plan.admitted
+    scores = np.frombuffer(b"".join(encoded_scores), _SCORE_DTYPE)
+    sessions = np.zeros(len(steps), SESSION_DTYPE)
+    sessions["chain_hash"] = scores["chain_hash"]
+    records = sessions["record"]
+    for name in ("device_key", "sequence", "token_count", "payload_hash"):
+        records[name] = steps[name]
+    records["scalar"], records["loss"] = scores["scalar"], scores["loss"]
+    records["step_number"] = ledger.step_count + 1 + np.arange(len(steps))
+    records["previous_step_number"] = ledger.get_sessions(steps["device_key"])["record"]["step_number"]
+    records["scored_version"] = ledger.version
+    admitted_counts = [np.count_nonzero(verdicts == Verdict.ADMITTED.value) for verdicts in plan.verdicts]
+    records["member_rank"] = np.repeat(np.arange(len(admitted_counts)), admitted_counts)
+    records["staleness"] = ledger.version - steps["ticket_version"]
+    return sessions.tobytes()

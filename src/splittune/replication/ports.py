@@ -1,0 +1,73 @@
+"""Interfaces between the round protocol and the disk, network and metadata store.
+
+It reaches the outside only through these, `engine.interface` and the event loop's clock, so the seeded
+simulation runs the production logic unchanged. A caller may cancel any coroutine here.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from splittune.common.buffers import Buffer
+from splittune.common.errors import SplittuneError
+
+
+class Disk(Protocol):
+    """Files in one flat directory. Calls on the same name take effect in call order, even if cancelled.
+
+    Failures raise OSError.
+    """
+
+    async def write(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        """Write buffers consecutively at offset, creating the file if needed. Gaps read as zeros."""
+
+    async def sync(self, name: str) -> None:
+        """Make the file's earlier writes and its directory entry durable."""
+
+    async def read(self, name: str, offset: int, size_bytes: int) -> bytes:
+        """Return up to size_bytes bytes; fewer at the end of the file and none if it is missing."""
+
+    async def list_sizes(self) -> dict[str, int]:
+        """Return the size in bytes of each file."""
+
+    async def delete(self, name: str) -> None:
+        """Remove the file if it exists."""
+
+
+class Network(Protocol):
+    """Authenticated messages between servers, addressed by `host:port`.
+
+    A message arrives intact or not at all. Messages are lost only when a connection fails or the
+    bounded queue of an unresponsive peer overflows. Callers assume no ordering.
+    """
+
+    def set_receiver(self, receive: Callable[[bytes, Buffer], None]) -> None:
+        """Register receive(header, body), which is called on the event loop for each message."""
+
+    def send(self, address: str, header: bytes, body: Buffer = b"") -> None:
+        """Queue a message without blocking. One with no body never waits behind one with a body."""
+
+
+class MetadataUnavailableError(SplittuneError):
+    """The metadata store did not answer. A write may or may not take effect, even later."""
+
+
+class MetadataStore(Protocol):
+    """A key-value store, linearizable except for `get_prefix`.
+
+    Calls raise MetadataUnavailableError after a bounded time.
+    """
+
+    async def get(self, key: str) -> bytes | None:
+        """Return the value of key, or None if it is absent."""
+
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]:
+        """Return all entries whose key starts with prefix. Cheaper than `get`, and may be stale."""
+
+    async def put(self, key: str, value: bytes) -> None:
+        """Set key unconditionally."""
+
+    async def delete(self, key: str) -> None:
+        """Remove key if it exists."""
+
+    async def compare_and_swap(self, key: str, expected: bytes | None, value: bytes) -> bool:
+        """Set key if its value equals expected (None: if it is absent), and return whether it did."""

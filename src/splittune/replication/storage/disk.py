@@ -1,0 +1,84 @@
+"""`replication.ports.Disk` on a directory of the local file system."""
+
+import asyncio
+import fcntl
+import os
+import zlib
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from splittune.common.buffers import Buffer
+from splittune.common.durability import sync_path
+from splittune.common.errors import InvalidInputError
+
+_Result = TypeVar("_Result")
+_THREAD_COUNT = 4
+
+
+class DirectoryDisk:
+    """Runs blocking file calls on threads. Holds an exclusive lock on the directory until `close`."""
+
+    def __init__(self, path: Path) -> None:
+        path.mkdir(parents=True, exist_ok=True, mode=0o700)
+        sync_path(path.resolve().parent)
+        self._path = path
+        self._descriptor = os.open(path, os.O_RDONLY)
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(self._descriptor)
+            raise InvalidInputError(f"data directory {path} is in use by another process") from None
+        self._executors: dict[tuple[str, int], ThreadPoolExecutor] = {}
+
+    def close(self) -> None:
+        """Finish pending calls and release the directory."""
+        for executor in self._executors.values():
+            executor.shutdown()
+        os.close(self._descriptor)
+
+    async def write(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        def write_file() -> None:
+            with open(os.open(self._path / name, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.seek(offset)
+                file.writelines(buffers)
+
+        await self._run_ordered(name, write_file)
+
+    async def sync(self, name: str) -> None:
+        def sync_file() -> None:
+            sync_path(self._path / name)
+            os.fsync(self._descriptor)
+
+        await self._run_ordered(name, sync_file)
+
+    async def read(self, name: str, offset: int, size_bytes: int) -> bytes:
+        def read_file() -> bytes:
+            with suppress(FileNotFoundError), (self._path / name).open("rb", buffering=0) as file:
+                return os.pread(file.fileno(), size_bytes, offset)
+            return b""
+
+        return await self._run_ordered(name, read_file)
+
+    async def list_sizes(self) -> dict[str, int]:
+        def list_files() -> dict[str, int]:
+            sizes = {}
+            for path in self._path.iterdir():
+                with suppress(FileNotFoundError):  # Another thread deleted it.
+                    sizes[path.name] = path.stat().st_size
+            return sizes
+
+        return await self._run_ordered("", list_files)
+
+    async def delete(self, name: str) -> None:
+        await self._run_ordered(name, lambda: (self._path / name).unlink(missing_ok=True))
+
+    async def _run_ordered(self, name: str, call: Callable[[], _Result]) -> _Result:
+        # One thread per name keeps call order. Each name prefix has its own threads, so that a large
+        # snapshot never delays the round log or a history read.
+        key = (name.partition("-")[0], zlib.crc32(name.encode()) % _THREAD_COUNT)
+        if key not in self._executors:
+            self._executors[key] = ThreadPoolExecutor(1, thread_name_prefix="disk")
+        return await asyncio.get_running_loop().run_in_executor(self._executors[key], call)

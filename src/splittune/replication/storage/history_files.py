@@ -1,0 +1,92 @@
+"""Step records on disk, at offsets computed from their step numbers.
+
+Each record is followed by a checksum. A record that was never written and a damaged one both read as
+missing, so one repair path fills a new member's disk and corrects flipped bits. The directory's
+identity file carries the format version.
+"""
+
+import re
+from collections.abc import Iterator
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
+from splittune.replication.ports import Disk
+from splittune.replication.storage.blob_file import BlobFile, write_blob_file
+
+SEGMENT_RECORD_COUNT = 1 << 20
+_WORD_COUNT = STEP_RECORD_DTYPE.itemsize // 8
+_ROW_SIZE_BYTES = STEP_RECORD_DTYPE.itemsize + 8
+_CURSOR_NAME = "cursor"
+
+
+class HistoryFiles:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+
+    async def write_records(self, records: StepRecords) -> None:
+        """Store committed records, sorted by step number, and return once they are durable."""
+        if not len(records):
+            return
+        names: dict[str, None] = {}
+        for run in np.split(records, np.flatnonzero(np.diff(records["step_number"]) != 1) + 1):
+            words = np.frombuffer(run.tobytes(), "<u8").reshape(-1, _WORD_COUNT)
+            rows = np.column_stack([words, _compute_checksums(words)])
+            for name, offset, count in _locate_range(int(run["step_number"][0]), len(run)):
+                await self._disk.write(name, offset, [rows[:count].tobytes()])
+                rows = rows[count:]
+                names[name] = None
+        for name in names:
+            await self._disk.sync(name)
+
+    async def read_records(self, first_step_number: int, count: int) -> StepRecords:
+        """Return the intact records of a range, in order."""
+        chunks = []
+        for name, offset, row_count in _locate_range(first_step_number, count):
+            chunk = await self._disk.read(name, offset, row_count * _ROW_SIZE_BYTES)
+            chunks.append(chunk[: len(chunk) - len(chunk) % _ROW_SIZE_BYTES])
+        rows = np.frombuffer(b"".join(chunks), "<u8").reshape(-1, _WORD_COUNT + 1)
+        words = rows[:, :-1]
+        return np.frombuffer(words[_compute_checksums(words) == rows[:, -1]].tobytes(), STEP_RECORD_DTYPE)
+
+    async def get_last_step_number(self) -> int:
+        """Return the highest step number that has a row on this disk, or 0."""
+        return max(
+            (
+                int(match[1]) * SEGMENT_RECORD_COUNT + size_bytes // _ROW_SIZE_BYTES
+                for name, size_bytes in (await self._disk.list_sizes()).items()
+                if (match := re.fullmatch(r"history-(\d+)", name))
+            ),
+            default=0,
+        )
+
+    async def read_complete_count(self) -> int:
+        """Return the length of the prefix that was last recorded as having no gaps."""
+        count = await (await BlobFile.open(self._disk, _CURSOR_NAME)).read_blob("complete_count")
+        return int.from_bytes(count or b"", "little")
+
+    async def write_complete_count(self, count: int) -> None:
+        await write_blob_file(self._disk, _CURSOR_NAME, {"complete_count": count.to_bytes(8, "little")})
+
+
+def _locate_range(first_step_number: int, count: int) -> Iterator[tuple[str, int, int]]:
+    """Yield (file name, byte offset, row count) for each segment that the range overlaps."""
+    index, end_index = first_step_number - 1, first_step_number - 1 + count
+    while index < end_index:
+        segment_index, row_index = divmod(index, SEGMENT_RECORD_COUNT)
+        row_count = min(end_index - index, SEGMENT_RECORD_COUNT - row_index)
+        yield f"history-{segment_index:08d}", row_index * _ROW_SIZE_BYTES, row_count
+        index += row_count
+
+
+# Odd multipliers and an xorshift are bijections, so a change to any one word changes the sum.
+_MULTIPLIERS = np.arange(1, 2 * _WORD_COUNT, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+
+
+def _compute_checksums(words: npt.NDArray[np.uint64]) -> npt.NDArray[np.uint64]:
+    """Return one checksum per row; that of an all-zero row is 1, so that file holes are invalid."""
+    mixed = words * _MULTIPLIERS
+    mixed ^= mixed >> np.uint64(29)
+    checksums: npt.NDArray[np.uint64] = mixed @ _MULTIPLIERS + np.uint64(1)
+    return checksums

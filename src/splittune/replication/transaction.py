@@ -1,0 +1,303 @@
+"""One attempt at a round on one member: propose, compute, reduce, persist and commit.
+
+An attempt only reads the replica. It stages its results, and `EpochRunner` applies them once the
+pool record holds the attempt's manifest hash.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+
+from splittune.common.buffers import Buffer
+from splittune.engine.diversity import compute_device_diversity
+from splittune.engine.interface import NonFiniteStepsError, RoundProgress
+from splittune.engine.schedule import compute_tile_progress
+from splittune.protocol.control import Command
+from splittune.protocol.messages import Rejection, RejectionCause
+from splittune.replication.computation import Computation
+from splittune.replication.context import MemberContext
+from splittune.replication.interface import PendingStep
+from splittune.replication.ledger import LedgerUpdate
+from splittune.replication.peer_messages import Proposal, RoundMessage, Topic
+from splittune.replication.planning import (
+    RoundPlan,
+    Verdict,
+    build_sessions,
+    encode_identities,
+    encode_scores,
+    plan_round,
+)
+from splittune.replication.records import (
+    LEDGER_PART,
+    MANIFEST_BLOB,
+    Holder,
+    Manifest,
+    PoolRecord,
+    get_optimizer_blob_name,
+    get_part_blob_name,
+)
+from splittune.replication.storage.blob_file import compute_checksum
+from splittune.replication.storage.round_log import EntryKind, LogEntry
+from splittune.replication.waiting import cancel_tasks, get_time, run_all, run_until_first
+
+_COORDINATOR_RANK = 0
+
+
+class RoundAbortedError(Exception):
+    """The attempt cannot commit; the pool must raise the epoch."""
+
+
+class StateDigestError(RoundAbortedError):
+    """No majority of the members has this member's state."""
+
+
+class RoundAttempt:
+    def __init__(
+        self,
+        context: MemberContext,
+        record: PoolRecord,
+        placement: Sequence[tuple[int, ...]],
+        steps: list[PendingStep],
+        commands: list[Command],
+    ) -> None:
+        self.epoch = record.epoch
+        self.version = record.version + 1
+        self.steps = steps
+        self.verdicts: list[int] = []
+        self.admitted_steps: list[PendingStep] = []
+        self.is_size_limited = False
+        self.reset_tiles: list[int] = []  # Of all members.
+        self.updates: dict[int, Buffer] = {}  # By part.
+        self.optimizer_states: dict[int, Buffer] = {}  # Of the tiles that this member holds.
+        self.manifest_hash: bytes | None = None
+        self.phase_seconds: dict[str, float] = {}
+        self._context = context
+        self._record = record
+        self._placement = placement
+        self._commands = commands
+        self._rank = record.members.index(context.info)
+        self._ranks = range(len(record.members))
+        self._owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == self._rank]
+        self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
+        self._mailbox = context.peers.get_mailbox(self.epoch, self.version)
+        self._tile_checksums: list[bytes] = []
+        self._phase_start_time = get_time()
+        # A new epoch has new holders, so its first commit must restore every copy.
+        self._has_snapshot = (
+            record.commit_epoch != record.epoch
+            or self.version - record.snapshot_version >= context.settings.snapshot_interval_versions
+        )
+
+    async def run(self, optimizer_states: Mapping[int, Buffer]) -> None:
+        """Return once the round is committed. Resets this member's tiles that optimizer_states lacks."""
+        context = self._context
+        digest = await context.activity.track_operation(context.replica.compute_digest())
+        identities = encode_identities(self.steps)
+        reset_tiles = [index for index in self._owned_tiles if index not in optimizer_states]
+        proposal = Proposal(digest, identities, self._commands, reset_tiles)
+        self._send(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
+        # Other proposals change this member's verdicts only through a duplicate or a full round, so
+        # computing starts without them (journal/0006).
+        ledger = context.replica.ledger
+        [own_verdicts] = plan_round([identities], ledger, context.settings).verdicts
+        computation = Computation(context, self._select_admitted_steps(own_verdicts.tolist()))
+        self.end_phase("propose")
+        try:
+            plan, commands = await self._receive_proposals(digest)
+            if computation.steps != self.admitted_steps:
+                await cancel_tasks([computation.task])
+                computation = Computation(context, self.admitted_steps)
+                self.end_phase("propose")
+            await self._stage_round(plan, commands, computation, optimizer_states)
+        finally:
+            await cancel_tasks([computation.task])
+        self.end_phase("reduce")
+        manifest = self._build_manifest(digest, ledger.step_count + len(plan.admitted))
+        await self._persist_round(manifest)
+        self.end_phase("persist")
+        await self._commit_round(manifest)
+        self.end_phase("commit")
+
+    def end_phase(self, name: str) -> None:
+        now = get_time()
+        self.phase_seconds[name] = self.phase_seconds.get(name, 0.0) + now - self._phase_start_time
+        self._phase_start_time = now
+
+    async def _stage_round(
+        self,
+        plan: RoundPlan,
+        commands: list[Command],
+        computation: Computation,
+        optimizer_states: Mapping[int, Buffer],
+    ) -> None:
+        computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
+        ledger = self._context.replica.ledger
+        previous_records = ledger.get_sessions(plan.admitted["device_key"])["record"]
+        progress = RoundProgress(
+            round_token_count=plan.token_count,
+            trained_token_count=ledger.token_count,
+            token_budget=ledger.control.token_budget,
+            update_count=ledger.update_count,
+            device_diversity=compute_device_diversity(
+                previous_records["step_number"].tolist(), ledger.step_count, ledger.device_count
+            ),
+        )
+        resets = ledger.list_resets_with(self.reset_tiles)
+        reductions = [
+            self._reduce_tile(
+                index,
+                computing_ranks,
+                b"" if index in self.reset_tiles else optimizer_states[index],
+                compute_tile_progress(progress, resets, index),
+            )
+            for index in self._owned_tiles
+        ]
+        await run_all(
+            [
+                self._finish_computation(computation),
+                self._persist_parent_state(),
+                *reductions,
+                self._collect_tiles(),
+                self._collect_scores(plan, computing_ranks, commands),
+            ]
+        )
+
+    async def _receive_proposals(self, digest: bytes) -> tuple[RoundPlan, list[Command]]:
+        values = await self._receive_values(Topic.PROPOSAL, self._ranks)
+        proposals = [msgspec.msgpack.decode(value, type=Proposal) for value in values]
+        agreeing_count = sum(proposal.state_digest == digest for proposal in proposals)
+        if agreeing_count < len(proposals):
+            error_type = RoundAbortedError if 2 * agreeing_count > len(proposals) else StateDigestError
+            raise error_type(f"{agreeing_count} of {len(proposals)} members have this member's state digest")
+        self.reset_tiles = sorted(index for proposal in proposals for index in proposal.reset_tiles)
+        identities = [proposal.identities for proposal in proposals]
+        plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
+        self.verdicts = plan.verdicts[self._rank].tolist()
+        self.admitted_steps = self._select_admitted_steps(self.verdicts)
+        self.is_size_limited = bool(plan.get_ranks_with(Verdict.DEFERRED))
+        return plan, [command for proposal in proposals for command in proposal.commands]
+
+    def _select_admitted_steps(self, verdicts: list[int]) -> list[PendingStep]:
+        return [
+            step for step, verdict in zip(self.steps, verdicts, strict=True) if verdict == Verdict.ADMITTED
+        ]
+
+    async def _finish_computation(self, computation: Computation) -> None:
+        def send_gradient(tile_index: int, gradient: Buffer) -> None:
+            self._send(self._placement[tile_index][:1], Topic.GRADIENT, tile_index, body=gradient)
+
+        if steps := self.admitted_steps:
+            try:
+                scores = await computation.finish(send_gradient)
+            except NonFiniteStepsError as error:
+                message = "the activations give a non-finite loss or gradient"
+                for index in error.step_indexes:
+                    steps[index].set_outcome(Rejection(cause=RejectionCause.INVALID_PAYLOAD, message=message))
+                raise RoundAbortedError(str(error)) from error
+            encoded_scores = encode_scores(self._context.settings.job_id, steps, scores)
+            self._send(self._ranks, Topic.SCORES, value=encoded_scores)
+        self.end_phase("compute")
+
+    async def _reduce_tile(
+        self, tile_index: int, computing_ranks: list[int], state: Buffer, progress: RoundProgress
+    ) -> None:
+        update: Buffer = b""
+        if computing_ranks:
+            keys = [(Topic.GRADIENT, rank, tile_index) for rank in computing_ranks]
+            gradients = [(await self._mailbox[key])[1] for key in keys]
+            for key in keys:
+                del self._mailbox[key]  # Releases the gradients' memory before the round ends.
+            reduction = self._context.replica.trainer.reduce_tile(tile_index, gradients, state, progress)
+            update, state = await self._context.activity.track_operation(reduction)
+        # Starting after the own rank keeps all owners from sending to the same member at once.
+        ranks = [*self._ranks[self._rank :], *self._ranks[: self._rank]]
+        self._send(ranks, Topic.UPDATE, tile_index, value=compute_checksum(state), body=update)
+        self._send(self._placement[tile_index], Topic.OPTIMIZER_STATE, tile_index, body=state)
+
+    async def _collect_tiles(self) -> None:
+        for index, holders in enumerate(self._placement):
+            state_checksum, self.updates[index] = await self._mailbox[Topic.UPDATE, holders[0], index]
+            self._tile_checksums += [compute_checksum(self.updates[index]), state_checksum]
+            if self._rank in holders:
+                _, self.optimizer_states[index] = await self._mailbox[
+                    Topic.OPTIMIZER_STATE, holders[0], index
+                ]
+
+    async def _collect_scores(
+        self, plan: RoundPlan, computing_ranks: list[int], commands: list[Command]
+    ) -> None:
+        scores = await self._receive_values(Topic.SCORES, computing_ranks)
+        sessions = build_sessions(plan, scores, self._context.replica.ledger)
+        self.updates[LEDGER_PART] = msgspec.msgpack.encode(LedgerUpdate(sessions, commands, self.reset_tiles))
+
+    async def _persist_parent_state(self) -> None:
+        """Write what depends only on the previous version, concurrently with the computation."""
+        context = self._context
+
+        async def write_files() -> None:
+            # The commit may move the watermark past the only other durable copy of these records.
+            await context.history.flush_records()
+            if self._has_snapshot:
+                parts = [LEDGER_PART, *self._held_tiles]
+                states = await run_all(context.replica.export_part(part) for part in parts)
+                blobs = dict(zip(map(get_part_blob_name, parts), states, strict=True))
+                await context.log.write_entry(LogEntry(EntryKind.SNAPSHOT, self.epoch, self.version), blobs)
+
+        await context.activity.track_operation(write_files())
+
+    def _build_manifest(self, parent_state_digest: bytes, step_count: int) -> Manifest:
+        return Manifest(
+            parent_hash=self._record.manifest_hash,
+            epoch=self.epoch,
+            version=self.version,
+            snapshot_version=self.version if self._has_snapshot else self._record.snapshot_version,
+            step_count=step_count,
+            parent_state_digest=parent_state_digest,
+            holders=tuple(Holder(member.member_id, member.zone) for member in self._record.members),
+            ledger_checksum=compute_checksum(self.updates[LEDGER_PART]),
+            tiles_checksum=compute_checksum(b"".join(self._tile_checksums)),
+            peak_member_count=max(self._record.get_peak_member_count(), len(self._ranks)),
+        )
+
+    async def _persist_round(self, manifest: Manifest) -> None:
+        blobs: dict[str, Buffer] = {MANIFEST_BLOB: msgspec.msgpack.encode(manifest)}
+        blobs |= {get_part_blob_name(part): self.updates[part] for part in (LEDGER_PART, *self._held_tiles)}
+        blobs |= {get_optimizer_blob_name(index): state for index, state in self.optimizer_states.items()}
+        entry = LogEntry(EntryKind.ROUND, self.epoch, self.version)
+        await self._context.activity.track_operation(self._context.log.write_entry(entry, blobs))
+
+    async def _commit_round(self, manifest: Manifest) -> None:
+        context = self._context
+        committed_record = self._record.commit_round(manifest)
+        manifest_hash = self.manifest_hash = committed_record.manifest_hash
+        self._send([_COORDINATOR_RANK], Topic.DURABLE, value=manifest_hash)
+        if self._rank == _COORDINATOR_RANK:
+            if set(await self._receive_values(Topic.DURABLE, self._ranks)) != {manifest_hash}:
+                raise RoundAbortedError("members persisted different manifests; compare their job settings")
+            swap = context.view.swap_record(self._record, committed_record)
+            if not await context.activity.track_operation(swap):
+                raise RoundAbortedError("the epoch ended before the commit")
+            self._send(self._ranks, Topic.COMMITTED, value=manifest_hash)
+        else:
+            # Polling the store reveals the commit even if the coordinator's message is lost.
+            await run_until_first(
+                self._receive_values(Topic.COMMITTED, [_COORDINATOR_RANK]),
+                context.signal.wait_until(lambda: context.view.record.manifest_hash == manifest_hash),
+            )
+            context.view.observe_record(committed_record)
+
+    def _send(
+        self,
+        ranks: Iterable[int],
+        topic: Topic,
+        tile_index: int = 0,
+        *,
+        value: bytes = b"",
+        body: Buffer = b"",
+    ) -> None:
+        message = RoundMessage(self.epoch, self.version, topic, self._rank, tile_index, value)
+        addresses = (self._record.members[rank].peer_address for rank in ranks)
+        self._context.peers.send_message(addresses, message, body)
+
+    async def _receive_values(self, topic: Topic, ranks: Iterable[int]) -> list[bytes]:
+        return [(await self._mailbox[topic, rank, 0])[0] for rank in ranks]

@@ -1,1 +1,0 @@
-"""Admission, commit, membership and recovery logic. All I/O goes through `protocol.ports`."""

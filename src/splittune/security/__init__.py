@@ -1,1 +1,0 @@
-"""Certificates, tokens, tickets and enrolment."""

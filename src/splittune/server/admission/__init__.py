@@ -1,0 +1,1 @@
+"""Admission, routing and queueing of steps."""

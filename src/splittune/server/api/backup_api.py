@@ -1,0 +1,53 @@
+"""HTTP handlers that export what a backup or a successor job needs."""
+
+import asyncio
+import contextlib
+
+from aiohttp import web
+
+from splittune.protocol.access import AccessRules
+from splittune.protocol.operator import OPERATOR_PREFIX
+from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.state_export import encode_state
+from splittune.server.api.operator_api import require_operator
+from splittune.server.api.responses import encode_response
+from splittune.server.services import Services
+
+
+class BackupApi:
+    def __init__(self, services: Services) -> None:
+        self._services = services
+        self._export_lock = asyncio.Lock()  # Each export holds a copy of the state in memory.
+
+    def build_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(OPERATOR_PREFIX + path, require_operator(handler, self._services), allow_head=False)
+            for path, handler in (("/state", self._get_state), ("/access-rules", self._get_access_rules))
+        ]
+
+    async def _get_access_rules(self, request: web.Request) -> web.StreamResponse:
+        await self._services.member.wait_until_current()
+        control = self._services.member.ledger.control
+        rules = AccessRules(
+            source_job_id=self._services.settings.job_id,
+            revoked_device_ids=control.revoked_device_ids,
+            site_steps_per_second=control.site_steps_per_second,
+            is_confirmed=not control.is_access_unconfirmed,
+        )
+        return encode_response(rules, is_json=True)
+
+    async def _get_state(self, request: web.Request) -> web.StreamResponse:
+        if self._export_lock.locked():
+            raise PoolUnavailableError("this server is sending another backup")
+        timeout_seconds = self._services.settings.pool.get_request_timeout_seconds()
+        async with self._export_lock:
+            state = await self._services.member.export_state()
+            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+            # The reader detects a stream that ends early.
+            with contextlib.suppress(ConnectionError, TimeoutError):
+                await response.prepare(request)
+                for chunk in encode_state(state):
+                    async with asyncio.timeout(timeout_seconds):
+                        await response.write(chunk)
+                    await asyncio.sleep(0)  # A fast reader must not delay heartbeats.
+            return response

@@ -1,0 +1,278 @@
+"""HTTP handlers of the operator API (see `protocol.operator`) and of the health endpoints."""
+
+import asyncio
+import contextlib
+import logging
+import os
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from splittune.common.credentials import Role
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import parse_name
+from splittune.protocol.control import (
+    Command,
+    SetPinnedCheckpoint,
+    SetRevoked,
+    SetSiteLimit,
+    SetTokenBudget,
+    is_command_in_effect,
+)
+from splittune.protocol.identifiers import derive_device_key
+from splittune.protocol.messages import RejectionCause
+from splittune.protocol.operator import (
+    MAX_STEP_RECORDS_PER_REQUEST,
+    OPERATOR_PREFIX,
+    DeviceStatus,
+    ShrinkRequest,
+)
+from splittune.protocol.step_records import build_ack
+from splittune.server.api.progress import report_progress, send_interim_response
+from splittune.server.api.responses import (
+    REQUEST_ERRORS,
+    build_rejection,
+    convert_error,
+    encode_response,
+    read_body,
+)
+from splittune.server.api.sessions import authenticate_request
+from splittune.server.monitoring.curves import compute_mean_loss
+from splittune.server.peers import REPLICA_PATH, REPORT_PATH
+from splittune.server.services import Services
+
+_logger = logging.getLogger(__name__)
+_Query = TypeVar("_Query")
+_MAX_INTEGER = 2**53
+_MAX_COMMAND_BYTES = 8 << 20
+_MAX_SITE_STEPS_PER_SECOND = 1e9
+_RECENT_ACK_COUNT = 20
+_MONITOR_REQUESTS = {("GET", "/status"), ("GET", "/device")}
+_CHUNK_SIZE_BYTES = 1 << 20
+_CONFLICT_MESSAGE = (
+    "another command has set the same value since after_version={}; check the status and repeat"
+)
+
+
+class _StepsQuery(msgspec.Struct):
+    first_step_number: Annotated[int, msgspec.Meta(ge=1, le=_MAX_INTEGER)]
+    count: Annotated[int, msgspec.Meta(ge=0, le=MAX_STEP_RECORDS_PER_REQUEST)]
+    skip_missing: bool = False
+
+
+class _PinQuery(msgspec.Struct):
+    after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
+
+
+class _DeviceQuery(msgspec.Struct):
+    device_id: str
+    cursor: Annotated[int, msgspec.Meta(ge=1, le=_MAX_INTEGER)] | None = None
+
+    def __post_init__(self) -> None:
+        self.device_id = parse_name("device_id", self.device_id)
+
+
+def require_operator(handler: Handler, services: Services, *, allows_monitor: bool = False) -> Handler:
+    """Add authentication, progress reports and JSON error responses to handler."""
+    roles = (Role.OPERATOR, Role.MONITOR) if allows_monitor else (Role.OPERATOR,)
+
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        try:
+            authenticate_request(request, services.secrets.signer, *roles)
+            async with report_progress(services, lambda: send_interim_response(request)):
+                return await handler(request)
+        except REQUEST_ERRORS as error:
+            return encode_response(convert_error(error), is_json=True)
+
+    return handle_request
+
+
+def decode_command(body: bytes) -> Command:
+    """Decode and validate an untrusted command, and normalize its names. Raises InvalidInputError."""
+    try:
+        command: Command = msgspec.json.decode(body, type=Command)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"the body is not a valid command: {error}") from error
+    if command.after_version is None or not 0 <= command.after_version <= _MAX_INTEGER:
+        raise InvalidInputError(
+            f"after_version={command.after_version} must be a version from GET /version; "
+            "`splittune` 0.1.0 does not send it"
+        )
+    match command:
+        case SetTokenBudget(token_budget) if not 1 <= token_budget <= _MAX_INTEGER:
+            raise InvalidInputError(f"token_budget={token_budget} must be between 1 and {_MAX_INTEGER}")
+        case SetRevoked(device_ids):
+            device_ids = [parse_name("device_id", device_id) for device_id in device_ids]
+            return msgspec.structs.replace(command, device_ids=device_ids)
+        case SetSiteLimit(site, rate):
+            if rate is not None and not 0 <= rate <= _MAX_SITE_STEPS_PER_SECOND:
+                raise InvalidInputError(
+                    f"steps_per_second={rate} must be between 0 and {_MAX_SITE_STEPS_PER_SECOND:g}"
+                )
+            return msgspec.structs.replace(command, site=site and parse_name("site", site))
+        case SetPinnedCheckpoint(checkpoint) if checkpoint is not None:
+            # Only that endpoint makes the file durable before the command commits.
+            raise InvalidInputError("checkpoint must be null; pin with POST /checkpoint/pinned")
+    return command
+
+
+class OperatorApi:
+    def __init__(self, services: Services) -> None:
+        self._services = services
+
+    def build_routes(self) -> list[web.RouteDef]:
+        replica_path = REPLICA_PATH + "/{sha256:[0-9a-f]{64}}"
+        handlers: list[tuple[str, str, Handler]] = [
+            ("GET", "/status", self._get_status),
+            ("GET", "/version", self._get_version),
+            ("GET", "/checkpoint", self._get_latest_checkpoint),
+            ("GET", "/checkpoint/pinned", self._get_pinned_checkpoint),
+            ("POST", "/checkpoint/pinned", self._pin_checkpoint),
+            ("GET", "/steps", self._get_steps),
+            ("GET", "/acks", self._get_acks),
+            ("GET", "/device", self._get_device),
+            ("POST", "/commands", self._execute_command),
+            ("POST", "/shrink", self._shrink_pool),
+            ("GET", REPORT_PATH, self._get_report),
+            ("GET", replica_path, self._get_replica),
+            ("PUT", replica_path, self._create_replica),
+        ]
+        return [
+            web.get("/healthz", self._get_liveness),
+            web.get("/readyz", self._get_readiness),
+            *(
+                web.route(
+                    method,
+                    OPERATOR_PREFIX + path,
+                    require_operator(
+                        handler, self._services, allows_monitor=(method, path) in _MONITOR_REQUESTS
+                    ),
+                )
+                for method, path, handler in handlers
+            ),
+        ]
+
+    async def _get_liveness(self, request: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def _get_readiness(self, request: web.Request) -> web.Response:
+        is_ready = self._services.member.is_serving and not self._services.scheduler.is_draining
+        return web.Response(text="ready\n") if is_ready else web.Response(status=503, text="not ready\n")
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        return encode_response(await self._services.status.collect_status(), is_json=True)
+
+    async def _get_report(self, request: web.Request) -> web.Response:
+        return encode_response(self._services.status.reporter.build_report())
+
+    async def _get_version(self, request: web.Request) -> web.Response:
+        return encode_response(await self._services.reader.read_version(), is_json=True)
+
+    async def _get_latest_checkpoint(self, request: web.Request) -> web.StreamResponse:
+        async with self._services.checkpoints.export_latest() as (path, _):
+            return await _stream_file(request, path)
+
+    async def _get_pinned_checkpoint(self, request: web.Request) -> web.StreamResponse:
+        await self._services.member.wait_until_current()
+        pinned = self._services.member.ledger.control.pinned_checkpoint
+        if pinned is None:
+            raise InvalidInputError("no checkpoint is pinned; pin one with `splittune pin`")
+        return await _stream_file(
+            request, await self._services.checkpoints.fetch_verified_file(pinned.sha256)
+        )
+
+    async def _pin_checkpoint(self, request: web.Request) -> web.Response:
+        after_version = _parse_query(request, _PinQuery).after_version
+        await self._services.checkpoints.pin_latest(after_version)
+        # The checkpoint of an earlier attempt also contains every step acked before the client's call.
+        pinned = self._services.member.ledger.control.pinned_checkpoint
+        if pinned is None or pinned.version < after_version:
+            raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
+        return encode_response(pinned, is_json=True)
+
+    async def _get_replica(self, request: web.Request) -> web.FileResponse:
+        return web.FileResponse(self._services.checkpoints.get_path(request.match_info["sha256"]))
+
+    async def _create_replica(self, request: web.Request) -> web.StreamResponse:
+        """Send a newline per progress report. Only a complete body confirms the copy.
+
+        aiohttp's client cancels its read timeout on an interim response, so the reports are in the body.
+        """
+        response = web.StreamResponse()
+        await response.prepare(request)
+        try:
+            async with report_progress(self._services, lambda: response.write(b"\n")):
+                await self._services.checkpoints.fetch_verified_file(request.match_info["sha256"])
+        except REQUEST_ERRORS as error:
+            _logger.warning("cannot store a copy of the pinned checkpoint: %s", error)
+            if request.transport is not None:
+                request.transport.abort()
+        return response
+
+    async def _get_steps(self, request: web.Request) -> web.Response:
+        query = _parse_query(request, _StepsQuery)
+        records = await self._services.reader.read_steps(
+            query.first_step_number, query.count, skip_missing=query.skip_missing
+        )
+        return web.Response(body=records.tobytes())
+
+    async def _get_acks(self, request: web.Request) -> web.Response:
+        query = _parse_query(request, _DeviceQuery)
+        page = await self._services.reader.read_history(derive_device_key(query.device_id), 0, query.cursor)
+        return encode_response(page, is_json=True)
+
+    async def _get_device(self, request: web.Request) -> web.Response:
+        services, device_id = self._services, _parse_query(request, _DeviceQuery).device_id
+        device_key = derive_device_key(device_id)
+        records, _ = await services.reader.read_device_steps(device_key, 0, None, _RECENT_ACK_COUNT)
+        acks = [build_ack(services.settings.job_id, record) for record in records]
+        identity = authenticate_request(request, services.secrets.signer, Role.OPERATOR, Role.MONITOR)
+        status = DeviceStatus(
+            device_id=device_id,
+            is_revoked=device_id in services.member.ledger.control.revoked_device_ids,
+            acked_step_count=acks[-1].sequence if acks else 0,
+            recent_acks=acks if identity.role is Role.OPERATOR else [],
+            recent_loss=compute_mean_loss(records) if acks else None,
+        )
+        return encode_response(status, is_json=True)
+
+    async def _execute_command(self, request: web.Request) -> web.Response:
+        async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
+            command = decode_command(await read_body(request, _MAX_COMMAND_BYTES))
+            await self._services.member.execute_command(command)
+        if not is_command_in_effect(self._services.member.ledger.control, command):
+            raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(command.after_version))
+        return await self._get_version(request)
+
+    async def _shrink_pool(self, request: web.Request) -> web.Response:
+        async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
+            body = await read_body(request, _MAX_COMMAND_BYTES)
+            try:
+                shrink_request = msgspec.json.decode(body, type=ShrinkRequest)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise InvalidInputError(f"the body is not a valid shrink request: {error}") from error
+            return encode_response(await self._services.member.shrink_pool(shrink_request), is_json=True)
+
+
+def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid query: {error}") from error
+
+
+async def _stream_file(request: web.Request, path: Path) -> web.StreamResponse:
+    """Send the file before returning, unlike `web.FileResponse`, so that the caller may delete it."""
+    with path.open("rb") as file:
+        response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+        response.content_length = os.fstat(file.fileno()).st_size
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            while request.method != "HEAD" and (
+                chunk := await asyncio.to_thread(file.read, _CHUNK_SIZE_BYTES)
+            ):
+                await response.write(chunk)
+        return response

@@ -1,0 +1,74 @@
+"""Checks of uploaded arrays. A payload that passes cannot index out of range or hold a non-finite value."""
+
+import numpy as np
+
+from splittune.common.errors import InvalidInputError
+from splittune.job.settings import JobSettings
+from splittune.protocol.messages import StepPayload
+
+_FLOAT16_MAGNITUDE_MASK = 0x7FFF
+_ENVELOPE_SIZE_BYTES = 1024
+
+
+class PayloadValidator:
+    """Each method raises InvalidInputError with a message that contains no label or activation array."""
+
+    def __init__(self, settings: JobSettings) -> None:
+        self._hidden_size = settings.architecture.hidden_size
+        self._vocabulary_size = settings.architecture.vocabulary_size
+        self._max_step_tokens = settings.device.max_step_tokens
+        self._max_activation = settings.max_activation
+        # Per token: two float16 rows, one int32 label and at most one uint16 note length.
+        self.max_body_size_bytes = self._max_step_tokens * (4 * self._hidden_size + 6) + _ENVELOPE_SIZE_BYTES
+
+    def validate_step(self, payload: StepPayload) -> None:
+        token_count = payload.token_count
+        if len(payload.labels) % 4:
+            raise InvalidInputError(f"labels has {len(payload.labels)} bytes; expected a multiple of 4")
+        self._validate_token_count(token_count)
+        if len(payload.note_lengths) % 2 or len(payload.note_lengths) > 2 * token_count:
+            raise InvalidInputError(
+                f"note_lengths has {len(payload.note_lengths)} bytes; expected 2 for each of at most "
+                f"token_count={token_count} notes"
+            )
+        note_lengths = np.frombuffer(payload.note_lengths, "<u2").tolist()
+        if sum(note_lengths) != token_count or 0 in note_lengths:
+            raise InvalidInputError(
+                f"note_lengths must be positive and sum to token_count={token_count}; "
+                f"the sum is {sum(note_lengths)}"
+            )
+        # Negative labels are large as unsigned integers.
+        if np.frombuffer(payload.labels, "<u4").max() >= self._vocabulary_size:
+            raise InvalidInputError(
+                f"labels must be at least 0 and less than vocabulary_size={self._vocabulary_size}"
+            )
+        self._validate_activations("plus", payload.plus, token_count)
+        self._validate_activations("minus", payload.minus, token_count)
+
+    def validate_prompt(self, activations: bytes) -> None:
+        token_count = len(activations) // (2 * self._hidden_size)
+        self._validate_token_count(token_count)
+        self._validate_activations("activations", activations, token_count)
+
+    def _validate_token_count(self, token_count: int) -> None:
+        if not 1 <= token_count <= self._max_step_tokens:
+            raise InvalidInputError(
+                f"token_count={token_count} must be between 1 and max_step_tokens={self._max_step_tokens}"
+            )
+
+    def _validate_activations(self, name: str, activations: bytes, token_count: int) -> None:
+        expected_size = 2 * token_count * self._hidden_size
+        if len(activations) != expected_size:
+            raise InvalidInputError(
+                f"{name} has {len(activations)} bytes; expected {expected_size} for float16 "
+                f"[token_count={token_count}, hidden_size={self._hidden_size}]"
+            )
+        # Float16 magnitudes order as their bit patterns do, with NaN last. NumPy's integer maximum is
+        # vectorized and its float16 maximum is not.
+        magnitude_bits = (np.frombuffer(activations, "<u2") & _FLOAT16_MAGNITUDE_MASK).max()
+        magnitude = float(magnitude_bits.view(np.float16))
+        if not magnitude <= self._max_activation:
+            raise InvalidInputError(
+                f"{name} contains the magnitude {magnitude}; every value must be finite and at most "
+                f"max_activation={self._max_activation}"
+            )

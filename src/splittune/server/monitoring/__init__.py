@@ -1,0 +1,1 @@
+"""Statistics, status, warnings and metrics."""

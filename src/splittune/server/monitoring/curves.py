@@ -1,0 +1,145 @@
+"""The training-loss and held-out-loss curves. Both survive restarts and have a bounded size."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from splittune.job.settings import JobDirectory
+from splittune.model.job_weights import load_front_weights
+from splittune.model.scoring import NoteScorer
+from splittune.protocol.status import HeldoutPoint, LossPoint
+from splittune.protocol.step_records import StepRecords
+from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.member import Member
+from splittune.replication.ports import MetadataStore, MetadataUnavailableError
+from splittune.server.reads import PoolReader
+
+_logger = logging.getLogger(__name__)
+_MAX_POINT_COUNT = 128
+_MIN_STRIDE_STEPS = 32
+_MAX_STEPS_PER_POINT = 512
+_HELDOUT_KEY = "heldout_curve"
+_MAX_HELDOUT_NOTE_COUNT = 256
+_MIN_HELDOUT_INTERVAL_SECONDS = 10.0
+_HELDOUT_CORE_FRACTION = 0.1  # Of one core in the whole pool.
+
+
+def compute_mean_loss(records: StepRecords) -> float:
+    return float(np.average(records["loss"].astype(np.float64), weights=records["token_count"]))
+
+
+class LossCurve:
+    """Samples the step history at a stride that doubles as the history grows."""
+
+    def __init__(self, member: Member) -> None:
+        self._member = member
+        self._points: dict[tuple[int, int], LossPoint] = {}  # By (last step number, step count).
+
+    def get_points(self) -> list[LossPoint]:
+        return [self._points[key] for key in sorted(self._points)]
+
+    async def refresh_points(self) -> None:
+        """Raises PoolUnavailableError. The points read before an error or a cancellation are kept."""
+        step_count = self._member.ledger.step_count
+        stride = max(_MIN_STRIDE_STEPS, 1 << (step_count // _MAX_POINT_COUNT).bit_length())
+        ends = [*range(stride, step_count, stride), step_count]
+        keys = [(end, min(end, stride, _MAX_STEPS_PER_POINT)) for end in ends if end]
+        self._points = {key: self._points[key] for key in keys if key in self._points}
+        for end, count in reversed(keys):
+            if (end, count) not in self._points:
+                records = await self._member.history.read_steps(end - count + 1, count)
+                self._points[end, count] = LossPoint(
+                    step_number=end,
+                    version=int(records["scored_version"][-1]),
+                    loss=compute_mean_loss(records),
+                    scalar_rms=float(np.sqrt(np.square(records["scalar"], dtype=np.float64).mean())),
+                )
+
+
+class _HeldoutState(msgspec.Struct):
+    format_version: Literal[1] = 1
+    next_evaluation_time: float = 0.0  # Unix time; a wrong clock changes only the frequency.
+    points: list[HeldoutPoint] = []
+
+
+class HeldoutCurve:
+    """Keeps its points in the metadata store. Any server that has the held-out text may add the next."""
+
+    def __init__(self, metadata: MetadataStore) -> None:
+        self.points: list[HeldoutPoint] = []
+        self._metadata = metadata
+
+    async def refresh_points(self) -> None:
+        await self._read_state()
+
+    async def claim_evaluation(self, step_count: int, interval_seconds: float) -> bool:
+        """Return whether an evaluation is due, and if so postpone other servers' by interval_seconds."""
+        value, state = await self._read_state()
+        if time.time() < state.next_evaluation_time or (
+            self.points and self.points[-1].step_number >= step_count
+        ):
+            return False
+        state.next_evaluation_time = time.time() + interval_seconds
+        return await self._metadata.compare_and_swap(_HELDOUT_KEY, value, msgspec.msgpack.encode(state))
+
+    async def append_point(self, point: HeldoutPoint) -> None:
+        while True:
+            value, state = await self._read_state()
+            points = {existing.step_number: existing for existing in [*state.points, point]}
+            numbers = sorted(points)
+            if len(numbers) > _MAX_POINT_COUNT:
+                # Removing the point whose neighbours are closest keeps the curve evenly spaced.
+                del numbers[1 + int(np.subtract(numbers[2:], numbers[:-2]).argmin())]
+            state.points = [points[number] for number in numbers]
+            if await self._metadata.compare_and_swap(_HELDOUT_KEY, value, msgspec.msgpack.encode(state)):
+                self.points = state.points
+                return
+
+    async def _read_state(self) -> tuple[bytes | None, _HeldoutState]:
+        value = await self._metadata.get(_HELDOUT_KEY)
+        state = _HeldoutState() if value is None else msgspec.msgpack.decode(value, type=_HeldoutState)
+        self.points = state.points
+        return value, state
+
+
+class HeldoutEvaluator:
+    """Scores the base front and the latest back on a fixed sample of the operator's text."""
+
+    def __init__(self, job: JobDirectory, texts: Sequence[str]) -> None:
+        sample = random.Random(0).sample(texts, min(len(texts), _MAX_HELDOUT_NOTE_COUNT))
+        self._scorer = NoteScorer.from_job(job, sample)
+        self._front_weights = load_front_weights(job)
+
+    async def extend_curve(
+        self, curve: HeldoutCurve, member: Member, reader: PoolReader, executor: Executor
+    ) -> None:
+        """Forever: add a point whenever one is due."""
+        interval_seconds = _MIN_HELDOUT_INTERVAL_SECONDS
+        while True:
+            while not member.is_serving:
+                await asyncio.sleep(0.1)
+            try:
+                if await curve.claim_evaluation(member.ledger.step_count, interval_seconds):
+                    start_time = time.monotonic()
+                    await curve.append_point(await self._evaluate_latest(reader, executor))
+                    busy_seconds = time.monotonic() - start_time
+                    interval_seconds = max(
+                        _MIN_HELDOUT_INTERVAL_SECONDS, busy_seconds / _HELDOUT_CORE_FRACTION
+                    )
+            except (PoolUnavailableError, MetadataUnavailableError) as error:
+                _logger.info("skipped a held-out evaluation: %s", error)
+            await asyncio.sleep(random.uniform(1, 3))
+
+    async def _evaluate_latest(self, reader: PoolReader, executor: Executor) -> HeldoutPoint:
+        back = await reader.read_weights()
+        weights = {**self._front_weights, **back.weights}
+        score = await asyncio.wrap_future(executor.submit(self._scorer.compute_score, weights))
+        version = back.pool_version
+        return HeldoutPoint(step_number=version.step_count, version=version.version, loss=score.loss)

@@ -1,0 +1,153 @@
+"""The pool-wide status as Prometheus metrics.
+
+Every label has a bounded set of values: none identifies a device, and sites are limited to MAX_SITE_COUNT.
+Request counters are exported per server, because their sum decreases when one server restarts, which
+`rate()` would interpret as a reset of the whole sum.
+"""
+
+import asyncio
+import heapq
+from collections.abc import Iterable
+
+from aiohttp import web
+from prometheus_client import Metric, generate_latest
+from prometheus_client.registry import Collector
+
+from splittune.protocol.messages import RefusalCause, RejectionCause
+from splittune.protocol.status import (
+    JobState,
+    PoolStatus,
+    ServerFigures,
+    SiteStatus,
+    StepFigures,
+    WarningKind,
+)
+from splittune.replication.interface import MemberState
+from splittune.server.api.operator_api import require_operator
+from splittune.server.services import Services
+
+MAX_SITE_COUNT = 256
+_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+def build_metrics_route(services: Services) -> web.RouteDef:
+    async def get_metrics(request: web.Request) -> web.Response:
+        body = await asyncio.to_thread(encode_metrics, await services.status.collect_status())
+        return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})
+
+    return web.get("/metrics", require_operator(get_metrics, services, allows_monitor=True))
+
+
+def encode_metrics(status: PoolStatus) -> bytes:
+    """Return status in the Prometheus text format."""
+    samples = _Samples({}, {})
+    _add_pool(samples, status)
+    _add_step_figures(samples, "", status.recent)
+    for server in status.servers:
+        server_samples = samples.bind_labels(server=server.member_id)
+        server_samples.add_sample("server_info", "State and zone", 1, state=server.state, zone=server.zone)
+        server_samples.add_sample("server_serving", "1 if serving", server.state == MemberState.SERVING)
+        server_samples.add_sample("server_coordinator", "1 for the coordinator", server.is_coordinator)
+        if server.figures:
+            _add_server(server_samples, server.figures)
+    sites = heapq.nlargest(MAX_SITE_COUNT, status.sites, key=lambda site: site.acked_step_count)
+    for site in sites:
+        _add_site(samples.bind_labels(site=site.site), site)
+    samples.add_sample("omitted_sites", "Sites beyond the label limit", len(status.sites) - len(sites))
+    return generate_latest(samples)
+
+
+class _Samples(Collector):
+    def __init__(self, families: dict[str, Metric], labels: dict[str, str]) -> None:
+        self._families = families
+        self._labels = labels
+
+    def bind_labels(self, **labels: str) -> "_Samples":
+        """Return a view that adds labels to each of its samples."""
+        return _Samples(self._families, self._labels | labels)
+
+    def add_sample(self, name: str, description: str, value: float | None, **labels: str) -> None:
+        """Add a counter if name ends in `_total`, otherwise a gauge. A value of None adds nothing."""
+        if value is None:
+            return
+        name = f"splittune_{name}"
+        if name not in self._families:
+            metric_type = "counter" if name.endswith("_total") else "gauge"
+            self._families[name] = Metric(name.removesuffix("_total"), description, metric_type)
+        self._families[name].add_sample(name, self._labels | labels, value)
+
+    def collect(self) -> Iterable[Metric]:
+        return self._families.values()
+
+
+def _add_pool(samples: _Samples, status: PoolStatus) -> None:
+    add_sample, health, pinned = samples.add_sample, status.health, status.pinned_checkpoint
+    add_sample("job_info", "The job and pool", 1, job_id=status.job_id, pool_id=status.pool_id)
+    for state in JobState:
+        add_sample("job_state", "1 for the current state", status.state == state, state=state)
+    for kind in WarningKind:
+        warning_count = sum(warning.kind == kind for warning in status.warnings)
+        add_sample("warnings", "Active warnings", warning_count, kind=kind)
+    add_sample("epoch", "Membership epoch", status.epoch)
+    add_sample("version", "Committed weight version", status.version)
+    add_sample("pinned_version", "Version of the pinned checkpoint", pinned.version if pinned else None)
+    add_sample("committed_steps", "Committed steps", status.step_count)
+    add_sample("committed_tokens", "Tokens of committed steps", status.token_count)
+    add_sample("token_budget", "Tokens after which the job finishes", status.token_budget)
+    add_sample("devices", "Devices with an acked step", status.device_count)
+    add_sample("revoked_devices", "Revoked devices", status.revoked_device_count)
+    add_sample("serving_servers", "Servers that are serving", status.serving_server_count)
+    add_sample("copies", "Durable copies of the last round", status.copy_count)
+    add_sample("max_staleness_versions", "The staleness bound", status.max_staleness_versions)
+    add_sample("tokens_per_second", "Recent committed tokens", status.tokens_per_second)
+    add_sample("rounds_per_second", "Recent committed rounds", status.rounds_per_second)
+    add_sample("training_loss", "Latest training loss in nats per token", health.loss)
+    add_sample("heldout_loss", "Latest held-out loss in nats per token", health.heldout_loss)
+    add_sample("scalar_rms", "Root mean square of the latest scalars", health.scalar_rms)
+    add_sample("scalar_agreement", "Correlation of scalars with the gradient", health.scalar_agreement)
+    for phase, seconds in status.phase_seconds.items():
+        add_sample("round_phase_seconds", "Recent mean duration of a round phase", seconds, phase=phase)
+
+
+def _add_step_figures(samples: _Samples, prefix: str, figures: StepFigures) -> None:
+    samples.add_sample(f"{prefix}steps_per_second", "Recent acked steps", figures.steps_per_second)
+    for name, description, distribution in (
+        ("ack_seconds", "Recent time from the end of the upload to the ack", figures.ack_seconds),
+        ("staleness_versions", "Recent staleness in versions", figures.staleness_versions),
+        ("staleness_steps", "Recent staleness in committed steps", figures.staleness_steps),
+        ("staleness_seconds", "Recent staleness in seconds", figures.staleness_seconds),
+    ):
+        for statistic in ("p50", "p90", "p99", "max") if distribution.count else ():
+            value = getattr(distribution, statistic)
+            samples.add_sample(prefix + name, description, value, statistic=statistic)
+
+
+def _add_server(samples: _Samples, figures: ServerFigures) -> None:
+    add_sample, counters = samples.add_sample, figures.counters
+    add_sample("server_version", "Weight version", figures.version)
+    add_sample("server_copies", "Durable copies of the server's last round", figures.copy_count)
+    add_sample("server_uptime_seconds", "Age of the process", figures.uptime_seconds)
+    add_sample("server_resident_bytes", "Resident memory", figures.resident_bytes)
+    add_sample("server_connections", "Open HTTPS connections", figures.connection_count)
+    add_sample("server_queued_steps", "Steps waiting for a round", figures.queued_step_count)
+    add_sample("server_steps_per_second", "Recent steps computed", figures.steps_per_second)
+    add_sample("server_event_loop_lag_seconds", "Recent maximum lag", figures.max_event_loop_lag_seconds)
+    add_sample("server_aborted_rounds_total", "Aborted rounds", figures.aborted_round_count)
+    add_sample("server_acked_steps_total", "Acked steps", counters.acked_step_count)
+    add_sample("server_duplicates_total", "Retries answered with the original ack", counters.duplicate_count)
+    add_sample("server_upload_bytes_total", "Bytes received from devices", counters.upload_bytes)
+    add_sample("server_peer_sent_bytes_total", "Bytes sent to other servers", counters.peer_sent_bytes)
+    add_sample("server_disk_written_bytes_total", "Bytes written to disk", counters.disk_written_bytes)
+    # A cause is exported before its first occurrence, so that `rate()` includes that occurrence.
+    for cause, count in (dict.fromkeys(map(str, RefusalCause), 0) | counters.refusal_counts).items():
+        add_sample("server_refusals_total", "Retryable refusals", count, cause=cause)
+    for cause, count in (dict.fromkeys(map(str, RejectionCause), 0) | counters.rejection_counts).items():
+        add_sample("server_rejections_total", "Rejected requests", count, cause=cause)
+
+
+def _add_site(samples: _Samples, site: SiteStatus) -> None:
+    _add_step_figures(samples, "site_", site.recent)
+    samples.add_sample("site_loss", "Recent training loss", site.recent_loss)
+    samples.add_sample("site_limit_steps_per_second", "Rate limit; 0 if paused", site.limit_steps_per_second)
+    samples.add_sample("site_acked_steps", "Acks by the running server processes", site.acked_step_count)
+    samples.add_sample("site_refusals", "Refusals by the running server processes", site.refusal_count)

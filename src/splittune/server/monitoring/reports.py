@@ -1,0 +1,94 @@
+"""One server's contribution to the pool-wide status."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+import psutil
+
+from splittune.engine.trainer import EngineTrainer
+from splittune.protocol.status import ServerFigures
+from splittune.replication.member import Member
+from splittune.replication.transport.network import TcpNetwork
+from splittune.server.admission.scheduler import StepScheduler
+from splittune.server.monitoring.statistics import ServerStatistics, Window
+
+_MAX_AGREEMENT_SAMPLE_COUNT = 256
+
+
+class ServerReport(msgspec.Struct, kw_only=True, tag=1):
+    """The tag is the format version."""
+
+    member_id: str
+    state: str
+    detail: str
+    figures: ServerFigures
+    window: Window
+    window_seconds: float
+    stalled_seconds: float
+    site_ack_counts: dict[str, int]
+    site_refusal_counts: dict[str, int]
+    agreement_samples: list[tuple[float, float]]
+
+
+@dataclass(kw_only=True)
+class ServerReporter:
+    member: Member
+    scheduler: StepScheduler
+    statistics: ServerStatistics
+    trainer: EngineTrainer
+    network: TcpNetwork
+    count_connections: Callable[[], int]
+    has_pinned_checkpoint: Callable[[], bool]
+    _agreement_samples: deque[tuple[float, float]] = field(
+        default_factory=lambda: deque(maxlen=_MAX_AGREEMENT_SAMPLE_COUNT), init=False
+    )
+
+    def build_report(self) -> ServerReport:
+        """Return a report that shares no mutable object with the server."""
+        status, statistics = self.member.get_status(), self.statistics
+        window, window_seconds = statistics.get_window()
+        self._agreement_samples.extend(self.trainer.take_agreement_samples())
+        engine_settings = self.trainer.engine.settings
+        process = psutil.Process()
+        figures = ServerFigures(
+            epoch=status.epoch,
+            version=status.version,
+            snapshot_version=status.snapshot_version,
+            copy_count=status.copy_count,
+            has_full_history=status.has_full_history,
+            missing_step_count=self.member.history.missing_step_count if self.member.is_serving else None,
+            has_pinned_checkpoint=self.has_pinned_checkpoint(),
+            aborted_round_count=status.aborted_round_count,
+            thread_count=engine_settings.thread_count,
+            precision=str(engine_settings.gemm_dtype).removeprefix("torch."),
+            uptime_seconds=statistics.uptime_seconds,
+            resident_bytes=process.memory_info().rss,
+            connection_count=self.count_connections(),
+            queued_step_count=len(self.scheduler.queue),
+            round_token_budget=self.scheduler.capacity.round_token_budget,
+            compute_tokens_per_second=self.scheduler.capacity.tokens_per_second,
+            steps_per_second=window.local_step_count / window_seconds,
+            phase_seconds=window.get_mean_phases(),
+            max_event_loop_lag_seconds=window.max_event_loop_lag_seconds,
+            counters=msgspec.structs.replace(
+                statistics.counters,
+                refusal_counts=dict(statistics.counters.refusal_counts),
+                rejection_counts=dict(statistics.counters.rejection_counts),
+                peer_sent_bytes=self.network.sent_bytes,
+                disk_written_bytes=process.io_counters().write_bytes if psutil.LINUX else 0,
+            ),
+        )
+        return ServerReport(
+            member_id=status.member_id,
+            state="draining" if self.scheduler.is_draining else status.state.value,
+            detail=status.detail,
+            figures=figures,
+            window=window,
+            window_seconds=window_seconds,
+            stalled_seconds=statistics.stalled_seconds,
+            site_ack_counts=dict(statistics.site_ack_counts),
+            site_refusal_counts=dict(statistics.site_refusal_counts),
+            agreement_samples=list(self._agreement_samples),
+        )

@@ -1,1 +1,0 @@
-"""The server side of training: scoring, gradients, the tiled optimizer and weight updates."""

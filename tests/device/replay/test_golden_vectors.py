@@ -1,0 +1,63 @@
+"""Checks the implementation against the vectors that docs/protocol.md publishes."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+
+from splittune.device.replay.directions import generate_signs
+from splittune.device.replay.front import replay_front
+from splittune.device.replay.step_rule import StepRule
+from splittune.job.device_settings import DeviceSettings
+from splittune.protocol import identifiers
+from splittune.protocol.messages import PROTOCOL_VERSION, StepPayload
+from tests.device.replay.bundles import write_bundle
+
+PAGE = (Path(__file__).parents[3] / "docs" / "protocol.md").read_text(encoding="utf-8")
+VECTORS = json.loads(PAGE.split("```json")[1].split("```")[0])
+
+
+def test_page_names_protocol_version():
+    assert PAGE.startswith(f"# Device protocol, version {PROTOCOL_VERSION}\n")
+
+
+def test_payload_hash():
+    payload = StepPayload(**{name: bytes.fromhex(value) for name, value in VECTORS["payload"].items()})
+    assert identifiers.hash_payload(payload).hex() == VECTORS["payload_hash"]
+
+
+def test_steps(tmp_path):
+    settings = DeviceSettings(**VECTORS["device"])
+    values = iter(VECTORS["base_weights"])
+    weights = {
+        tensor["name"]: np.fromiter(values, np.float32, np.prod(tensor["shape"])).reshape(tensor["shape"])
+        for tensor in VECTORS["tensors"]
+    }
+    write_bundle(tmp_path, weights, settings)
+    front, rule, chain_hash = replay_front(tmp_path), StepRule(settings), identifiers.EMPTY_CHAIN_HASH
+    device_key = identifiers.derive_device_key(VECTORS["device_id"])
+
+    for sequence, expected in enumerate(VECTORS["steps"], 1):
+        seed, scalar = identifiers.derive_seed(VECTORS["job_id"], device_key, sequence), expected["scalar"]
+        front.apply_step(seed, scalar)
+        chain_hash = identifiers.extend_chain_hash(chain_hash, seed, scalar)
+        signs = generate_signs(seed, front.manifest.sign_count)
+        assert expected == {
+            "sequence": sequence,
+            "seed": seed,
+            "scalar": scalar,
+            "signs": "".join("+" if sign > 0 else "-" for sign in signs),
+            "coefficient": rule.compute_next_coefficient(scalar),
+            "chain_hash": chain_hash.hex(),
+            "digest": front.compute_digest(),
+        }
+
+    steps = [
+        (identifiers.derive_seed(VECTORS["job_id"], device_key, sequence), (sequence * 37 % 101 - 50) / 16)
+        for sequence in range(front.step_count + 1, VECTORS["long_run"]["sequence"] + 1)
+    ]
+    front.apply_steps(steps)
+    for seed, scalar in steps:
+        chain_hash = identifiers.extend_chain_hash(chain_hash, seed, scalar)
+    actual = {"sequence": front.step_count, "chain_hash": chain_hash.hex(), "digest": front.compute_digest()}
+    assert actual == VECTORS["long_run"]

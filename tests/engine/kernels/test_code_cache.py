@@ -1,0 +1,40 @@
+import numba
+import pytest
+
+from splittune.engine.kernels import code_cache
+from splittune.engine.kernels.compilation import compile_entry_point
+
+
+def double_value(value):
+    return 2 * value
+
+
+def is_loaded_from_cache():
+    function = compile_entry_point(double_value)
+    assert function(21) == 42
+    return bool(function.stats.cache_hits)
+
+
+@pytest.fixture
+def cache_path(tmp_path, monkeypatch):
+    monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path))
+    monkeypatch.setattr(numba.config, "CACHE_DIR", str(tmp_path))
+    assert [is_loaded_from_cache(), is_loaded_from_cache()] == [False, True]
+    [path] = tmp_path.rglob("*.kernel")
+    return path
+
+
+def test_truncated_file_is_replaced(cache_path):
+    cache_path.write_bytes(cache_path.read_bytes()[:-9])
+    assert [is_loaded_from_cache(), is_loaded_from_cache()] == [False, True]
+
+
+def test_change_to_any_kernel_source_invalidates_the_file(cache_path, monkeypatch):
+    monkeypatch.setattr(code_cache, "_SOURCES", b"changed")
+    assert [is_loaded_from_cache(), is_loaded_from_cache()] == [False, True]
+
+
+def test_inaccessible_file_only_disables_caching(cache_path):
+    cache_path.unlink()
+    cache_path.mkdir()
+    assert [is_loaded_from_cache(), is_loaded_from_cache()] == [False, False]

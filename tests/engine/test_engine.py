@@ -1,0 +1,225 @@
+import math
+import threading
+from concurrent.futures import CancelledError
+from contextlib import closing
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+
+from splittune.common.errors import InvalidInputError
+from splittune.engine.engine import Engine
+from splittune.engine.interface import NonFiniteStepsError
+from splittune.engine.kernels import tracing
+from splittune.protocol.messages import StepPayload
+from tests.support.engines import (
+    ARCHITECTURES,
+    PROGRESS,
+    build_settings,
+    compute_reference,
+    compute_round,
+    generate_payloads,
+    generate_weights,
+    open_engine,
+)
+
+
+@pytest.mark.parametrize("family", ARCHITECTURES)
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.1)])
+def test_round_matches_autograd(family, precision, tolerance):
+    payloads = generate_payloads(ARCHITECTURES[family], 30)
+    payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
+    with open_engine(family, precision=precision) as engine:
+        scores, gradients = compute_round(engine, payloads)
+    expected_scores, expected_gradients = compute_reference(engine.settings, engine.weights, payloads)
+
+    for score, expected in zip(scores, expected_scores, strict=True):
+        assert score.loss == pytest.approx(expected.loss, abs=tolerance)
+        assert score.scalar == pytest.approx(expected.scalar, abs=10 * tolerance)
+        assert score.scalar == float(np.float32(score.scalar))
+    for name, expected in expected_gradients.items():
+        assert (gradients[name] - expected).norm() <= tolerance * expected.norm(), name
+
+
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+def test_plus_and_minus_take_the_same_numerical_path(precision):
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    with open_engine(precision=precision) as engine:
+        scores, _ = compute_round(
+            engine, [msgspec.structs.replace(step, minus=step.plus) for step in payloads]
+        )
+    assert [score.scalar for score in scores] == [0] * len(payloads)
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 0), ("bfloat16", 0.01)])
+def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
+    """In bfloat16, the rounding corrections of both losses use the gradient of the plus pass."""
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    swapped = [msgspec.structs.replace(step, plus=step.minus, minus=step.plus) for step in payloads]
+    with open_engine(precision=precision) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+        negated_scalars = [-score.scalar for score in compute_round(engine, swapped)[0]]
+    assert negated_scalars == pytest.approx(scalars, rel=0, abs=tolerance)
+
+
+def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars():
+    settings, weights = build_settings(precision="bfloat16"), generate_weights(ARCHITECTURES["neox"])
+    head = weights["head.weight"]
+    head[:, 1::2] = -head[:, ::2]  # Each row sums to 0, so the offset below does not change the logits.
+    weights["final_norm.bias"] += 32
+    payloads = generate_payloads(settings.architecture, 30)
+
+    with closing(Engine(settings, weights)) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+
+    expected = [score.scalar for score in compute_reference(settings, weights, payloads)[0]]
+    assert np.std(np.subtract(scalars, expected)) < 0.15 * np.std(expected)
+
+
+@pytest.mark.parametrize("field", ["plus", "minus"])
+@pytest.mark.parametrize("value", [math.nan, math.inf])
+def test_non_finite_steps_are_identified_and_leave_no_trace(field, value):
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    corrupted = list(payloads)
+    for index in (3, 4, 17):
+        data = getattr(payloads[index], field)[:-2] + np.float16(value).tobytes()
+        corrupted[index] = msgspec.structs.replace(payloads[index], **{field: data})
+    emitted = []
+    with open_engine(precision="float32") as engine:
+        expected_scores, expected_gradients = compute_round(engine, payloads[:11])
+        with pytest.raises(NonFiniteStepsError) as raised:
+            engine.compute_steps(corrupted, lambda _, gradient: emitted.append(gradient))
+        scores, gradients = compute_round(engine, payloads[:11])
+
+    assert list(raised.value.step_indexes) == [3, 4, 17]
+    assert all(np.isfinite(np.frombuffer(gradient, np.float32, offset=4)).all() for gradient in emitted)
+    assert scores == expected_scores
+    assert all(torch.equal(gradients[name], expected) for name, expected in expected_gradients.items())
+
+
+def test_cancelled_computation_raises():
+    cancellation = threading.Event()
+    cancellation.set()
+    with open_engine() as engine, pytest.raises(CancelledError):
+        engine.compute_steps(generate_payloads(ARCHITECTURES["neox"], 3), lambda *_: None, cancellation)
+
+
+def test_training_lowers_loss_and_imported_tiles_reproduce_the_engine():
+    payloads, states = generate_payloads(ARCHITECTURES["neox"], 5), {}
+    with open_engine() as engine, open_engine() as replica:
+        losses = [
+            sum(score.loss for score in engine.train_round(payloads, states, PROGRESS)) for _ in range(4)
+        ]
+        assert losses == sorted(set(losses), reverse=True)
+        assert replica.compute_digest() != engine.compute_digest()
+
+        for tile_index in range(len(engine.tiles)):
+            replica.import_tile(tile_index, bytes(engine.export_tile(tile_index)))
+
+        assert replica.compute_digest() == engine.compute_digest()
+        assert compute_round(replica, payloads)[0] == compute_round(engine, payloads)[0]
+
+
+def test_agreement_samples_correlate_with_scalars():
+    with open_engine(precision="float32") as engine:
+        for seed in range(8):
+            compute_round(engine, generate_payloads(ARCHITECTURES["neox"], 4, seed))
+        assert np.corrcoef(np.array(engine.take_agreement_samples()).T)[0, 1] > 0.95
+        assert engine.take_agreement_samples() == []
+
+
+def test_wrong_sizes_are_rejected():
+    with pytest.raises(InvalidInputError, match=r"blocks\.1\.attention_norm\.weight has shape=\(40,\)"):
+        Engine(build_settings("neox"), generate_weights(ARCHITECTURES["opt"]))
+    with open_engine() as engine:
+        with pytest.raises(InvalidInputError, match="tile_index=0"):
+            engine.import_tile(0, bytes(8))
+        with pytest.raises(InvalidInputError, match="buffer of 3 bytes"):
+            engine.reduce_tile(0, [bytes(3)], b"", PROGRESS)
+        with pytest.raises(InvalidInputError, match="at least one step"):
+            compute_round(engine, [])
+
+
+def test_results_do_not_depend_on_thread_count():
+    payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
+    for thread_count in (1, 2, 5):
+        with open_engine("opt", thread_count=thread_count) as engine:
+            results.append((engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()))
+    assert results[0] == results[1] == results[2]
+
+
+@pytest.mark.parametrize("max_activation_bytes", [1, 1 << 20, 16 << 20])
+def test_round_in_chunks_equals_the_whole_round(max_activation_bytes):
+    payloads = generate_payloads(ARCHITECTURES["opt"], 40)
+    with open_engine("opt", precision="float32") as engine:
+        expected_scores, expected_gradients = compute_round(engine, payloads)
+    with open_engine("opt", precision="float32", max_activation_bytes=max_activation_bytes) as engine:
+        compute_round(engine, payloads[:9])  # Leaves values in the accumulators.
+        scores, gradients = compute_round(engine, payloads)
+    assert scores == expected_scores
+    for name, expected in expected_gradients.items():
+        assert (gradients[name] - expected).norm() <= 1e-5 * expected.norm(), name
+
+
+def test_score_does_not_depend_on_the_other_steps_of_its_round():
+    payloads = generate_payloads(ARCHITECTURES["llama"], 12)
+    with open_engine("llama") as engine:
+        assert [compute_round(engine, [step])[0][0] for step in payloads] == compute_round(engine, payloads)[
+            0
+        ]
+
+
+@pytest.mark.parametrize("family", ARCHITECTURES)
+def test_stage_boundaries_do_not_change_results(family, monkeypatch):
+    payloads = generate_payloads(ARCHITECTURES[family], 20)
+    with open_engine(family) as engine:
+        expected = engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()
+    monkeypatch.setattr(tracing, "_FORWARD_STAGE_WEIGHT_COUNT", 1)
+    monkeypatch.setattr(tracing, "_BACKWARD_STAGE_WEIGHT_COUNT", 1)
+    with open_engine(family, thread_count=3) as engine:
+        assert (engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()) == expected
+
+
+def test_midpoint_gradient_approximates_the_loss_difference():
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+    with open_engine(precision="float32", uses_midpoint_gradient=True) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+    expected_scores, _ = compute_reference(engine.settings, engine.weights, payloads)
+    assert scalars == pytest.approx([score.scalar for score in expected_scores], rel=0.02, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"labels": np.int32([0, 600]).tobytes()}, "vocabulary_size=600"),
+        ({"labels": np.int32([-1, 0]).tobytes()}, "vocabulary_size=600"),
+        ({"labels": bytes(7)}, "do not match note_lengths"),
+        ({"minus": bytes(254)}, "do not match note_lengths"),
+        ({"note_lengths": b"\3\0"}, "do not match note_lengths"),
+        ({"note_lengths": b"\2\0\0"}, "do not match note_lengths"),
+        ({"note_lengths": b"\2\0\0\0"}, "max_position_count=512"),
+        ({"note_lengths": b"\1\2"}, "max_position_count=512"),
+        ({"note_lengths": b"", "labels": b"", "plus": b"", "minus": b""}, "max_position_count=512"),
+    ],
+)
+def test_inconsistent_payload_is_rejected(fields, message):
+    valid_fields = {"note_lengths": b"\2\0", "labels": bytes(8), "plus": bytes(256), "minus": bytes(256)}
+    with open_engine() as engine, pytest.raises(InvalidInputError, match=message):
+        compute_round(engine, [StepPayload(**valid_fields | fields)])
+
+
+def test_digest_changes_with_any_bit_of_any_tile():
+    rng = np.random.default_rng(0)
+    with open_engine("opt") as engine:
+        digests = [engine.compute_digest()]
+        for tile_index, tile in enumerate(engine.tiles):
+            original = engine.export_tile(tile_index)
+            for bit in range(32):
+                words = np.frombuffer(original, np.uint32).copy()
+                words[rng.choice([0, rng.integers(tile.size), -1])] ^= 1 << bit
+                engine.import_tile(tile_index, words.tobytes())
+                digests.append(engine.compute_digest())
+            engine.import_tile(tile_index, original)
+        assert engine.compute_digest() == digests[0]
+    assert len(set(digests)) == len(digests)

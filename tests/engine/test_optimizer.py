@@ -1,0 +1,161 @@
+import math
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind, compute_update
+from splittune.engine.schedule import compute_learning_rate_factor
+from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
+from tests.support.engines import PROGRESS, decode_values, encode_values
+
+FLOAT32 = TensorEncoding.FLOAT32
+SETTINGS = TrainingSettings(
+    update_encoding=FLOAT32, state_encoding=FLOAT32, momentum=0.9, matrix_momentum=0, linear_round_tokens=1
+)
+FACTOR = -compute_learning_rate_factor(PROGRESS, SETTINGS)
+SHAPES = [(512, 512), (256, 40), (48, 300), (19, 7), (1, 1000)]
+
+
+def generate_inputs(shape):
+    """Return encoded gradients of two members, their normalized sum, and a momentum."""
+    first, second, momentum = np.random.default_rng(0).normal(size=(3, *shape)).astype(np.float32)
+    total = (first + second) * math.sqrt(PROGRESS.round_token_count) / np.linalg.norm(first + second)
+    return [encode_values(first, FLOAT32), encode_values(second, FLOAT32)], total, momentum * total.std()
+
+
+def compute_muon_direction(values):
+    """Normalize the columns, then apply the Newton-Schulz polynomial to each block's singular values."""
+    linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
+    blocks = []
+    for block in (
+        torch.from_numpy(values / np.linalg.norm(values, axis=0)).double().split(SETTINGS.muon_block_rows)
+    ):
+        left, singular_values, right = torch.linalg.svd(block / block.norm(), full_matrices=False)
+        for _ in range(SETTINGS.muon_iteration_count):
+            singular_values *= linear + cubic * singular_values**2 + quintic * singular_values**4
+        blocks.append(left * singular_values @ right)
+    return torch.cat(blocks).numpy() * math.sqrt(max(blocks[0].shape))
+
+
+def compute_relative_error(buffer, expected):
+    return np.linalg.norm(decode_values(buffer, expected.shape) - expected) / np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
+def test_muon_without_momentum_has_no_state(shape, dtype, tolerance):
+    (gradients, total, _), key_rows = generate_inputs(shape), range(shape[0] // 3, shape[0] // 2)
+
+    update, state = compute_update(
+        TileKind.MATRIX, shape, gradients, b"", PROGRESS, SETTINGS, dtype, key_rows
+    )
+
+    direction = compute_muon_direction(total)
+    direction[key_rows.start : key_rows.stop] *= SETTINGS.key_learning_rate_fraction
+    assert len(state) == 0
+    assert compute_relative_error(update, FACTOR * SETTINGS.learning_rate * direction) < tolerance
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("kind", [TileKind.HEAD, TileKind.MATRIX])
+def test_muon_uses_nesterov_momentum(shape, kind):
+    gradients, total, momentum = generate_inputs(shape)
+    settings = replace(SETTINGS, matrix_momentum=0.9) if kind is TileKind.MATRIX else SETTINGS
+    learning_rate = settings.learning_rate if kind is TileKind.MATRIX else settings.head_learning_rate
+
+    update, state = compute_update(
+        kind, shape, gradients, encode_values(momentum, FLOAT32), PROGRESS, settings
+    )
+
+    momentum = 0.9 * momentum + 0.1 * total
+    direction = compute_muon_direction(0.9 * momentum + 0.1 * total)
+    assert compute_relative_error(state, momentum) < 1e-5
+    assert compute_relative_error(update, FACTOR * learning_rate * direction) < 1e-4
+
+
+@pytest.mark.parametrize("kind", TileKind)
+@pytest.mark.parametrize("scale", [0, 1e-30, 1e-12, 2.0**40])
+def test_update_is_bounded_at_any_gradient_scale_and_zero_for_unused_inputs(kind, scale):
+    gradient = (scale * np.random.default_rng(0).normal(size=(64, 64))).astype(np.float32)
+    gradient[:, 3] = 0
+
+    update, _ = compute_update(
+        kind, (64, 64), [encode_values(gradient, FLOAT32)], b"", PROGRESS, TrainingSettings()
+    )
+
+    values = decode_values(update, (64, 64))
+    assert np.abs(values).max() < 0.01
+    assert not values[:, 3].any()
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("kind", TileKind)
+def test_adam_matches_pytorch(shape, kind):
+    rates = dict.fromkeys(["learning_rate", "head_learning_rate", "vector_learning_rate"], 1e-3)
+    optimizer = MatrixOptimizer.MUON if kind is TileKind.VECTOR else MatrixOptimizer.ADAMW
+    settings = replace(SETTINGS, matrix_optimizer=optimizer, **rates)
+    gradients, total, momentum = generate_inputs(shape)
+    moments = {"exp_avg": momentum, "exp_avg_sq": 2 * momentum**2}
+    state = b"".join(encode_values(moment, FLOAT32) for moment in moments.values())
+
+    update, state = compute_update(kind, shape, gradients, state, PROGRESS, settings)
+
+    weight = torch.zeros(shape)
+    weight.grad = torch.from_numpy(total)
+    adam = torch.optim.Adam([weight], lr=-FACTOR * 1e-3, betas=(0.9, 0.95), eps=1e-12)
+    adam.state[weight] = {name: torch.from_numpy(moment) for name, moment in moments.items()}
+    adam.state[weight]["step"] = torch.tensor(float(PROGRESS.update_count))
+    adam.step()
+    assert compute_relative_error(update, weight.numpy()) < 1e-5
+    assert compute_relative_error(state, moments["exp_avg"]) < 1 / 256
+    assert compute_relative_error(state[len(state) // 2 :], moments["exp_avg_sq"]) < 1 / 256
+
+
+@pytest.mark.parametrize("optimizer", MatrixOptimizer)
+@pytest.mark.parametrize("kind", TileKind)
+def test_int4_halves_only_muon_updates(kind, optimizer):
+    shape, settings = (512, 512), replace(SETTINGS, matrix_optimizer=optimizer)
+    gradients, _, _ = generate_inputs(shape)
+
+    int8_update, int4_update = (
+        compute_update(kind, shape, gradients, b"", PROGRESS, replace(settings, update_encoding=encoding))[0]
+        for encoding in (TensorEncoding.INT8, TensorEncoding.INT4)
+    )
+
+    if kind is TileKind.VECTOR or optimizer is MatrixOptimizer.ADAMW:
+        assert int4_update == int8_update
+    else:
+        assert len(int4_update) < 0.51 * len(int8_update)
+        assert compute_relative_error(int4_update, decode_values(int8_update, shape)) < 0.118
+
+
+@pytest.mark.parametrize("flushes_denormals", [False, True])
+def test_update_is_bounded_when_the_squares_of_one_block_underflow(flushes_denormals):
+    """The head's rows of tokens that never occur have vanishing gradients late in a job."""
+    shape = (2 * SETTINGS.muon_block_rows, 512)
+    torch.set_flush_denormal(flushes_denormals)
+    try:
+        for exponent in np.arange(-25, -8, 0.25):
+            gradient = np.ones(shape, np.float32)
+            gradient[: SETTINGS.muon_block_rows] = 10**exponent
+
+            update, _ = compute_update(
+                TileKind.HEAD, shape, [encode_values(gradient, FLOAT32)], b"", PROGRESS, SETTINGS
+            )
+
+            assert np.abs(decode_values(update, shape)).max() < 0.01, exponent
+    finally:
+        torch.set_flush_denormal(False)
+
+
+def test_half_a_round_decays_momentum_by_the_square_root():
+    gradients, total, momentum = generate_inputs((19, 7))
+    settings = replace(SETTINGS, momentum=0.81, linear_round_tokens=2 * PROGRESS.round_token_count)
+
+    _, state = compute_update(
+        TileKind.HEAD, (19, 7), gradients, encode_values(momentum, FLOAT32), PROGRESS, settings
+    )
+
+    assert compute_relative_error(state, 0.9 * momentum + 0.1 * total) < 1e-5

@@ -1,0 +1,79 @@
+import asyncio
+import threading
+from contextlib import closing
+
+import pytest
+
+from splittune.engine.engine import Engine
+from splittune.engine.trainer import EngineTrainer
+from tests.support.engines import ARCHITECTURES, PROGRESS, build_settings, generate_payloads, generate_weights
+
+ARCHITECTURE = ARCHITECTURES["neox"]
+
+
+@pytest.fixture
+def trainer():
+    with closing(EngineTrainer(Engine(build_settings(), generate_weights(ARCHITECTURE)))) as instance:
+        yield instance
+
+
+def test_round_equals_the_synchronous_round(trainer):
+    payloads = generate_payloads(ARCHITECTURE, 20)
+
+    async def run_round():
+        reductions = {}
+
+        def start_reduction(tile_index, gradient):
+            reductions[tile_index] = asyncio.create_task(
+                trainer.reduce_tile(tile_index, [gradient], b"", PROGRESS)
+            )
+
+        scores = await trainer.compute_steps(payloads, start_reduction)
+        assert len(reductions) == len(trainer.tile_sizes)
+        await trainer.apply_updates({index: (await task)[0] for index, task in reductions.items()})
+        return scores, await trainer.compute_digest()
+
+    with closing(Engine(build_settings(), generate_weights(ARCHITECTURE))) as engine:
+        expected = engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()
+    assert asyncio.run(run_round()) == expected
+
+
+def test_write_waits_for_a_cancelled_read(trainer):
+    has_started, may_finish, observed_sums = threading.Event(), threading.Event(), []
+
+    def sum_head_slowly(weights):
+        has_started.set()
+        may_finish.wait()
+        observed_sums.append(weights["head.weight"][0].abs().sum().item())
+
+    async def run_scenario():
+        read = asyncio.create_task(trainer.read_weights(sum_head_slowly))
+        await asyncio.to_thread(has_started.wait)
+        read.cancel()
+        write = asyncio.create_task(trainer.import_tile(0, bytes(4 * trainer.tile_sizes[0])))
+        await asyncio.wait([write], timeout=0.2)
+        may_finish.set()
+        await trainer.read_weights(sum_head_slowly)
+
+    asyncio.run(run_scenario())
+    assert observed_sums[0] > 0
+    assert observed_sums[1] == 0
+
+
+def test_cancelled_computation_emits_nothing_further_and_does_not_affect_the_next(trainer):
+    payloads, emitted_indexes = generate_payloads(ARCHITECTURE, 60), []
+
+    async def run_scenario():
+        expected = await trainer.compute_steps(payloads[:9], lambda *_: None)
+        task = asyncio.create_task(
+            trainer.compute_steps(payloads, lambda index, _: emitted_indexes.append(index))
+        )
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        emitted_indexes.clear()
+        assert await trainer.compute_steps(payloads[:9], lambda *_: None) == expected
+        await trainer.apply_updates({})
+
+    asyncio.run(run_scenario())
+    assert emitted_indexes == []

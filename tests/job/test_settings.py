@@ -1,0 +1,71 @@
+"""job.toml as operators edit it, and bundle.json."""
+
+import pytest
+
+from splittune.common.errors import InvalidInputError
+from splittune.job.bundle import load_manifest
+from splittune.job.settings import JobDirectory
+from tests.support.jobs import copy_tiny_job
+
+
+@pytest.fixture
+def job(tmp_path):
+    return copy_tiny_job(tmp_path, job_id="tiny", training={"token_budget": 5000}, device={"epsilon": 0.002})
+
+
+def replace_text(path, old, new):
+    content = path.read_text()
+    assert old in content
+    path.write_text(content.replace(old, new))
+
+
+def test_edited_training_setting_takes_effect(job):
+    replace_text(job.settings_path, "token_budget = 5000", "token_budget = 7_000  # One shift.")
+
+    assert job.load_settings().training.token_budget == 7000
+
+
+def test_byte_order_mark_and_crlf_give_the_same_settings(job):
+    expected = job.load_settings()
+    job.settings_path.write_text(job.settings_path.read_text(), encoding="utf-8-sig", newline="\r\n")
+
+    assert job.load_settings() == expected
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("token_budget = 5000", "token_budget = 5,000", r"not valid UTF-8 TOML.*line \d+"),
+        ("token_budget = 5000", 'token_budget = "5000"', r"Expected `int`.*training.token_budget"),
+        ("token_budget = 5000", "token_budget = 0", "training.token_budget=0"),
+        ("token_budget = 5000", "token_buget = 5000", "unknown field `token_buget`"),
+        ("[pool]", "[pools]", "unknown field `pools`"),
+        ("format_version = 1", "format_version = 2", "format_version=2 must be 1"),
+        ("cut_layer = 2", "cut_layer = 12", "cut_layer=12 must be at least 1 and less than layer_count=4"),
+        ("cut_layer = 2", "cut_layer = 1", "do not describe the device bundle"),
+        ("cut_layer = 2", "", "missing required field `cut_layer`"),
+        ("max_activation = ", "max_activation = nan # ", "max_activation=nan"),
+        ("epsilon = 0.002", "epsilon = 0.001", "device.epsilon=0.001 differs from 0.002"),
+        ('job_id = "tiny"', 'job_id = "other"', "job_id=other differs from tiny"),
+    ],
+)
+def test_invalid_edit_names_the_file_and_the_cause(job, old, new, message):
+    replace_text(job.settings_path, old, new)
+
+    with pytest.raises(InvalidInputError, match=f"job.toml.*{message}"):
+        job.load_settings()
+
+
+def test_missing_job_suggests_prepare(tmp_path):
+    with pytest.raises(InvalidInputError, match="splittune prepare"):
+        JobDirectory(tmp_path).load_settings()
+
+
+@pytest.mark.parametrize(
+    ("content", "message"), [('{"format_version": 2}', "format_version=2 must be 1"), ("{", "truncated")]
+)
+def test_invalid_manifest_names_the_file_and_the_cause(tmp_path, content, message):
+    (tmp_path / "bundle.json").write_text(content)
+
+    with pytest.raises(InvalidInputError, match=f"bundle.json.*{message}"):
+        load_manifest(tmp_path)

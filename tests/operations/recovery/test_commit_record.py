@@ -1,0 +1,93 @@
+"""The choice of the last round, for every set of members that may have logged it."""
+
+from itertools import combinations
+
+import msgspec
+import pytest
+
+from splittune.common.errors import InvalidInputError
+from splittune.operations.recovery.commit_record import InsufficientEvidenceError, select_last_round
+from splittune.operations.recovery.log_report import EntryReport, LogReport
+from splittune.replication.placement import place_tiles
+from splittune.replication.records import Holder, Manifest
+from splittune.replication.storage.round_log import EntryKind, LogEntry
+
+MEMBER_IDS = "abcdef"
+TILE_SIZES = [1] * 6
+PLACEMENT = place_tiles(TILE_SIZES, [""] * len(MEMBER_IDS))
+PARENT = Manifest(
+    parent_hash=b"",
+    epoch=1,
+    version=1,
+    snapshot_version=1,
+    step_count=10,
+    parent_state_digest=b"",
+    holders=tuple(Holder(member_id, "") for member_id in MEMBER_IDS),
+    ledger_checksum=b"",
+    tiles_checksum=b"",
+)
+LATEST = msgspec.structs.replace(PARENT, parent_hash=PARENT.compute_hash(), version=2, step_count=20)
+
+
+def build_reports(writer_ids, lost_ids="", last_step_number=10):
+    reports = []
+    for rank, member_id in enumerate(MEMBER_IDS):
+        tiles = [index for index, ranks in enumerate(PLACEMENT) if rank in ranks]
+        names = frozenset(
+            ["ledger", *(f"{kind}/{index}" for kind in ("tile", "optimizer") for index in tiles)]
+        )
+        entries = [
+            EntryReport(LogEntry(EntryKind.SNAPSHOT, 1, 1), None, names),
+            EntryReport(LogEntry(EntryKind.ROUND, 1, 1), PARENT, names),
+        ]
+        if member_id in writer_ids:
+            entries.append(EntryReport(LogEntry(EntryKind.ROUND, 1, 2), LATEST, names))
+        if member_id not in lost_ids:
+            reports.append(
+                LogReport(
+                    member_id=member_id,
+                    pool_id="pool",
+                    job_id="job",
+                    last_step_number=last_step_number,
+                    entries=entries,
+                )
+            )
+    return reports
+
+
+@pytest.mark.parametrize("lost_ids", ["", *MEMBER_IDS])
+def test_latest_round_is_discarded_only_if_it_cannot_have_committed(lost_ids):
+    tile_holder_ids = [{MEMBER_IDS[rank] for rank in ranks} for ranks in PLACEMENT]
+    for writer_ids in (set(ids) for count in range(7) for ids in combinations(MEMBER_IDS, count)):
+        is_complete = all(holder_ids & writer_ids - set(lost_ids) for holder_ids in tile_holder_ids)
+        selected = select_last_round(build_reports(writer_ids, lost_ids), TILE_SIZES, list(lost_ids))
+        assert selected == (LATEST if is_complete else PARENT), writer_ids
+
+
+def test_history_of_an_incomplete_round_prevents_the_recovery():
+    with pytest.raises(InsufficientEvidenceError, match="proves a commit after version=1"):
+        select_last_round(build_reports("a", last_step_number=20), TILE_SIZES)
+
+
+def test_damaged_copies_with_a_lost_holder_prevent_the_recovery():
+    reports = build_reports(MEMBER_IDS, lost_ids="a")
+    for report in reports:
+        entry = report.entries.pop()
+        report.entries.append(msgspec.structs.replace(entry, blob_names=entry.blob_names - {"tile/0"}))
+    with pytest.raises(InsufficientEvidenceError, match="version=2 may have been committed"):
+        select_last_round(reports, TILE_SIZES, ["a"])
+
+
+def test_several_lost_members_need_explicit_acceptance():
+    reports = build_reports(MEMBER_IDS, lost_ids="ab")
+    with pytest.raises(InsufficientEvidenceError, match="--allow-possible-loss"):
+        select_last_round(reports, TILE_SIZES, ["a", "b"])
+    assert select_last_round(reports, TILE_SIZES, ["a", "b"], allows_loss=True) == LATEST
+
+
+def test_reports_must_be_of_distinct_members_of_one_pool():
+    first, *others = build_reports(MEMBER_IDS)
+    with pytest.raises(InvalidInputError, match="more than once"):
+        select_last_round([first, first, *others], TILE_SIZES)
+    with pytest.raises(InvalidInputError, match="pool_id=other"):
+        select_last_round([msgspec.structs.replace(first, pool_id="other"), *others], TILE_SIZES)

@@ -1,0 +1,65 @@
+"""Seeded fault schedules that end with a power loss of every server and the loss of the metadata store."""
+
+import asyncio
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from splittune.operations.recovery.commit_record import recover_record, select_last_round
+from splittune.operations.recovery.log_report import build_log_report
+from splittune.replication.records import POOL_KEY, encode_record
+from tests.simulation import schedules
+from tests.simulation.harness import JOB_ID, Simulation
+from tests.simulation.ports import TILE_COUNT, SimulatedDisk, SimulatedTrainer
+
+SCHEDULE_COUNT = int(os.environ.get("RECOVERY_SCHEDULE_COUNT", "40"))
+FAULTS = [
+    schedules.partition_servers,
+    schedules.cut_random_links,
+    schedules.lose_messages,
+    schedules.fill_disk,
+]
+CRASH_POINTS = ["write round", "sync round", "sync snapshot", "before swap", "after swap", "write history"]
+
+
+@pytest.mark.parametrize("seed", range(SCHEDULE_COUNT))
+def test_recovery_keeps_every_committed_round(seed):
+    simulation = Simulation(seed, server_count=(2, 3, 4, 6, 7)[seed % 5], zone_count=1 + seed % 3)
+    rng = simulation.rng
+    reader = SimpleNamespace(rng=rng, sleep=asyncio.sleep, reach_point=lambda _: None)
+    empty_store = SimpleNamespace(
+        get=lambda _: asyncio.sleep(0), compare_and_swap=lambda *_: asyncio.sleep(0, result=True)
+    )
+
+    async def run_scenario():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks()
+        for fault in rng.choices(FAULTS, k=rng.randint(0, 3)):
+            fault(simulation)
+            await asyncio.sleep(rng.expovariate(1))
+        simulation.crash_triggers[rng.choice(CRASH_POINTS)] = lambda _: simulation.cut_power(simulation.names)
+        await simulation.wait_until(lambda: not simulation.crash_triggers)
+        await asyncio.sleep(30)  # The faults end.
+        original = simulation.record
+        simulation.metadata_values.clear()
+        lost_names = rng.sample(simulation.names, seed % 2)
+        for name in lost_names:
+            simulation.replace_disk(name)
+
+        reports = [
+            await build_log_report(SimulatedDisk(reader, image), name, JOB_ID, TILE_COUNT)
+            for name, image in simulation.disks.items()
+            if name not in lost_names
+        ]
+        manifest = select_last_round(reports, SimulatedTrainer.tile_sizes, lost_names)
+        assert original.manifest_hash in (manifest.compute_hash(), manifest.parent_hash)
+        record = await recover_record(empty_store, reports, manifest, original.base_digest)
+        simulation.metadata_values[POOL_KEY] = encode_record(record)
+        if record.version > original.version:
+            simulation.damaged_names.update(simulation.names)  # Not every member has logged the round.
+        for name in simulation.names:
+            simulation.start_server(name)
+        await simulation.check_promises()
+
+    simulation.run(run_scenario)

@@ -1,0 +1,67 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from splittune.common.credentials import Role, read_credential
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import create_secrets
+from splittune.common.signing import Identity
+from splittune.operations import enrollment
+from splittune.operations.enrollment import enroll_devices, read_enrolled_device_ids
+
+
+@pytest.fixture
+def secrets(tmp_path):
+    return create_secrets(tmp_path / "secrets")
+
+
+def test_every_id_gets_its_own_private_file_in_the_output_directory(secrets, tmp_path):
+    device_ids = ["hh-1", "../secrets/operator", "/a", "%2Fa", "..", "a\\b", "00:1B:44", "é" * 40]
+
+    paths = enroll_devices(secrets, dict.fromkeys(device_ids, "Łódź"), tmp_path / "credentials")
+
+    assert set((tmp_path / "credentials").iterdir()) == set(paths.values())
+    for device_id in device_ids:
+        identity = secrets.signer.verify_token(read_credential(paths[device_id]).token)
+        assert identity == Identity(role=Role.DEVICE, id=device_id, site="Łódź")
+        assert paths[device_id].stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("device_id", ["", " a", "a\n", "a\0b", "a\u200bb", "\udcff", "e\u0301", "x" * 81])
+def test_invalid_id_enrolls_no_device(secrets, tmp_path, device_id):
+    with pytest.raises(InvalidInputError, match="device_id="):
+        enroll_devices(secrets, {"valid": "", device_id: ""}, tmp_path / "credentials")
+
+    assert not (tmp_path / "credentials").exists()
+    assert read_enrolled_device_ids(secrets) == []
+
+
+def test_device_key_collision_with_an_earlier_enrolment_is_refused(secrets, tmp_path, monkeypatch):
+    monkeypatch.setattr(enrollment, "derive_device_key", len)
+    for _ in range(2):
+        enroll_devices(secrets, {"a": ""}, tmp_path / "first")
+
+    with pytest.raises(InvalidInputError, match="'b' has the same device key as 'a'"):
+        enroll_devices(secrets, {"cc": "", "b": ""}, tmp_path / "second")
+
+    assert read_enrolled_device_ids(secrets) == ["a"]
+    assert list((tmp_path / "second").iterdir()) == []
+
+
+@pytest.mark.parametrize("device_id", ["operator", "signing"])
+def test_other_files_are_never_overwritten(secrets, device_id):
+    content = (secrets.path / f"{device_id}.json").read_bytes()
+
+    with pytest.raises(InvalidInputError, match=f"{device_id}.json"):
+        enroll_devices(secrets, {device_id: ""}, secrets.path)
+
+    assert (secrets.path / f"{device_id}.json").read_bytes() == content
+
+
+def test_concurrent_enrolments_are_all_registered(secrets, tmp_path):
+    device_ids = [f"device-{index:02}" for index in range(24)]
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda name: enroll_devices(secrets, {name: ""}, tmp_path / "output"), device_ids))
+
+    assert sorted(read_enrolled_device_ids(secrets)) == device_ids

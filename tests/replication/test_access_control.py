@@ -1,0 +1,77 @@
+"""Revocations, site pauses and the order of commands in the replicated state."""
+
+import dataclasses
+
+import msgspec
+
+from splittune.protocol.control import SetPaused, SetRevoked, SetSiteLimit
+from splittune.protocol.identifiers import derive_device_key
+from splittune.replication.ledger import Ledger
+from splittune.replication.planning import Verdict
+from tests.replication.test_planning import commit_round, create_step, get_verdicts
+
+
+def copy_ledger(ledger):
+    copy = Ledger("job", 1000)
+    copy.import_state(ledger.export_state())
+    return copy
+
+
+def test_queued_step_of_a_revoked_device_is_not_admitted():
+    ledger = Ledger("job", 1000)
+    steps = [create_step(derive_device_key(device_id)) for device_id in ("stolen", "other")]
+
+    commit_round(ledger, commands=[SetRevoked(["stolen"])])
+
+    assert get_verdicts(ledger, steps)[0][0] != Verdict.ADMITTED
+    assert get_verdicts(copy_ledger(ledger), [], steps) == [[], [Verdict.REVOKED, Verdict.ADMITTED]]
+
+
+def test_queued_step_of_a_paused_site_is_not_admitted():
+    ledger = Ledger("job", 1000)
+    steps = [
+        dataclasses.replace(create_step(key), site=site) for key, site in enumerate(("north", "south", ""))
+    ]
+
+    commit_round(ledger, commands=[SetSiteLimit("north", 0.0), SetSiteLimit("south", 1.0)])
+
+    assert get_verdicts(ledger, steps) == [[Verdict.PAUSED, Verdict.ADMITTED, Verdict.ADMITTED]]
+
+
+def test_delayed_command_sets_only_values_that_no_later_command_has_set():
+    ledger = Ledger("job", 1000)
+    commit_round(ledger, commands=[SetRevoked(["a", "b"], after_version=0)])
+    # It changes nothing, but the restoration that was sent before it must not take effect afterwards.
+    commit_round(ledger, commands=[SetRevoked(["a"], after_version=1)])
+    ledger = copy_ledger(ledger)
+
+    commit_round(
+        ledger, commands=[SetRevoked(["a", "b"], False, after_version=1), SetPaused(True, after_version=0)]
+    )
+    commit_round(ledger, commands=[SetPaused(False, after_version=99)])
+
+    assert (ledger.control.revoked_device_ids, ledger.control.is_paused) == ({"a"}, True)
+
+
+def test_log_and_snapshot_of_the_first_release_give_one_state_with_its_site_pause():
+    ledger = Ledger("job", 1000)
+    commands = [
+        {"type": "set_revoked", "device_ids": ["lost"], "is_revoked": True},
+        {"type": "set_site_limit", "site": "Ko\u0308ln", "steps_per_second": 0.0},
+    ]
+
+    ledger.apply_update(msgspec.msgpack.encode({"sessions": b"", "commands": commands}))
+    control = {"token_budget": 1000, "is_paused": False, "revoked_device_ids": ["lost"]}
+    control |= {"site_steps_per_second": {"Ko\u0308ln": 0.0}, "pinned_checkpoint": None}
+    summary = {
+        "version": 1,
+        "encoded_control": msgspec.msgpack.encode(control),
+        "budget_changes": [(0, 1000)],
+    }
+    from_snapshot = Ledger("job", 1000)
+    from_snapshot.import_state(msgspec.msgpack.encode((summary, b"")))
+
+    assert ledger.compute_digest() == from_snapshot.compute_digest()
+    assert ledger.control.site_steps_per_second == {"K\xf6ln": 0.0}
+    commit_round(ledger, commands=[SetSiteLimit("K\xf6ln", None, after_version=1)])
+    assert ledger.control.site_steps_per_second == {}

@@ -1,0 +1,148 @@
+"""Drives the dashboard of a real pool in headless Chromium."""
+
+import urllib.request
+
+import pytest
+from selenium.common import JavascriptException
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
+
+from splittune.common.credentials import create_client_context, read_credential, write_credential
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.protocol.control import SetRevoked, SetSiteLimit
+from tests.support.browser import start_browser
+from tests.support.jobs import copy_tiny_job
+from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
+
+
+@pytest.fixture
+def browser():
+    with start_browser() as browser:
+        yield browser
+
+
+def get_text(browser, element_id):
+    return " ".join(browser.find_element(By.ID, element_id).text.split())
+
+
+def wait_for_text(browser, element_id, expected):
+    WebDriverWait(browser, TIMEOUT_SECONDS, 0.1).until(
+        lambda _: expected in get_text(browser, element_id), f"#{element_id} does not contain {expected!r}"
+    )
+
+
+def count_elements(browser, selector):
+    return len(browser.find_elements(By.CSS_SELECTOR, selector))
+
+
+def sign_in(browser, credential_path):
+    wait_for_text(browser, "sign-in", "Choose the read-only credential")
+    browser.find_element(By.ID, "credential").send_keys(str(credential_path))
+
+
+def look_up_device(browser, device_id):
+    field = browser.find_element(By.ID, "device-id")
+    field.clear()
+    field.send_keys(f"{device_id}\n")
+    wait_for_text(browser, "device", device_id)
+    return get_text(browser, "device")
+
+
+def test_monitor_signs_in_and_the_token_stays_private(pool, device, browser, tmp_path):
+    context = create_client_context(pool.secrets.ca_certificate)
+    with urllib.request.urlopen(pool.urls[1], context=context) as response:
+        policy = response.headers["Content-Security-Policy"]
+    assert policy.startswith("default-src 'none'") and "unsafe" not in policy
+
+    browser.get(pool.urls[1])
+    write_credential(tmp_path / "device.json", device.credential)
+    other_job = copy_tiny_job(tmp_path / "other")
+    for path, expected in (
+        (tmp_path / "device.json", "role=device"),
+        (pool.secrets.ca_certificate_path, "ca.crt is not a credential file"),
+        (other_job.secrets_directory / "operator.json", "token"),
+    ):
+        sign_in(browser, path)
+        wait_for_text(browser, "error", expected)
+        assert "server-0" not in browser.page_source
+
+    sign_in(browser, pool.secrets.monitor_credential_path)
+    wait_for_text(browser, "servers", "server-0")
+    urls = browser.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
+    assert urls and all(url.startswith(f"{pool.urls[1]}/") for url in urls)
+    logs = [server.log_path.read_text() for server in pool.servers]
+    for text in (*urls, *logs, browser.current_url, browser.page_source, pool.describe_dashboard()):
+        assert read_credential(pool.secrets.monitor_credential_path).token not in text
+    assert not browser.get_cookies()
+
+    browser.refresh()
+    wait_for_text(browser, "servers", "server-0")
+    browser.find_element(By.ID, "sign-out").click()
+    wait_for_text(browser, "sign-in", "Sign in")
+    assert "server-0" not in browser.page_source
+    assert browser.execute_script("return sessionStorage.length + localStorage.length") == 0
+
+
+def test_figures_match_the_status_and_names_stay_text(pool, operator, browser):
+    device_id, site = '<b id="injected">a&b=#1+/</b>', '<img id="injected" src=x> Zürich'
+    device = RawDevice(pool.job, pool.urls[0], device_id, site)
+    for _ in range(40):
+        device.take_step()
+    ticket = device.obtain_grant().ticket
+    ack = retry_refusals(lambda: device.submit_step(ticket))
+    assert retry_refusals(lambda: device.submit_step(ticket)) == device.apply_ack(ack)
+    operator.execute_command(SetSiteLimit(site, 0))
+    assert retry_refusals(device.begin_step, "paused").cause == "paused"
+    operator.execute_command(SetRevoked([device_id]))
+    device.connection.close()
+
+    browser.get(pool.urls[0])
+    sign_in(browser, pool.secrets.operator_credential_path)
+    status = operator.get_status()
+    assert status.counters.duplicate_count > 0
+    for element_id, expected in (
+        ("job", f"{status.job_id} training"),
+        ("summary", f"Committed steps {status.step_count} version {status.version}"),
+        ("summary", "3 of 3 3 copies"),
+        ("loss", f"Training {status.health.loss:.3f}"),
+        ("scalars", f"RMS {status.health.scalar_rms:,.3f}"),
+        ("staleness", "bound 8"),
+        ("requests", f"Duplicates absorbed {status.counters.duplicate_count}"),
+        ("requests", "paused 1"),
+        ("servers", f"serving {status.version} 3"),
+        ("sites", f"{site} paused"),
+    ):
+        wait_for_text(browser, element_id, expected)
+    for selector in ("#loss circle", "#scalars circle", "#latency rect", "#staleness rect", "#phases .bar"):
+        assert count_elements(browser, selector), selector
+
+    text = look_up_device(browser, device_id)
+    assert "Acked steps 41" in text and "revoked" in text and f"41 {ack.step_number} {ack.seed}" in text
+    assert count_elements(browser, "#injected") == 0
+    assert "No acked steps" in look_up_device(browser, "unknown-device")
+    assert browser.get_log("browser") == []
+    with pytest.raises(JavascriptException, match="TrustedHTML"):
+        browser.execute_script("document.body.innerHTML = '<b>text</b>'")
+
+
+def test_new_pool_and_server_outage_are_shown(browser, tmp_path):
+    with LocalPool(copy_tiny_job(tmp_path / "job"), tmp_path / "pool", thread_count=1) as pool:
+        pool.start_servers()
+        browser.get(pool.urls[0])
+        sign_in(browser, pool.secrets.operator_credential_path)
+        wait_for_text(browser, "loss", "No steps yet")
+
+        for index in (1, 2):
+            pool.kill_server(index)
+        wait_for_text(browser, "servers", "unreachable")
+        wait_for_text(browser, "job", "unavailable")
+        wait_for_text(browser, "warnings", "server-0 is")
+        assert not {"NaN", "undefined", "null"} & set(get_text(browser, "dashboard").split())
+        assert browser.get_log("browser") == []
+
+        pool.kill_server(0)
+        wait_for_text(browser, "error", "No status from this server")
+        assert count_elements(browser, "main.outdated") == 1
+        pool.start_servers()
+        wait_for_text(browser, "job", "training")
+        assert get_text(browser, "error") == ""
