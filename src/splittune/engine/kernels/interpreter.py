@@ -18,7 +18,8 @@ from splittune.engine.kernels.matrices import (
 )
 
 # The columns of a token's results. The projection is dot(gradient of the summed losses, plus - minus).
-PLUS_LOSS, MINUS_LOSS, PROJECTION, RESULT_COUNT = range(4)
+# IS_CORRECT is 1 if no logit of the plus pass exceeds that of the label, and otherwise 0.
+PLUS_LOSS, MINUS_LOSS, PROJECTION, IS_CORRECT, RESULT_COUNT = range(5)
 MAX_OPERAND_COUNT = 5
 OPERAND_DTYPE = np.dtype(
     [(name, np.int64) for name in ("region", "offset", "offset_per_row", "row_stride", "width", "item_size")]
@@ -130,7 +131,7 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
             rowwise.backpropagate_activation(first, second, third)
         elif opcode == Opcode.LOSS:
             losses = results[:, PLUS_LOSS if second.address else MINUS_LOSS]
-            rowwise.compute_losses(first, second, microbatch.labels, losses)
+            rowwise.compute_losses(first, second, microbatch.labels, losses, results[:, IS_CORRECT])
         elif opcode in (Opcode.CORRECT_PLUS_LOSS, Opcode.CORRECT_MINUS_LOSS):
             losses = results[:, PLUS_LOSS if opcode == Opcode.CORRECT_PLUS_LOSS else MINUS_LOSS]
             rowwise.correct_losses(first, second, third, losses)

@@ -184,9 +184,13 @@ def backpropagate_activation(derivatives: Matrix, output_gradients: Matrix, inpu
 
 @compile_kernel
 def compute_losses(
-    logits: Matrix, gradients: Matrix, labels: npt.NDArray[np.int32], losses: npt.NDArray[np.float64]
+    logits: Matrix,
+    gradients: Matrix,
+    labels: npt.NDArray[np.int32],
+    losses: npt.NDArray[np.float64],
+    is_correct: npt.NDArray[np.float64],
 ) -> None:
-    """Set each token's cross-entropy and, optionally, its gradient. Overwrites logits."""
+    """Set each token's cross-entropy and, optionally, its gradient and top-1 result. Overwrites logits."""
     width = logits.column_count
     for row in range(logits.row_count):
         label = labels[row]
@@ -204,6 +208,7 @@ def compute_losses(
         total = np.float64(reduce_sum(totals))
         losses[row] = math.log(total) + maximum - label_logit
         if gradients.address:
+            is_correct[row] = label_logit == maximum
             address = get_address(logits, row, label)
             memory.store_float32(address, 1, memory.load_scalar(address) - total)
             for column in range(0, width, LANE_COUNT):
