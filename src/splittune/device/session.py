@@ -11,7 +11,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -25,7 +24,15 @@ from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import JobState
-from splittune.protocol.events import AckEvent, DigestEvent, GrantEvent, RestoreEvent, StartEvent, SubmitEvent
+from splittune.protocol.events import (
+    AckEvent,
+    DigestEvent,
+    GrantEvent,
+    RestoreEvent,
+    StartEvent,
+    SubmitEvent,
+    get_ack_fields,
+)
 from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_payload, hash_steps
 from splittune.protocol.messages import (
     Ack,
@@ -288,7 +295,7 @@ class JobSession:
             self.record_digest("periodic")
 
     def _record_ack(self, ack: Ack, step: PackedStep | None) -> None:
-        fields: dict[str, Any] = msgspec.structs.asdict(ack) | {"payload_hash": ack.payload_hash.hex()}
+        fields = get_ack_fields(ack)
         if step is None:
             self._recorder.record_event(RestoreEvent, **fields)
             return

@@ -8,12 +8,12 @@ update), so a killed device may repeat an identical ack row but never omits one.
 
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.messages import RefusalCause, RejectionCause, StepPayload
+from splittune.protocol.messages import Ack, RefusalCause, RejectionCause, StepPayload
 
 EVENT_FORMAT_VERSION = 1
 
@@ -56,6 +56,13 @@ class AckFields(_EventFields, frozen=True, kw_only=True):
     scored_version: int
     staleness: int
     payload_hash: str
+
+
+def get_ack_fields(ack: Ack) -> dict[str, Any]:
+    """Return the fields that an `AckFields` event copies from ack."""
+    fields = msgspec.structs.asdict(ack) | {"payload_hash": ack.payload_hash.hex()}
+    del fields["next_grant"]
+    return fields
 
 
 class AckEvent(AckFields, frozen=True, kw_only=True, tag="ack"):

@@ -4,7 +4,7 @@ import hashlib
 import struct
 from collections.abc import Iterable
 
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.messages import Encoding, StepPayload
 
 HASH_SIZE_BYTES = 16
 EMPTY_CHAIN_HASH = bytes(HASH_SIZE_BYTES)
@@ -36,8 +36,11 @@ def hash_steps(chain_hash: bytes, steps: Iterable[tuple[int, float]]) -> bytes:
 
 def hash_payload(payload: StepPayload) -> bytes:
     """Return the hash by which an ack identifies the payload that was committed."""
+    fields = [payload.note_lengths, payload.labels, payload.plus, payload.minus]
+    if payload.encoding != Encoding.FLOAT16:
+        fields.append(payload.encoding.encode())
     digest = hashlib.sha256()
-    for field in (payload.note_lengths, payload.labels, payload.plus, payload.minus):
+    for field in fields:
         digest.update(struct.pack("<I", len(field)))
         digest.update(field)
     return digest.digest()[:HASH_SIZE_BYTES]

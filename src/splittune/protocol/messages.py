@@ -21,7 +21,14 @@ PROTOCOL_VERSION = 1
 CONTENT_TYPE = "application/msgpack"
 
 
-class StepPayload(msgspec.Struct, frozen=True, kw_only=True):
+class Encoding(StrEnum):
+    """The layout of `StepPayload.plus` and `StepPayload.minus`; see `protocol.activations`."""
+
+    FLOAT16 = "float16"
+    INT8 = "int8"
+
+
+class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Both perturbed passes of one step, as little-endian arrays.
 
     A note with tokens t1..tn has inputs (end-of-text, t1..tn) and labels (t1..tn, end-of-text).
@@ -30,8 +37,10 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True):
 
     note_lengths: bytes  # uint16 [note_count]; the sum is token_count
     labels: bytes  # int32 [token_count]
-    plus: bytes  # float16 [token_count, hidden_size]
-    minus: bytes  # float16 [token_count, hidden_size]
+    plus: bytes  # One row per token.
+    minus: bytes  # One row per token. In the int8 encoding, the difference minus - plus.
+    encoding: Encoding = Encoding.FLOAT16
+    unseen_token_count: int = 0  # This many leading tokens belong to notes on their first pass.
 
     @property
     def token_count(self) -> int:
@@ -46,9 +55,10 @@ class BeginRequest(msgspec.Struct, frozen=True, kw_only=True):
     chain_hash: bytes  # Covers the acks with sequences 1 to sequence - 1.
 
 
-class SubmitRequest(msgspec.Struct, frozen=True, kw_only=True):
+class SubmitRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     ticket: bytes  # Opaque; binds the job, device, sequence, chain hash and version.
     payload: StepPayload
+    requests_next_grant: bool = False  # Asks for `Ack.next_grant`.
 
 
 class HistoryRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -71,9 +81,14 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     upload_url: str | None  # None selects the server that answered.
     server_list_hash: int = 0  # Opaque; changes with `JobDescription.server_urls`.
     ack_timeout_seconds: float = 0.0  # The shortest timeout of `submit` that suits the pool's rounds.
+    # Nearly every `submit` is now answered within this time. 0 means unknown.
+    expected_ack_seconds: float = 0.0
+    # An upload that starts within this time of the grant is not expected to be stale. 0 means unknown.
+    lifetime_seconds: float = 0.0
+    encodings: tuple[str, ...] = (Encoding.FLOAT16,)  # What `submit` accepts. Clients skip unknown names.
 
 
-class Ack(msgspec.Struct, frozen=True, kw_only=True, tag="ack"):
+class Ack(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="ack"):
     sequence: int
     step_number: int
     seed: int
@@ -81,6 +96,8 @@ class Ack(msgspec.Struct, frozen=True, kw_only=True, tag="ack"):
     scored_version: int
     staleness: int
     payload_hash: bytes
+    # The grant of sequence + 1, if `submit` asked for it and the pool has capacity. Never stored.
+    next_grant: Grant | None = None
 
 
 class HistoryPage(msgspec.Struct, frozen=True, kw_only=True, tag="history"):

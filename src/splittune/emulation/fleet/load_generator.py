@@ -176,7 +176,7 @@ class _LightDevice:
         return None
 
     def _accept_ack(self, event_type: type[events.Event], ack: Ack, **fields: Any) -> None:
-        ack_fields: dict[str, Any] = msgspec.structs.asdict(ack) | {"payload_hash": ack.payload_hash.hex()}
+        ack_fields = events.get_ack_fields(ack)
         self._recorder.record_event(event_type, **ack_fields, **fields)
         self._chain_hash = extend_chain_hash(self._chain_hash, ack.seed, ack.scalar)
         self._sequence += 1

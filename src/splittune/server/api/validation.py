@@ -4,7 +4,8 @@ import numpy as np
 
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobSettings
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.activations import MIN_SCALE, decode_passes, get_row_size, view_int8_rows
+from splittune.protocol.messages import Encoding, StepPayload
 
 _FLOAT16_MAGNITUDE_MASK = 0x7FFF
 _ENVELOPE_SIZE_BYTES = 1024
@@ -42,13 +43,23 @@ class PayloadValidator:
             raise InvalidInputError(
                 f"labels must be at least 0 and less than vocabulary_size={self._vocabulary_size}"
             )
-        self._validate_activations("plus", payload.plus, token_count)
-        self._validate_activations("minus", payload.minus, token_count)
+        if not 0 <= payload.unseen_token_count <= token_count:
+            raise InvalidInputError(
+                f"unseen_token_count={payload.unseen_token_count} must be between 0 and {token_count=}"
+            )
+        self._validate_size("plus", payload.plus, payload.encoding, token_count)
+        self._validate_size("minus", payload.minus, payload.encoding, token_count)
+        if payload.encoding == Encoding.INT8:
+            self._validate_int8_passes(payload)
+        else:
+            self._validate_float16_values("plus", payload.plus)
+            self._validate_float16_values("minus", payload.minus)
 
     def validate_prompt(self, activations: bytes) -> None:
         token_count = len(activations) // (2 * self._hidden_size)
         self._validate_token_count(token_count)
-        self._validate_activations("activations", activations, token_count)
+        self._validate_size("activations", activations, Encoding.FLOAT16, token_count)
+        self._validate_float16_values("activations", activations)
 
     def _validate_token_count(self, token_count: int) -> None:
         if not 1 <= token_count <= self._max_step_tokens:
@@ -56,17 +67,38 @@ class PayloadValidator:
                 f"token_count={token_count} must be between 1 and max_step_tokens={self._max_step_tokens}"
             )
 
-    def _validate_activations(self, name: str, activations: bytes, token_count: int) -> None:
-        expected_size = 2 * token_count * self._hidden_size
+    def _validate_size(self, name: str, activations: bytes, encoding: Encoding, token_count: int) -> None:
+        expected_size = token_count * get_row_size(encoding, self._hidden_size)
         if len(activations) != expected_size:
             raise InvalidInputError(
-                f"{name} has {len(activations)} bytes; expected {expected_size} for float16 "
+                f"{name} has {len(activations)} bytes; expected {expected_size} for {encoding} "
                 f"[token_count={token_count}, hidden_size={self._hidden_size}]"
             )
+
+    def _validate_int8_passes(self, payload: StepPayload) -> None:
+        magnitude_bound = 0.0
+        for name, data in (("plus", payload.plus), ("minus", payload.minus)):
+            scales = view_int8_rows(data, self._hidden_size)["scales"]
+            min_scale, max_scale = float(scales.min()), float(scales.max())
+            if not MIN_SCALE <= min_scale <= max_scale <= self._max_activation:
+                raise InvalidInputError(
+                    f"{name} has scales from {min_scale} to {max_scale}; each must be finite and between "
+                    f"{MIN_SCALE} and max_activation={self._max_activation}"
+                )
+            magnitude_bound += 128 * max_scale
+        if magnitude_bound > self._max_activation:  # Otherwise no value needs decoding.
+            for name, values in zip(
+                ("plus", "minus"), decode_passes(payload, self._hidden_size), strict=True
+            ):
+                self._validate_magnitude(name, float(np.abs(values).max()))
+
+    def _validate_float16_values(self, name: str, activations: bytes) -> None:
         # Float16 magnitudes order as their bit patterns do, with NaN last. NumPy's integer maximum is
         # vectorized and its float16 maximum is not.
         magnitude_bits = (np.frombuffer(activations, "<u2") & _FLOAT16_MAGNITUDE_MASK).max()
-        magnitude = float(magnitude_bits.view(np.float16))
+        self._validate_magnitude(name, float(magnitude_bits.view(np.float16)))
+
+    def _validate_magnitude(self, name: str, magnitude: float) -> None:
         if not magnitude <= self._max_activation:
             raise InvalidInputError(
                 f"{name} contains the magnitude {magnitude}; every value must be finite and at most "
