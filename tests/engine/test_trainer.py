@@ -28,7 +28,7 @@ def test_round_equals_the_synchronous_round(trainer):
                 trainer.reduce_tile(tile_index, [gradient], b"", PROGRESS)
             )
 
-        scores = await trainer.compute_steps(payloads, start_reduction)
+        scores = await trainer.compute_steps(0, payloads, start_reduction)
         assert len(reductions) == len(trainer.tile_sizes)
         await trainer.apply_updates({index: (await task)[0] for index, task in reductions.items()})
         return scores, await trainer.compute_digest()
@@ -64,15 +64,15 @@ def test_cancelled_computation_emits_nothing_further_and_does_not_affect_the_nex
     payloads, emitted_indexes = generate_payloads(ARCHITECTURE, 60), []
 
     async def run_scenario():
-        expected = await trainer.compute_steps(payloads[:9], lambda *_: None)
+        expected = await trainer.compute_steps(0, payloads[:9], lambda *_: None)
         task = asyncio.create_task(
-            trainer.compute_steps(payloads, lambda index, _: emitted_indexes.append(index))
+            trainer.compute_steps(0, payloads, lambda index, _: emitted_indexes.append(index))
         )
         await asyncio.sleep(0)
         task.cancel()
         await asyncio.wait([task])
         emitted_indexes.clear()
-        assert await trainer.compute_steps(payloads[:9], lambda *_: None) == expected
+        assert await trainer.compute_steps(0, payloads[:9], lambda *_: None) == expected
         await trainer.apply_updates({})
 
     asyncio.run(run_scenario())

@@ -42,8 +42,22 @@ class SimulatedTrainer:
     def __init__(self, process):
         self.process = process
         self.weights = [(0, 0)] * TILE_COUNT
+        self.version, self.staged_updates = 0, {}
 
-    async def compute_steps(self, payloads, emit_gradient):
+    def stage_update(self, version, tile_index, update):
+        self.staged_updates.setdefault(version, {})[tile_index] = update
+
+    async def commit_version(self, version):
+        updates = self.staged_updates.pop(version)
+        assert version == self.version + 1 and len(updates) == TILE_COUNT
+        await self.apply_updates({index: update for index, update in updates.items() if update})
+        self.version = version
+
+    async def discard_staged(self, version):
+        self.version, self.staged_updates = version, {}
+
+    async def compute_steps(self, version, payloads, emit_gradient, report=None):
+        assert version == self.version
         for tile_index in range(TILE_COUNT):
             if tile_index % 2 == 0:
                 await self.process.sleep(0.03)

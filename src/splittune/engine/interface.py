@@ -1,12 +1,16 @@
 """What the round protocol needs from the engine. A caller may cancel any coroutine here."""
 
+import asyncio
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Protocol
 
 import msgspec
 
 from splittune.common.buffers import Buffer
 from splittune.protocol.messages import StepPayload
+
+MAX_STAGED_VERSION_COUNT = 4
 
 
 class RoundProgress(msgspec.Struct, frozen=True, kw_only=True):
@@ -32,24 +36,48 @@ class NonFiniteStepsError(Exception):
         self.step_indexes = step_indexes
 
 
+@dataclass
+class ComputeReport:
+    """What one call of `Trainer.compute_steps` reports besides its results. Times are means per thread."""
+
+    # Set when the threads are about to run out of this call's tasks, and at the latest when it ends.
+    is_draining: asyncio.Event = field(default_factory=asyncio.Event)
+    busy_seconds: float = 0.0  # Spent in this call's tasks. Both times are valid once it has ended.
+    wait_seconds: float = 0.0  # Spent waiting for staged tiles or for other threads, with nothing to do.
+
+
 class Trainer(Protocol):
     """The back's weights, partitioned into tiles. Buffers are opaque to the caller.
 
-    A new trainer holds the base weights. A call that writes weights first waits for cancelled calls
-    that still read them.
+    A new trainer holds the base weights as committed version 0. Up to MAX_STAGED_VERSION_COUNT later
+    versions may be staged. Only compute_steps sees them: exports and the digest see the committed version.
     """
 
     @property
     def tile_sizes(self) -> Sequence[int]:
-        """The number of weights in each tile, in the order in which gradients are emitted."""
+        """The number of weights in each tile. Tile indexes are a stored format."""
+
+    def stage_update(self, version: int, tile_index: int, update: Buffer) -> None:
+        """Define a tile of version as that of version - 1 plus update, without blocking.
+
+        An empty update changes nothing. Each tile is staged once per version, in any order. The buffer must
+        not change afterward.
+        """
 
     async def compute_steps(
-        self, payloads: Sequence[StepPayload], emit_gradient: Callable[[int, Buffer], None]
+        self,
+        version: int,
+        payloads: Sequence[StepPayload],
+        emit_gradient: Callable[[int, Buffer], None],
+        report: ComputeReport | None = None,
     ) -> list[StepScore]:
-        """Score payloads, and emit each tile's gradient of the plus passes' summed token losses.
+        """Score payloads at version, and emit each tile's gradient of the plus passes' summed token losses.
 
-        Calls emit_gradient(tile_index, gradient) on the event loop once per tile, as early as
-        possible and never with non-finite values. Raises NonFiniteStepsError.
+        It may be called before version is staged and while an earlier call is running: each layer waits for
+        the tiles that it reads. It must end or be cancelled before a later version is committed.
+
+        Calls emit_gradient(tile_index, gradient) on the event loop once per tile, in about the order in
+        which a forward pass reads the tiles, and never with non-finite values. Raises NonFiniteStepsError.
         """
 
     async def reduce_tile(
@@ -60,14 +88,29 @@ class Trainer(Protocol):
         An empty optimizer_state is the initial one. Runs concurrently with compute_steps.
         """
 
+    async def commit_version(self, version: int) -> None:
+        """Commit the version after the committed one, all of whose tiles are staged.
+
+        The result has the same bits on every CPU.
+        """
+
+    async def discard_staged(self, version: int) -> None:
+        """Drop all staged updates, and number the committed weights as version.
+
+        The caller first cancels its calls of compute_steps.
+        """
+
     async def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
-        """Add updates to their tiles, with the same resulting bits on every CPU."""
+        """Add updates to their committed tiles as a commit does, for catching up tile by tile.
+
+        After this call or import_tile, nothing may be staged or computed before a call of discard_staged.
+        """
 
     async def export_tile(self, tile_index: int) -> Buffer:
-        """Return a copy of one tile's float32 weights."""
+        """Return a copy of one tile's committed state."""
 
     async def import_tile(self, tile_index: int, weights: Buffer) -> None:
-        """Replace one tile's weights with the result of export_tile."""
+        """Replace one tile's committed state with the result of export_tile."""
 
     async def compute_digest(self) -> bytes:
-        """Return a hash of all weights."""
+        """Return a hash of the committed state."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
@@ -12,7 +13,7 @@ from torch import Tensor
 from splittune.common.buffers import Buffer
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
-from splittune.engine.interface import RoundProgress, StepScore
+from splittune.engine.interface import ComputeReport, RoundProgress, StepScore
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
 from splittune.model.transformer import Weights
@@ -34,15 +35,41 @@ class EngineTrainer:
         self.tile_sizes = [tile.size for tile in engine.tiles]
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="trainer")
         self._pending_calls: list[tuple[Future[Any], bool]] = []  # (call, whether it writes weights)
+        self._version = 0
+        self._version_changed = asyncio.Event()
+        self._staged_updates: dict[int, dict[int, Buffer]] = {}
 
     def close(self) -> None:
         """Wait for running calls, then close the engine."""
         self._executor.shutdown()
         self.engine.close()
 
+    def stage_update(self, version: int, tile_index: int, update: Buffer) -> None:
+        self._staged_updates.setdefault(version, {})[tile_index] = update
+
+    async def commit_version(self, version: int) -> None:
+        updates = self._staged_updates.pop(version)
+        assert version == self._version + 1 and len(updates) == len(self.tile_sizes)
+        self._version = version
+        self._version_changed.set()  # Calls that it wakes run after the write that the next line submits.
+        await self.apply_updates({index: update for index, update in updates.items() if update})
+
+    async def discard_staged(self, version: int) -> None:
+        self._staged_updates.clear()
+        self._version = version
+
     async def compute_steps(
-        self, payloads: Sequence[StepPayload], emit_gradient: Callable[[int, Buffer], None]
+        self,
+        version: int,
+        payloads: Sequence[StepPayload],
+        emit_gradient: Callable[[int, Buffer], None],
+        report: ComputeReport | None = None,
     ) -> list[StepScore]:
+        while self._version < version:
+            self._version_changed.clear()
+            await self._version_changed.wait()
+        assert version == self._version
+        report, start_time = report or ComputeReport(), time.monotonic()
         loop, cancellation = asyncio.get_running_loop(), threading.Event()
 
         def deliver_gradient(tile_index: int, gradient: Buffer) -> None:
@@ -58,6 +85,8 @@ class EngineTrainer:
             )
         finally:
             cancellation.set()
+            report.busy_seconds = time.monotonic() - start_time
+            report.is_draining.set()
 
     async def reduce_tile(
         self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress

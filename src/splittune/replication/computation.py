@@ -29,6 +29,7 @@ class Computation:
         if not self.steps:
             return []
         scores = context.replica.trainer.compute_steps(
+            context.replica.ledger.version,
             [step.payload for step in self.steps],
             lambda index, gradient: self._emit_gradient(index, gradient),
         )

@@ -53,10 +53,10 @@ class Replica:
         """Apply every part's update of a committed round. The caller holds `lock`."""
         if self.version != version - 1:
             raise AssertionError(f"cannot apply version={version} to a replica at version={self.version}")
-        # The tile updates of a round without steps are empty.
-        tile_updates = {part: update for part, update in updates.items() if part != LEDGER_PART and update}
-        if tile_updates:
-            await self.trainer.apply_updates(tile_updates)
+        for part, update in updates.items():
+            if part != LEDGER_PART:
+                self.trainer.stage_update(version, part, update)
+        await self.trainer.commit_version(version)
         records = self.ledger.apply_update(updates[LEDGER_PART])
         self.part_versions = dict.fromkeys(self.part_versions, version)
         self._recent_updates[version] = updates
@@ -91,4 +91,6 @@ class Replica:
                 for update in filter(None, delta.updates):
                     await self.trainer.apply_updates({part: bytes(update)})
             self.part_versions[part] = delta.base_version + len(delta.updates)
+            if self.version is not None:
+                await self.trainer.discard_staged(self.version)
             self._signal.notify()

@@ -32,11 +32,14 @@ def _replace_one_computation(injector: Injector):
 
     def install_function(compute_faulty_steps):
         @wrap_function(EngineTrainer, "compute_steps")
-        async def compute_steps(original, trainer, payloads, emit_gradient):
+        async def compute_steps(original, trainer, version, payloads, emit_gradient, *arguments):
+            async def compute_correct_steps(steps, emit):
+                return await original(trainer, version, steps, emit, *arguments)
+
             if next(call_indexes) != _FAULTY_CALL_INDEX:
-                return await original(trainer, payloads, emit_gradient)
+                return await compute_correct_steps(payloads, emit_gradient)
             injector.record_occurrence("bug", hash_payload(payloads[0]).hex())
-            return await compute_faulty_steps(original, trainer, list(payloads), emit_gradient)
+            return await compute_faulty_steps(compute_correct_steps, trainer, list(payloads), emit_gradient)
 
     return install_function
 
@@ -47,39 +50,37 @@ def tear_pair(injector: Injector) -> None:
 
     @_replace_one_computation(injector)
     async def compute_steps(original, trainer, payloads, emit_gradient):
-        first, *others = await original(trainer, payloads, emit_gradient)
+        first, *others = await original(payloads, emit_gradient)
         minus_payload = msgspec.structs.replace(payloads[0], plus=payloads[0].minus)
-        [minus_score] = await original(EngineTrainer(engines[0]), [minus_payload], _discard_gradient)
+        [minus_score] = await asyncio.to_thread(engines[0].compute_steps, [minus_payload], _discard_gradient)
         scalar = (first.loss - minus_score.loss) / (2 * trainer.engine.settings.epsilon)
         return [StepScore(float(np.float32(scalar)), first.loss), *others]
 
-    @wrap_function(EngineTrainer, "apply_updates")
-    async def apply_updates(original, trainer, updates):
+    @wrap_function(EngineTrainer, "commit_version")
+    async def commit_version(original, trainer, version):
         if not engines:
             settings = trainer.engine.settings  # The back is replaced below, and losses do not use the front.
             engines.append(Engine(settings, generate_weights(settings.architecture)))
         for index in range(len(trainer.tile_sizes)):
             engines[0].import_tile(index, await trainer.export_tile(index))
-        await original(trainer, updates)
+        await original(trainer, version)
 
 
 def double_gradient(injector: Injector) -> None:
     @_replace_one_computation(injector)
     async def compute_steps(original, trainer, payloads, emit_gradient):
-        await original(trainer, [payloads[0], *payloads], emit_gradient)
-        return await original(trainer, payloads, _discard_gradient)
+        await original([payloads[0], *payloads], emit_gradient)
+        return await original(payloads, _discard_gradient)
 
 
 def lose_gradient(injector: Injector) -> None:
     @_replace_one_computation(injector)
     async def compute_steps(original, trainer, payloads, emit_gradient):
         if len(payloads) > 1:
-            await original(trainer, payloads[1:], emit_gradient)
+            await original(payloads[1:], emit_gradient)
         else:
-            await original(
-                trainer, payloads, lambda index, gradient: emit_gradient(index, bytes(len(gradient)))
-            )
-        return await original(trainer, payloads, _discard_gradient)
+            await original(payloads, lambda index, gradient: emit_gradient(index, bytes(len(gradient))))
+        return await original(payloads, _discard_gradient)
 
 
 def ack_before_fsync(injector: Injector) -> None:
@@ -116,10 +117,10 @@ def serve_old_weights(injector: Injector) -> None:
     """Label the weights of the previous version with the current one."""
     previous_weights = {}
 
-    @wrap_function(EngineTrainer, "apply_updates")
-    async def apply_updates(original, trainer, updates):
+    @wrap_function(EngineTrainer, "commit_version")
+    async def commit_version(original, trainer, version):
         previous_weights.update(await trainer.export_weights())
-        await original(trainer, updates)
+        await original(trainer, version)
 
     @wrap_function(PoolReader, "read_weights")
     async def read_weights(original, reader):
