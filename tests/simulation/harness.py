@@ -309,7 +309,7 @@ class Simulation:
             member, sequence = self.processes[rng.choice(self.names)].member, len(acks) + 1
             if not member.is_serving:
                 continue
-            answer = member.ledger.check_sequence(device_key, sequence, chain_hash)
+            answer = member.check_sequence(device_key, sequence, chain_hash)
             if answer is None:
                 answer = await self._submit_step(device_key, sequence, chain_hash, member.ledger.version)
                 assert not isinstance(answer, Rejection) or answer.cause == RejectionCause.INVALID_PAYLOAD, (

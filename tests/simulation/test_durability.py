@@ -6,7 +6,10 @@ import errno
 import pytest
 
 from splittune.protocol.control import SetPaused
-from splittune.replication.interface import PoolMismatchError
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
+from splittune.protocol.messages import Ack
+from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
+from splittune.replication.placement import place_tiles
 from splittune.replication.records import POOL_KEY, encode_record
 from splittune.replication.storage.blob_file import BlobFile, write_blob_file
 from tests.simulation.harness import Simulation
@@ -119,16 +122,57 @@ def test_store_restored_one_commit_back_loses_no_acked_step(server_count, histor
             await asyncio.sleep(10)  # The first servers could form a pool without the last.
 
 
-def test_proof_on_one_disk_stops_every_server_if_a_member_is_absent():
-    simulation = Simulation(23, server_count=4)
+@pytest.mark.parametrize("history_holders", [(), ("s0",)])
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+def test_store_restored_one_commit_back_loses_no_acked_step_without_a_member(history_holders, has_empty_disk):
+    simulation = Simulation(25, server_count=4)
+
+    @run_after_warm_up(simulation)
+    async def restore_store():
+        await restore_store_one_commit_back(simulation, history_holders)
+        version = simulation.acked_version
+        simulation.replace_disk("s3")
+        for name in ("s0", "s1", "s2"):
+            simulation.start_server(name)
+        await asyncio.sleep(2)
+        if has_empty_disk:
+            simulation.start_server("s3")
+        await simulation.wait_until(lambda: simulation.record.version > version, 40)
+        assert not simulation.record.lacks_copies
+
+
+def test_round_that_lacks_copies_is_neither_acked_nor_read():
+    simulation = Simulation(26, server_count=3)
+
+    @run_after_warm_up(simulation)
+    async def restore_store():
+        await restore_store_one_commit_back(simulation)
+        simulation.start_server("s0")  # It holds every tile, but cannot commit alone.
+        member = simulation.processes["s0"].member
+        await simulation.wait_until(lambda: member.ledger.version == simulation.acked_version, 40)
+        assert simulation.record.lacks_copies
+        record = member.ledger.last_records[0]
+        device_key, sequence = int(record["device_key"]), int(record["sequence"])
+        steps = [(ack.seed, ack.scalar) for ack in simulation.acks[device_key][: sequence - 1]]
+        retry = device_key, sequence, hash_steps(EMPTY_CHAIN_HASH, steps)
+        assert isinstance(member.ledger.check_sequence(*retry), Ack)
+        assert member.check_sequence(*retry) is None
+        with pytest.raises(PoolUnavailableError, match="restoring the copies"):
+            await member.wait_until_current()
+        simulation.start_server("s1")
+        simulation.start_server("s2")
+
+
+def test_proof_on_one_disk_stops_every_server_if_all_holders_of_a_tile_are_absent():
+    simulation = Simulation(23, server_count=6)
 
     async def restore_store():
         await simulation.wait_for_full_pool()
         await simulation.wait_for_acks()
         await restore_store_one_commit_back(simulation, ["s0"])
         record = simulation.record
-        for name in ("s0", "s1", "s2"):
-            simulation.start_server(name)
+        for rank in place_tiles([1], [member.zone for member in record.members])[0]:
+            simulation.start_server(record.members[rank].member_id)
         await asyncio.sleep(40)
         assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 3
         assert simulation.record == record

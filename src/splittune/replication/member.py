@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, suppress
 
 from splittune.engine.interface import Trainer
 from splittune.protocol.control import Command
+from splittune.protocol.messages import Ack, Rejection
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.activity import ActivityMonitor
 from splittune.replication.catch_up import StateTransfer
@@ -160,7 +161,14 @@ class Member:
             context.settings.lag_timeout_seconds,
         ):
             raise PoolUnavailableError(f"this server has not reached the committed version={version}")
+        if not await context.signal.wait_until(self._has_all_copies, context.settings.lag_timeout_seconds):
+            raise PoolUnavailableError(f"the pool is restoring the copies of version={self.ledger.version}")
         return self.ledger.version
+
+    def check_sequence(self, device_key: int, sequence: int, chain_hash: bytes) -> Ack | Rejection | None:
+        """See `Ledger.check_sequence`. Withholds an ack that lacks copies; a round then answers the retry."""
+        result = self.ledger.check_sequence(device_key, sequence, chain_hash)
+        return None if isinstance(result, Ack) and not self._has_all_copies() else result
 
     @asynccontextmanager
     async def hold_version(self) -> AsyncIterator[int]:
@@ -240,8 +248,13 @@ class Member:
         while True:
             try:
                 await check_member_id_unused(context.info, self._metadata)
-                member_id = context.info.member_id
-                await roll_record_forward(member_id, self._metadata, context.log, self._history_files)
+                await roll_record_forward(
+                    context.info.member_id,
+                    self._metadata,
+                    context.log,
+                    self._history_files,
+                    context.replica.trainer.tile_sizes,
+                )
                 context.view.record = await open_pool(
                     context.settings.job_id, base_digest, self._metadata, context.log, self._history_files
                 )
@@ -335,6 +348,11 @@ class Member:
         own_heartbeat = self._supervisor.build_heartbeat()
         heartbeats = context.peers.get_heartbeats() | {context.info.member_id: own_heartbeat}
         return count_tile_copies(context.view.record, heartbeats, context.replica.trainer.tile_sizes)
+
+    def _has_all_copies(self) -> bool:
+        """Return whether the ledger's version is known to have been synced by all members of an epoch."""
+        record = self._context.view.record
+        return self.ledger.version + (record.lacks_copies is True) <= record.version
 
     def _is_holder(self) -> bool:
         holders = self._context.view.record.holders

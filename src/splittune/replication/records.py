@@ -1,6 +1,7 @@
 """The pool's commit record in the metadata store, and the manifest that identifies a round."""
 
 import hashlib
+from typing import Literal
 
 import msgspec
 
@@ -74,6 +75,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     holders: tuple[Holder, ...] = ()
     # UNSET is not encoded, so a compare-and-swap matches a record of release 0.1.0.
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
+    # Set if `roll_forward` committed version without all of its holders. The next commit restores the copies.
+    lacks_copies: Literal[True] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def position(self) -> tuple[int, int]:
@@ -101,6 +104,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             snapshot_version=manifest.snapshot_version,
             holders=manifest.holders,
             peak_member_count=manifest.peak_member_count,
+            lacks_copies=msgspec.UNSET,
         )
 
     def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":

@@ -177,7 +177,7 @@ class StepService:
     async def _check_step(self, session: DeviceSession, sequence: int, chain_hash: bytes) -> Ack | None:
         """Return the ack if the step is committed, or None if it is next and the job accepts steps."""
         member = self._member
-        result = member.ledger.check_sequence(session.device_key, sequence, chain_hash)
+        result = member.check_sequence(session.device_key, sequence, chain_hash)
         if not isinstance(result, Ack) and (result is not None or not member.is_serving):
             while self._is_regrouping():
                 await asyncio.sleep(_POLL_SECONDS)
@@ -187,7 +187,7 @@ class StepService:
             if result is not None:
                 # The device may hold an ack from a member that applied the last commit before this one.
                 await member.wait_until_current()
-            result = member.ledger.check_sequence(session.device_key, sequence, chain_hash)
+            result = member.check_sequence(session.device_key, sequence, chain_hash)
         if isinstance(result, Ack):
             self._statistics.counters.duplicate_count += 1
             return result
