@@ -137,7 +137,7 @@ async def open_services(
             metadata=metadata,
             scheduler=scheduler,
             statistics=statistics,
-            steps=StepService(settings, member, scheduler, secrets.signer, statistics),
+            steps=StepService(settings, member, scheduler, statistics),
             reader=reader,
             checkpoints=checkpoints,
             predictor=Predictor(settings, member, reader, checkpoints, executor),

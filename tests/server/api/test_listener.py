@@ -11,8 +11,9 @@ from aiohttp import web
 from splittune.common.credentials import create_client_context
 from splittune.common.secrets import create_secrets
 from splittune.server.api.listener import HttpsListener
-from splittune.server.api.responses import RequestError, encode_response
+from splittune.server.api.responses import encode_response
 from splittune.server.api.uploads import UploadReader
+from splittune.server.interface import RequestError
 
 BODY_SIZE_BYTES = 100
 

@@ -4,9 +4,9 @@ import asyncio
 
 from splittune.protocol.messages import Ack, RefusalCause
 from splittune.replication.member import Member
+from splittune.server.admission.device_states import DeviceState
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep
-from splittune.server.api.sessions import DeviceSession
 from splittune.server.monitoring.statistics import ServerStatistics
 
 
@@ -17,7 +17,7 @@ class PendingSteps:
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
         self._steps: dict[tuple[int, int], QueuedStep] = {}  # By (device key, sequence).
-        self._held_steps: list[tuple[DeviceSession, QueuedStep]] = []
+        self._held_steps: list[tuple[DeviceState, QueuedStep]] = []
 
     def __len__(self) -> int:
         return len(self._steps)
@@ -27,7 +27,7 @@ class PendingSteps:
         step = self._steps.get((device_key, sequence))
         return None if step is None or step.outcome.done() else step
 
-    def add_step(self, session: DeviceSession, step: QueuedStep) -> None:
+    def add_step(self, session: DeviceState, step: QueuedStep) -> None:
         self._steps[step.device_key, step.sequence] = step
         step.outcome.add_done_callback(lambda _: self._hold_step(session, step))
 
@@ -36,7 +36,7 @@ class PendingSteps:
         for step in self._steps.values():
             step.set_outcome(RefusalCause.UNAVAILABLE)
 
-    def _hold_step(self, session: DeviceSession, step: QueuedStep) -> None:
+    def _hold_step(self, session: DeviceState, step: QueuedStep) -> None:
         if not self._held_steps:
             self._loop.call_later(self._scheduler.get_reply_delay_seconds(), self._release_steps)
         self._held_steps.append((session, step))
@@ -47,7 +47,7 @@ class PendingSteps:
             step.is_released.set()
             self._finish_step(session, step)
 
-    def _finish_step(self, session: DeviceSession, step: QueuedStep) -> None:
+    def _finish_step(self, session: DeviceState, step: QueuedStep) -> None:
         if self._steps.get((step.device_key, step.sequence)) is step:
             del self._steps[step.device_key, step.sequence]
         outcome, now = step.outcome.result(), self._loop.time()

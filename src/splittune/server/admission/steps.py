@@ -1,4 +1,4 @@
-"""The logic of `begin` and `submit`.
+"""The pool's half of `begin` and `submit` (see `server.interface.StepGateway`).
 
 Both answer a retry of a committed step with its original ack before any availability, pause, overload
 or staleness check. Methods raise RequestError for a refusal or a rejection.
@@ -10,32 +10,25 @@ import math
 import time
 import zlib
 
-from splittune.common.errors import InvalidInputError
-from splittune.common.signing import InvalidTicketError, Signer, Ticket
 from splittune.job.settings import JobSettings
-from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, hash_payload
-from splittune.protocol.messages import (
-    Ack,
-    BeginRequest,
-    Grant,
-    Refusal,
-    RefusalCause,
-    Rejection,
-    RejectionCause,
-    StepPayload,
-    SubmitRequest,
-)
+from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause
 from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
+from splittune.server.admission.device_states import DeviceState, DeviceStates
 from splittune.server.admission.pending_steps import PendingSteps
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
-from splittune.server.api.responses import RequestError, build_refusal, build_rejection
-from splittune.server.api.sessions import DeviceSession
-from splittune.server.api.validation import PayloadValidator
+from splittune.server.interface import (
+    Caller,
+    Permit,
+    Receipt,
+    RequestError,
+    Upload,
+    build_refusal,
+    build_rejection,
+)
 from splittune.server.monitoring.statistics import ServerStatistics
 
-_MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
 _POLL_SECONDS = 0.05
 _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 _RETRY_SECONDS = {
@@ -52,66 +45,54 @@ class StepService:
         settings: JobSettings,
         member: Member,
         scheduler: StepScheduler,
-        signer: Signer,
         statistics: ServerStatistics,
     ) -> None:
-        self.validator = PayloadValidator(settings)
         self.pending = PendingSteps(member, scheduler, statistics)
         self._settings = settings
         self._member = member
         self._scheduler = scheduler
-        self._signer = signer
+        self._devices = DeviceStates()
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
         self._last_serving_time = -math.inf
         self._server_list_hash = 0
         scheduler.round_observers.append(self._record_round)
 
-    def check_job(self, job_id: str) -> None:
-        if job_id != self._settings.job_id:
-            raise build_rejection(
-                RejectionCause.WRONG_JOB,
-                f"job_id={job_id!r:.100} differs from the pool's job_id={self._settings.job_id!r}",
-            )
+    def check_access(self, caller: Caller) -> None:
+        control = self._member.ledger.control
+        if caller.device_id in control.revoked_device_ids:
+            raise build_rejection(RejectionCause.REVOKED, f"device_id={caller.device_id!r} is revoked")
+        if control.is_access_unconfirmed:
+            raise build_refusal(RefusalCause.PAUSED, 3.0)
 
-    async def begin_step(self, session: DeviceSession, request: BeginRequest) -> Grant | Ack:
-        self._validate_begin(session, request)
-        if ack := await self._check_step(session, request.sequence, request.chain_hash):
+    async def begin_step(self, caller: Caller, sequence: int, chain_hash: bytes) -> Permit | Ack:
+        self.check_access(caller)
+        session = self._devices.get_state(caller)
+        if ack := await self._check_step(session, sequence, chain_hash):
             return ack
-        upload_url = self._admit_step(session, request.sequence)
-        ticket = Ticket(
-            job_id=request.job_id,
-            device_key=session.device_key,
-            sequence=request.sequence,
-            chain_hash=request.chain_hash,
+        upload_url = self._admit_step(session, sequence)
+        return Permit(
             version=self._member.ledger.version,
-            issued_at_seconds=time.time(),
-        )
-        return Grant(
-            seed=derive_seed(request.job_id, session.device_key, request.sequence),
-            ticket=self._signer.sign_ticket(ticket),
-            version=ticket.version,
             upload_url=upload_url,
             server_list_hash=self._server_list_hash,
             ack_timeout_seconds=_ACK_TIMEOUT_ROUNDS * self._settings.pool.target_round_seconds,
         )
 
-    async def submit_step(self, session: DeviceSession, request: SubmitRequest) -> Ack | QueuedStep:
-        """Return the ack of a committed step, or the pending step to pass to `wait_for_ack`.
-
-        Concurrent attempts share one pending step, so reusing a ticket takes no memory or compute.
-        """
-        ticket = self._verify_ticket(session, request.ticket)
-        if ack := await self._check_step(session, ticket.sequence, ticket.chain_hash):
-            return ack
-        step = self.pending.find_step(session.device_key, ticket.sequence)
+    async def submit_step(self, caller: Caller, upload: Upload) -> Receipt:
+        """Concurrent attempts share one pending step, so reusing a ticket takes no memory or compute."""
+        self.check_access(caller)
+        session = self._devices.get_state(caller)
+        if ack := await self._check_step(session, upload.sequence, upload.chain_hash):
+            return Receipt(ack=ack)
+        step = self.pending.find_step(caller.device_key, upload.sequence)
         if step is None:
-            step = self._enqueue_step(session, ticket, request.payload)
+            step = self._enqueue_step(session, upload)
         else:
             self._statistics.counters.duplicate_count += 1
-        return step
+        del upload  # Frees the payload of a concurrent duplicate before the wait.
+        return Receipt(ack=await self._wait_for_ack(step))
 
-    async def wait_for_ack(self, step: QueuedStep) -> Ack:
+    async def _wait_for_ack(self, step: QueuedStep) -> Ack:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._settings.pool.get_request_timeout_seconds()):
                 await step.is_released.wait()
@@ -135,46 +116,12 @@ class StepService:
             await asyncio.sleep(_POLL_SECONDS)
             self._statistics.record_event_loop_lag(self._loop.time() - now - _POLL_SECONDS)
 
-    def _validate_begin(self, session: DeviceSession, request: BeginRequest) -> None:
-        if request.device_id != session.device_id:
-            raise build_rejection(
-                RejectionCause.UNAUTHORIZED,
-                f"device_id={request.device_id!r:.100} differs from the credential's {session.device_id!r}",
-            )
-        self.check_job(request.job_id)
-        if request.base_digest != self._settings.base_digest:
-            raise build_rejection(
-                RejectionCause.WRONG_BASE,
-                f"base_digest={request.base_digest!r:.100}; expected {self._settings.base_digest!r}",
-            )
-        if not 1 <= request.sequence <= _MAX_SEQUENCE:
-            raise build_rejection(
-                RejectionCause.MALFORMED, f"sequence={request.sequence} must be between 1 and {_MAX_SEQUENCE}"
-            )
-        if len(request.chain_hash) != HASH_SIZE_BYTES:
-            raise build_rejection(
-                RejectionCause.MALFORMED,
-                f"chain_hash has {len(request.chain_hash)} bytes; expected {HASH_SIZE_BYTES}",
-            )
-
-    def _verify_ticket(self, session: DeviceSession, signed_ticket: bytes) -> Ticket:
-        try:
-            ticket = self._signer.verify_ticket(signed_ticket)
-        except InvalidTicketError as error:
-            raise build_rejection(RejectionCause.INVALID_TICKET, str(error)) from error
-        self.check_job(ticket.job_id)
-        if ticket.device_key != session.device_key:
-            raise build_rejection(
-                RejectionCause.INVALID_TICKET, f"the ticket was not issued to device_id={session.device_id!r}"
-            )
-        return ticket
-
     def _is_regrouping(self) -> bool:
         """Whether the member stopped serving so recently that a request should wait for it."""
         grace_seconds = 2.5 * self._settings.pool.peer_timeout_seconds
         return not self._member.is_serving and self._loop.time() - self._last_serving_time < grace_seconds
 
-    async def _check_step(self, session: DeviceSession, sequence: int, chain_hash: bytes) -> Ack | None:
+    async def _check_step(self, session: DeviceState, sequence: int, chain_hash: bytes) -> Ack | None:
         """Return the ack if the step is committed, or None if it is next and the job accepts steps."""
         member = self._member
         result = member.check_sequence(session.device_key, sequence, chain_hash)
@@ -201,7 +148,7 @@ class StepService:
         self._statistics.record_step_request()
         return None
 
-    def _admit_step(self, session: DeviceSession, sequence: int) -> str | None:
+    def _admit_step(self, session: DeviceState, sequence: int) -> str | None:
         """Return the grant's upload_url."""
         scheduler, ledger, now = self._scheduler, self._member.ledger, self._loop.time()
         if now < session.next_begin_time:
@@ -229,19 +176,20 @@ class StepService:
         session.is_closed_loop = now - session.last_ack_time < scheduler.capacity.overhead_seconds / 2
         return route
 
-    def _defer_device(self, session: DeviceSession, error: RequestError) -> RequestError:
+    def _defer_device(self, session: DeviceState, error: RequestError) -> RequestError:
         """Enforce the retry-after of error, so that a device gains nothing by ignoring it."""
         assert isinstance(error.reply, Refusal)
         session.next_begin_time = self._loop.time() + 0.9 * error.reply.retry_after_seconds
         return error
 
-    def _enqueue_step(self, session: DeviceSession, ticket: Ticket, payload: StepPayload) -> QueuedStep:
+    def _enqueue_step(self, session: DeviceState, upload: Upload) -> QueuedStep:
         now = self._loop.time()
-        try:
-            self.validator.validate_step(payload)
-        except InvalidInputError as error:
-            raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error
-        if self._member.ledger.version - ticket.version > self._settings.pool.get_max_staleness_versions():
+        if upload.payload_error is not None:
+            raise build_rejection(RejectionCause.INVALID_PAYLOAD, upload.payload_error)
+        if (
+            self._member.ledger.version - upload.ticket_version
+            > self._settings.pool.get_max_staleness_versions()
+        ):
             raise self._build_refusal(RefusalCause.STALE)
         if self._scheduler.is_draining:
             raise self._build_refusal(RefusalCause.UNAVAILABLE)
@@ -249,14 +197,14 @@ class StepService:
             raise self._build_refusal(RefusalCause.OVERLOADED)
         step = QueuedStep(
             device_key=session.device_key,
-            sequence=ticket.sequence,
-            chain_hash=ticket.chain_hash,
-            ticket_version=ticket.version,
-            payload=payload,
-            payload_hash=hash_payload(payload),
+            sequence=upload.sequence,
+            chain_hash=upload.chain_hash,
+            ticket_version=upload.ticket_version,
+            payload=upload.payload,
+            payload_hash=upload.payload_hash,
             outcome=self._loop.create_future(),
             site=session.site,
-            times=StepTimes(granted=now - (time.time() - ticket.issued_at_seconds), received=now),
+            times=StepTimes(granted=now - (time.time() - upload.issued_at_seconds), received=now),
         )
         self.pending.add_step(session, step)
         is_admitted_here = session.granted_sequence == step.sequence and not session.is_redirected

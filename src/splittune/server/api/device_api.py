@@ -14,7 +14,6 @@ from splittune.common.errors import InvalidInputError
 from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
-    Ack,
     BeginRequest,
     BundleFile,
     HistoryRequest,
@@ -24,15 +23,11 @@ from splittune.protocol.messages import (
     RejectionCause,
     SubmitRequest,
 )
-from splittune.server.api.responses import (
-    REQUEST_ERRORS,
-    build_refusal,
-    build_rejection,
-    convert_error,
-    encode_response,
-)
+from splittune.server.api.responses import REQUEST_ERRORS, convert_error, encode_response
 from splittune.server.api.sessions import DeviceSession, SessionTable
+from splittune.server.api.steps import StepRequests
 from splittune.server.api.uploads import UploadReader
+from splittune.server.interface import build_refusal, build_rejection
 from splittune.server.services import Services
 
 _Message = TypeVar("_Message")
@@ -60,7 +55,8 @@ class DeviceApi:
         self._services = services
         self._loop = asyncio.get_running_loop()
         self._bundle_files = describe_bundle(services.job.bundle_directory)
-        self._max_upload_bytes = services.steps.validator.max_body_size_bytes
+        self._steps = StepRequests(services.settings, services.secrets.signer, services.steps)
+        self._max_upload_bytes = self._steps.validator.max_body_size_bytes
         self._uploads = UploadReader(
             _MAX_CONCURRENT_FULL_UPLOADS * self._max_upload_bytes, 3 * pool.max_upload_seconds
         )
@@ -87,11 +83,11 @@ class DeviceApi:
             site = None
             try:
                 session = self._sessions.authenticate_device(request)
-                site = session.site
+                site = session.caller.site
                 if not session.requests.try_consume(self._loop.time()):
                     await asyncio.sleep(_RATE_LIMIT_DELAY_SECONDS)
                     raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
-                self._check_access(session)
+                self._services.steps.check_access(session.caller)
                 return await handler(request, session)
             except REQUEST_ERRORS as error:
                 reply = convert_error(error)
@@ -100,19 +96,14 @@ class DeviceApi:
 
         return handle_request
 
-    def _check_access(self, session: DeviceSession) -> None:
-        control = self._services.member.ledger.control
-        if session.device_id in control.revoked_device_ids:
-            raise build_rejection(RejectionCause.REVOKED, f"device_id={session.device_id!r} is revoked")
-        if control.is_access_unconfirmed:
-            raise build_refusal(RefusalCause.PAUSED, 3.0)
-
     async def _read_message(
         self, request: web.Request, session: DeviceSession, message_type: type[_Message], max_size_bytes: int
     ) -> _Message:
-        body = await self._uploads.read_upload(request, session.device_key, max_size_bytes)
+        body = await self._uploads.read_upload(request, session.caller.device_key, max_size_bytes)
         self._services.statistics.counters.upload_bytes += len(body)
-        self._check_access(session)  # A revocation may have committed while the body arrived.
+        self._services.steps.check_access(
+            session.caller
+        )  # A revocation may have committed while the body arrived.
         return decode_message(body, message_type)
 
     async def _get_job(self, request: web.Request, session: DeviceSession) -> web.Response:
@@ -133,43 +124,46 @@ class DeviceApi:
 
     async def _begin_step(self, request: web.Request, session: DeviceSession) -> web.Response:
         message = await self._read_message(request, session, BeginRequest, _MAX_SMALL_BODY_BYTES)
-        return encode_response(await self._services.steps.begin_step(session, message))
+        return encode_response(await self._steps.begin_step(session.caller, message))
 
     async def _submit_step(self, request: web.Request, session: DeviceSession) -> web.Response:
-        steps = self._services.steps
         # No variable keeps the message, so the payload of a concurrent duplicate is freed before the wait.
-        result = await steps.submit_step(
-            session, await self._read_message(request, session, SubmitRequest, self._max_upload_bytes)
+        ack = await self._steps.submit_step(
+            session.caller, await self._read_message(request, session, SubmitRequest, self._max_upload_bytes)
         )
-        return encode_response(result if isinstance(result, Ack) else await steps.wait_for_ack(result))
+        return encode_response(ack)
 
     async def _read_history(self, request: web.Request, session: DeviceSession) -> web.Response:
         message = await self._read_message(request, session, HistoryRequest, _MAX_SMALL_BODY_BYTES)
-        self._services.steps.check_job(message.job_id)
+        self._steps.check_job(message.job_id)
         if message.after_sequence < 0:
             raise InvalidInputError(f"after_sequence={message.after_sequence} must be at least 0")
-        if session.device_key in self._history_readers:
+        if session.caller.device_key in self._history_readers:
             raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
         if len(self._history_readers) >= _MAX_CONCURRENT_HISTORY_READS:
             raise build_refusal(RefusalCause.OVERLOADED, 1.0)
-        self._history_readers.add(session.device_key)
+        self._history_readers.add(session.caller.device_key)
         try:
             reader = self._services.reader
-            page = await reader.read_history(session.device_key, message.after_sequence, message.cursor)
+            page = await reader.read_history(
+                session.caller.device_key, message.after_sequence, message.cursor
+            )
         finally:
-            self._history_readers.remove(session.device_key)
-        self._check_access(session)  # The read has made the ledger current.
+            self._history_readers.remove(session.caller.device_key)
+        self._services.steps.check_access(session.caller)  # The read has made the ledger current.
         return encode_response(page)
 
     async def _predict_token(self, request: web.Request, session: DeviceSession) -> web.Response:
         message = await self._read_message(request, session, PredictRequest, self._max_upload_bytes)
-        self._services.steps.check_job(message.job_id)
+        self._steps.check_job(message.job_id)
         try:
-            self._services.steps.validator.validate_prompt(message.activations)
+            self._steps.validator.validate_prompt(message.activations)
         except InvalidInputError as error:
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error
-        prediction = await self._services.predictor.predict_token(session.device_key, message.activations)
-        self._check_access(session)
+        prediction = await self._services.predictor.predict_token(
+            session.caller.device_key, message.activations
+        )
+        self._services.steps.check_access(session.caller)
         return encode_response(prediction)
 
 

@@ -32,14 +32,9 @@ from splittune.protocol.operator import (
 )
 from splittune.protocol.step_records import build_ack
 from splittune.server.api.progress import report_progress, send_interim_response
-from splittune.server.api.responses import (
-    REQUEST_ERRORS,
-    build_rejection,
-    convert_error,
-    encode_response,
-    read_body,
-)
+from splittune.server.api.responses import REQUEST_ERRORS, convert_error, encode_response, read_body
 from splittune.server.api.sessions import authenticate_request
+from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
 from splittune.server.peers import REPLICA_PATH, REPORT_PATH
 from splittune.server.services import Services

@@ -13,8 +13,8 @@ from splittune.model.transformer import TorchOperations, Weights, run_back
 from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause
 from splittune.replication.member import Member
 from splittune.server.admission.rate_limits import TokenBucket
-from splittune.server.api.responses import build_refusal, build_rejection
 from splittune.server.checkpoints import CheckpointStore
+from splittune.server.interface import build_refusal, build_rejection
 from splittune.server.reads import PoolReader
 
 _MAX_WAITING_DEVICE_COUNT = 32

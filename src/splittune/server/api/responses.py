@@ -2,7 +2,6 @@
 
 import logging
 import math
-import random
 
 import msgspec
 from aiohttp import web
@@ -11,6 +10,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.protocol.messages import CONTENT_TYPE, Refusal, RefusalCause, Rejection, RejectionCause
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.ports import MetadataUnavailableError
+from splittune.server.interface import RequestError, build_refusal, build_rejection
 
 _logger = logging.getLogger(__name__)
 _REJECTION_STATUSES = {
@@ -25,16 +25,6 @@ _REJECTION_STATUSES = {
     RejectionCause.DIVERGED: 409,
     RejectionCause.CONFLICT: 409,
 }
-_MAX_MESSAGE_LENGTH = 500
-
-
-class RequestError(Exception):
-    """Ends a request with a refusal or a rejection."""
-
-    def __init__(self, reply: Refusal | Rejection) -> None:
-        self.reply = reply
-
-
 REQUEST_ERRORS = (RequestError, InvalidInputError, PoolUnavailableError, MetadataUnavailableError, OSError)
 
 
@@ -47,16 +37,6 @@ def convert_error(error: Exception) -> Refusal | Rejection:
     if isinstance(error, OSError) and not isinstance(error, TimeoutError | ConnectionError):
         _logger.warning("refused a request: %s", error)
     return build_refusal(RefusalCause.UNAVAILABLE, 0.5).reply
-
-
-def build_rejection(cause: RejectionCause, message: str) -> RequestError:
-    return RequestError(Rejection(cause=cause, message=message[:_MAX_MESSAGE_LENGTH]))
-
-
-def build_refusal(cause: RefusalCause, mean_retry_seconds: float) -> RequestError:
-    """Return a refusal whose retry-after is jittered, so that refused devices do not return together."""
-    retry_after_seconds = mean_retry_seconds * random.uniform(0.5, 1.5)
-    return RequestError(Refusal(cause=cause, retry_after_seconds=retry_after_seconds))
 
 
 def encode_response(reply: msgspec.Struct, *, is_json: bool = False) -> web.Response:

@@ -12,7 +12,7 @@ from splittune.common.signing import Identity, InvalidTokenError, Signer
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.messages import RejectionCause
 from splittune.server.admission.rate_limits import TokenBucket
-from splittune.server.api.responses import build_rejection
+from splittune.server.interface import Caller, build_rejection
 
 _MAX_SESSION_COUNT = 100_000
 _MAX_CACHED_TOKEN_COUNT = 16_384
@@ -23,15 +23,8 @@ _REQUEST_BURST = 100
 class DeviceSession:
     """Losing a session affects only scheduling and rate limits, never a step's outcome."""
 
-    device_id: str
-    device_key: int
-    site: str
+    caller: Caller
     requests: TokenBucket
-    granted_sequence: int = 0  # The last sequence that passed admission on this server.
-    is_redirected: bool = False  # Whether that grant named another server.
-    next_begin_time: float = 0.0  # The end of the last retry-after.
-    last_ack_time: float = 0.0
-    is_closed_loop: bool = False  # Whether its last step began right after the preceding ack.
 
 
 # A device sends the same token with every request. Invalid tokens raise, so they are not cached.
@@ -70,9 +63,11 @@ class SessionTable:
         if len(self._sessions) >= _MAX_SESSION_COUNT:
             self._sessions.popitem(last=False)
         session = self._sessions[identity] = DeviceSession(
-            device_id=identity.id,
-            device_key=derive_device_key(identity.id),
-            site=normalize_name(identity.site),  # Release 0.1.0 issued sites as given.
+            caller=Caller(
+                device_id=identity.id,
+                device_key=derive_device_key(identity.id),
+                site=normalize_name(identity.site),  # Release 0.1.0 issued sites as given.
+            ),
             requests=TokenBucket(self._requests_per_second, _REQUEST_BURST),
         )
         return session

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from splittune.protocol.messages import RefusalCause
-from splittune.server.api.responses import build_refusal, get_body_size, read_body
+from splittune.server.api.responses import get_body_size, read_body
+from splittune.server.interface import build_refusal
 
 _MAX_UPLOADS_PER_DEVICE = 2  # A retry may overlap with an attempt whose connection was silently lost.
 _SLOW_UPLOAD_FRACTION = 0.1  # Of the timeout.

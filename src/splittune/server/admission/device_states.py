@@ -1,0 +1,35 @@
+"""The volatile admission state that this server keeps for each recently seen device."""
+
+from collections import OrderedDict
+from dataclasses import dataclass
+
+from splittune.server.interface import Caller
+
+_MAX_DEVICE_COUNT = 100_000
+
+
+@dataclass(kw_only=True, slots=True)
+class DeviceState:
+    """Losing it affects only scheduling and rate limits, never a step's outcome."""
+
+    device_key: int
+    site: str
+    granted_sequence: int = 0  # The last sequence that passed admission on this server.
+    is_redirected: bool = False  # Whether that grant named another server.
+    next_begin_time: float = 0.0  # The end of the last retry-after.
+    last_ack_time: float = 0.0
+    is_closed_loop: bool = False  # Whether its last step began right after the preceding ack.
+
+
+class DeviceStates:
+    def __init__(self) -> None:
+        self._states: OrderedDict[Caller, DeviceState] = OrderedDict()
+
+    def get_state(self, caller: Caller) -> DeviceState:
+        if state := self._states.get(caller):
+            self._states.move_to_end(caller)
+            return state
+        if len(self._states) >= _MAX_DEVICE_COUNT:
+            self._states.popitem(last=False)
+        state = self._states[caller] = DeviceState(device_key=caller.device_key, site=caller.site)
+        return state

@@ -1,0 +1,111 @@
+"""The stateless half of `begin` and `submit`: request checks, tickets and payload hashes."""
+
+import time
+
+from splittune.common.errors import InvalidInputError
+from splittune.common.signing import InvalidTicketError, Signer, Ticket
+from splittune.job.settings import JobSettings
+from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, hash_payload
+from splittune.protocol.messages import Ack, BeginRequest, Grant, RejectionCause, SubmitRequest
+from splittune.server.api.validation import PayloadValidator
+from splittune.server.interface import Caller, Permit, StepGateway, Upload, build_rejection
+
+_MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
+
+
+class StepRequests:
+    """Methods raise RequestError for a refusal or a rejection."""
+
+    def __init__(self, settings: JobSettings, signer: Signer, gateway: StepGateway) -> None:
+        self.validator = PayloadValidator(settings)
+        self._settings = settings
+        self._signer = signer
+        self._gateway = gateway
+
+    def check_job(self, job_id: str) -> None:
+        if job_id != self._settings.job_id:
+            raise build_rejection(
+                RejectionCause.WRONG_JOB,
+                f"job_id={job_id!r:.100} differs from the pool's job_id={self._settings.job_id!r}",
+            )
+
+    async def begin_step(self, caller: Caller, request: BeginRequest) -> Grant | Ack:
+        self._validate_begin(caller, request)
+        result = await self._gateway.begin_step(caller, request.sequence, request.chain_hash)
+        if isinstance(result, Ack):
+            return result
+        return self._build_grant(caller, request.sequence, request.chain_hash, result)
+
+    async def submit_step(self, caller: Caller, request: SubmitRequest) -> Ack:
+        ticket = self._verify_ticket(caller, request.ticket)
+        submission = self._gateway.submit_step(caller, self._build_upload(ticket, request))
+        del request  # Frees the payload of a concurrent duplicate before the wait.
+        return (await submission).ack
+
+    def _build_grant(self, caller: Caller, sequence: int, chain_hash: bytes, permit: Permit) -> Grant:
+        ticket = Ticket(
+            job_id=self._settings.job_id,
+            device_key=caller.device_key,
+            sequence=sequence,
+            chain_hash=chain_hash,
+            version=permit.version,
+            issued_at_seconds=time.time(),
+        )
+        return Grant(
+            seed=derive_seed(ticket.job_id, caller.device_key, sequence),
+            ticket=self._signer.sign_ticket(ticket),
+            version=permit.version,
+            upload_url=permit.upload_url,
+            server_list_hash=permit.server_list_hash,
+            ack_timeout_seconds=permit.ack_timeout_seconds,
+        )
+
+    def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:
+        payload_error = None
+        try:
+            self.validator.validate_step(request.payload)
+        except InvalidInputError as error:
+            payload_error = str(error)
+        return Upload(
+            sequence=ticket.sequence,
+            chain_hash=ticket.chain_hash,
+            ticket_version=ticket.version,
+            issued_at_seconds=ticket.issued_at_seconds,
+            payload=request.payload,
+            payload_hash=hash_payload(request.payload),
+            payload_error=payload_error,
+        )
+
+    def _validate_begin(self, caller: Caller, request: BeginRequest) -> None:
+        if request.device_id != caller.device_id:
+            raise build_rejection(
+                RejectionCause.UNAUTHORIZED,
+                f"device_id={request.device_id!r:.100} differs from the credential's {caller.device_id!r}",
+            )
+        self.check_job(request.job_id)
+        if request.base_digest != self._settings.base_digest:
+            raise build_rejection(
+                RejectionCause.WRONG_BASE,
+                f"base_digest={request.base_digest!r:.100}; expected {self._settings.base_digest!r}",
+            )
+        if not 1 <= request.sequence <= _MAX_SEQUENCE:
+            raise build_rejection(
+                RejectionCause.MALFORMED, f"sequence={request.sequence} must be between 1 and {_MAX_SEQUENCE}"
+            )
+        if len(request.chain_hash) != HASH_SIZE_BYTES:
+            raise build_rejection(
+                RejectionCause.MALFORMED,
+                f"chain_hash has {len(request.chain_hash)} bytes; expected {HASH_SIZE_BYTES}",
+            )
+
+    def _verify_ticket(self, caller: Caller, signed_ticket: bytes) -> Ticket:
+        try:
+            ticket = self._signer.verify_ticket(signed_ticket)
+        except InvalidTicketError as error:
+            raise build_rejection(RejectionCause.INVALID_TICKET, str(error)) from error
+        self.check_job(ticket.job_id)
+        if ticket.device_key != caller.device_key:
+            raise build_rejection(
+                RejectionCause.INVALID_TICKET, f"the ticket was not issued to device_id={caller.device_id!r}"
+            )
+        return ticket

@@ -1,0 +1,77 @@
+"""The boundary between HTTP and the pool for `begin` and `submit`. Every value is serializable.
+
+The HTTP side authenticates, decodes, validates, hashes, and signs and verifies tickets. Whatever needs
+the ledger or the load is behind `StepGateway`.
+"""
+
+import random
+from typing import Protocol
+
+import msgspec
+
+from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause, StepPayload
+
+_MAX_MESSAGE_LENGTH = 500
+
+
+class RequestError(Exception):
+    """Ends a request with a refusal or a rejection."""
+
+    def __init__(self, reply: Refusal | Rejection) -> None:
+        self.reply = reply
+
+
+def build_rejection(cause: RejectionCause, message: str) -> RequestError:
+    return RequestError(Rejection(cause=cause, message=message[:_MAX_MESSAGE_LENGTH]))
+
+
+def build_refusal(cause: RefusalCause, mean_retry_seconds: float) -> RequestError:
+    """Return a refusal whose retry-after is jittered, so that refused devices do not return together."""
+    retry_after_seconds = mean_retry_seconds * random.uniform(0.5, 1.5)
+    return RequestError(Refusal(cause=cause, retry_after_seconds=retry_after_seconds))
+
+
+class Caller(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
+    """An authenticated device."""
+
+    device_id: str
+    device_key: int
+    site: str
+
+
+class Upload(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
+    """A `submit` whose ticket is verified."""
+
+    sequence: int
+    chain_hash: bytes
+    ticket_version: int
+    issued_at_seconds: float  # Unix time of the grant.
+    payload: StepPayload
+    payload_hash: bytes
+    # Why the payload is invalid. It must then not be read, and only a committed step gets an ack.
+    payload_error: str | None = None
+    requests_next_grant: bool = False
+
+
+class Permit(msgspec.Struct, frozen=True, kw_only=True, tag="permit"):
+    """The admission of a step, from which the HTTP side builds a `Grant`."""
+
+    version: int
+    upload_url: str | None
+    server_list_hash: int
+    ack_timeout_seconds: float
+
+
+class Receipt(msgspec.Struct, frozen=True, kw_only=True, tag="receipt"):
+    ack: Ack
+    next_permit: Permit | None = None  # Admits the step with sequence `ack.sequence + 1`.
+
+
+class StepGateway(Protocol):
+    """Both methods check revocation, and raise RequestError for a refusal or a rejection."""
+
+    async def begin_step(self, caller: Caller, sequence: int, chain_hash: bytes) -> Permit | Ack:
+        """Admit the step, or return its ack if it is committed."""
+
+    async def submit_step(self, caller: Caller, upload: Upload) -> Receipt:
+        """Return once the step is committed."""
