@@ -60,6 +60,8 @@ class Permit(msgspec.Struct, frozen=True, kw_only=True, tag="permit"):
     upload_url: str | None
     server_list_hash: int
     ack_timeout_seconds: float
+    expected_ack_seconds: float = 0.0
+    lifetime_seconds: float = 0.0
 
 
 class Receipt(msgspec.Struct, frozen=True, kw_only=True, tag="receipt"):

@@ -2,10 +2,12 @@
 
 import time
 
+import msgspec
+
 from splittune.common.errors import InvalidInputError
 from splittune.common.signing import InvalidTicketError, Signer, Ticket
 from splittune.job.settings import JobSettings
-from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, hash_payload
+from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, BeginRequest, Grant, RejectionCause, SubmitRequest
 from splittune.server.api.validation import PayloadValidator
 from splittune.server.interface import Caller, Permit, StepGateway, Upload, build_rejection
@@ -40,7 +42,13 @@ class StepRequests:
         ticket = self._verify_ticket(caller, request.ticket)
         submission = self._gateway.submit_step(caller, self._build_upload(ticket, request))
         del request  # Frees the payload of a concurrent duplicate before the wait.
-        return (await submission).ack
+        receipt = await submission
+        ack = receipt.ack
+        if receipt.next_permit is None:
+            return ack
+        chain_hash = extend_chain_hash(ticket.chain_hash, ack.seed, ack.scalar)
+        grant = self._build_grant(caller, ack.sequence + 1, chain_hash, receipt.next_permit)
+        return msgspec.structs.replace(ack, next_grant=grant)
 
     def _build_grant(self, caller: Caller, sequence: int, chain_hash: bytes, permit: Permit) -> Grant:
         ticket = Ticket(
@@ -58,6 +66,8 @@ class StepRequests:
             upload_url=permit.upload_url,
             server_list_hash=permit.server_list_hash,
             ack_timeout_seconds=permit.ack_timeout_seconds,
+            expected_ack_seconds=permit.expected_ack_seconds,
+            lifetime_seconds=permit.lifetime_seconds,
         )
 
     def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:
@@ -74,6 +84,7 @@ class StepRequests:
             payload=request.payload,
             payload_hash=hash_payload(request.payload),
             payload_error=payload_error,
+            requests_next_grant=request.requests_next_grant,
         )
 
     def _validate_begin(self, caller: Caller, request: BeginRequest) -> None:
