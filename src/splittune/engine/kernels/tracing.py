@@ -12,9 +12,9 @@ from splittune.engine.kernels.rowwise import ACTIVATION_CODES
 from splittune.model.transformer import run_back
 
 _ADDEND_INDEX = 3  # Among the operands of MULTIPLY.
-# A stage ends between two residual branches, after this many weights. Stages cannot be interrupted, and
-# the end of a backward stage releases its weights' gradients.
-_FORWARD_STAGE_WEIGHT_COUNT = 16_000_000
+# A stage ends between two residual branches, after this many weights. Stages cannot be interrupted, and a
+# stage starts only when all weights that it reads have arrived.
+_FORWARD_STAGE_WEIGHT_COUNT = 3_000_000
 _BACKWARD_STAGE_WEIGHT_COUNT = 3_000_000
 
 
@@ -43,6 +43,7 @@ class Trace:
     def __init__(self, weights: PackedWeights, uses_midpoint_gradient: bool) -> None:
         self.architecture = weights.architecture
         self.gradient_operands: dict[str, GradientOperands] = {}
+        self.first_stage_indexes: dict[str, int] = {}  # That read each matrix, in the order of first use.
         self.is_clip_propagated: list[bool] = []  # By clip index: whether it scales the gradient at the cut.
         self._weights = weights
         self._has_backward = True
@@ -85,6 +86,7 @@ class Trace:
 
     def apply_linear(self, name: str, inputs: Operand) -> Operand:
         weights, weight_name, bias_name = self._weights, f"{name}.weight", f"{name}.bias"
+        self.first_stage_indexes.setdefault(weight_name, len(self._stages) - 1)
         packed_inputs = self._emit_packing(inputs) if self._has_backward else ABSENT
         matrix = weights.get_matrix(weight_name, is_transposed=True)
         outputs = self._emit_product(
