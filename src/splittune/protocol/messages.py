@@ -81,8 +81,8 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     upload_url: str | None  # None selects the server that answered.
     server_list_hash: int = 0  # Opaque; changes with `JobDescription.server_urls`.
     ack_timeout_seconds: float = 0.0  # The shortest timeout of `submit` that suits the pool's rounds.
-    # Nearly every `submit` is now answered within this time. 0 means unknown.
-    expected_ack_seconds: float = 0.0
+    # With `Prefer: processing`, `begin` and `submit` send `102 Processing` at this interval. 0 means never.
+    heartbeat_seconds: float = 0.0
     # An upload that starts within this time of the grant is not expected to be stale. 0 means unknown.
     lifetime_seconds: float = 0.0
     encodings: tuple[str, ...] = (Encoding.FLOAT16,)  # What `submit` accepts. Clients skip unknown names.

@@ -60,7 +60,6 @@ class Permit(msgspec.Struct, frozen=True, kw_only=True, tag="permit"):
     upload_url: str | None
     server_list_hash: int
     ack_timeout_seconds: float
-    expected_ack_seconds: float = 0.0
     lifetime_seconds: float = 0.0
 
 

@@ -23,6 +23,7 @@ from splittune.protocol.messages import (
     RejectionCause,
     SubmitRequest,
 )
+from splittune.server.api.progress import Heartbeats
 from splittune.server.api.responses import REQUEST_ERRORS, convert_error, encode_response
 from splittune.server.api.sessions import DeviceSession, SessionTable
 from splittune.server.api.steps import StepRequests
@@ -123,14 +124,17 @@ class DeviceApi:
         return web.FileResponse(self._services.job.bundle_directory / name)
 
     async def _begin_step(self, request: web.Request, session: DeviceSession) -> web.Response:
-        message = await self._read_message(request, session, BeginRequest, _MAX_SMALL_BODY_BYTES)
-        return encode_response(await self._steps.begin_step(session.caller, message))
+        with Heartbeats(request, self._steps.heartbeat_seconds):
+            message = await self._read_message(request, session, BeginRequest, _MAX_SMALL_BODY_BYTES)
+            return encode_response(await self._steps.begin_step(session.caller, message))
 
     async def _submit_step(self, request: web.Request, session: DeviceSession) -> web.Response:
         # No variable keeps the message, so the payload of a concurrent duplicate is freed before the wait.
-        ack = await self._steps.submit_step(
-            session.caller, await self._read_message(request, session, SubmitRequest, self._max_upload_bytes)
-        )
+        with Heartbeats(request, self._steps.heartbeat_seconds):
+            ack = await self._steps.submit_step(
+                session.caller,
+                await self._read_message(request, session, SubmitRequest, self._max_upload_bytes),
+            )
         return encode_response(ack)
 
     async def _read_history(self, request: web.Request, session: DeviceSession) -> web.Response:

@@ -13,6 +13,7 @@ from splittune.server.api.validation import PayloadValidator
 from splittune.server.interface import Caller, Permit, StepGateway, Upload, build_rejection
 
 _MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
+_MIN_HEARTBEAT_SECONDS = 0.4
 
 
 class StepRequests:
@@ -20,6 +21,7 @@ class StepRequests:
 
     def __init__(self, settings: JobSettings, signer: Signer, gateway: StepGateway) -> None:
         self.validator = PayloadValidator(settings)
+        self.heartbeat_seconds = max(_MIN_HEARTBEAT_SECONDS, settings.pool.target_round_seconds / 2)
         self._settings = settings
         self._signer = signer
         self._gateway = gateway
@@ -66,7 +68,7 @@ class StepRequests:
             upload_url=permit.upload_url,
             server_list_hash=permit.server_list_hash,
             ack_timeout_seconds=permit.ack_timeout_seconds,
-            expected_ack_seconds=permit.expected_ack_seconds,
+            heartbeat_seconds=self.heartbeat_seconds,
             lifetime_seconds=permit.lifetime_seconds,
         )
 
