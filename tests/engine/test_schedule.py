@@ -1,11 +1,15 @@
+import math
+
 import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.engine.interface import RoundProgress
-from splittune.engine.schedule import compute_learning_rate_factor
-from splittune.job.training_settings import TrainingSettings
+from splittune.engine.schedule import compute_average_weight, compute_learning_rate_factor
+from splittune.job.training_settings import Schedule, TrainingSettings
 
-SETTINGS = TrainingSettings(
+LINEAR_SETTINGS = TrainingSettings(
+    schedule=Schedule.LINEAR,
+    token_budget=1,
     reference_round_tokens=400,
     linear_round_tokens=100,
     warmup_fraction=0.1,
@@ -26,7 +30,7 @@ SETTINGS = TrainingSettings(
         (400, 0.1, 16 * 10**6, 0.5),
     ],
 )
-def test_factor_follows_progress_round_size_and_budget(
+def test_linear_factor_follows_progress_round_size_and_budget(
     round_token_count, trained_fraction, token_budget, expected
 ):
     progress = RoundProgress(
@@ -37,7 +41,62 @@ def test_factor_follows_progress_round_size_and_budget(
         device_diversity=0.5,
     )
 
-    assert compute_learning_rate_factor(progress, SETTINGS) == pytest.approx(0.5 * expected, rel=1e-4)
+    assert compute_learning_rate_factor(progress, LINEAR_SETTINGS) == pytest.approx(0.5 * expected, rel=1e-4)
+    assert compute_average_weight(progress, LINEAR_SETTINGS) == 1
+
+
+def build_progress(round_token_count, token_count, token_budget=1):
+    return RoundProgress(
+        round_token_count=round_token_count,
+        trained_token_count=token_count - round_token_count,
+        token_budget=token_budget,
+        update_count=1,
+        device_diversity=0.5,
+    )
+
+
+@pytest.mark.parametrize("token_budget", [10, 10**12])
+@pytest.mark.parametrize(
+    ("round_token_count", "token_count", "expected"),
+    [
+        (400, 400, 0.25),
+        (400, 10**6, 1),
+        (200_000, 10**6, 1),
+        (100, 10**6, 0.5),
+        (25, 10**6, 0.125),
+        (400, 16 * 10**6, 0.5),
+        (400, 10**10, 0.1),
+        (400, 10**13, 0.1),
+    ],
+)
+def test_open_ended_factor_reads_no_budget(round_token_count, token_count, token_budget, expected):
+    settings = TrainingSettings(reference_round_tokens=400, linear_round_tokens=100, horizon_tokens=10**10)
+    progress = build_progress(round_token_count, token_count, token_budget)
+
+    assert compute_learning_rate_factor(progress, settings) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("round_token_count", [10, 1000])
+def test_average_does_not_depend_on_the_round_size(round_token_count):
+    settings = TrainingSettings(average_power=2)
+    first_half_weight = math.prod(
+        1 - compute_average_weight(build_progress(round_token_count, token_count), settings)
+        for token_count in range(5000 + round_token_count, 10_001, round_token_count)
+    )
+
+    assert first_half_weight == pytest.approx(1 / 8)
+    assert compute_average_weight(build_progress(round_token_count, round_token_count), settings) == 1
+
+
+def test_average_window_stops_growing_at_the_horizon():
+    settings = TrainingSettings(average_power=0, horizon_tokens=1000)
+
+    assert compute_average_weight(build_progress(10, 10**9), settings) == pytest.approx(0.01)
+
+
+def test_linear_schedule_requires_a_budget():
+    with pytest.raises(InvalidInputError, match=r"requires training.token_budget"):
+        TrainingSettings(schedule=Schedule.LINEAR)
 
 
 @pytest.mark.parametrize(

@@ -40,7 +40,7 @@ def test_cached_and_uncached_fronts_equal_their_replay(
 def test_rounds_are_limited_when_the_budget_is_small(tmp_path: Path) -> None:
     training = train_service(copy_tiny_job(tmp_path, training={"token_budget": 1500, "min_round_count": 15}))
 
-    assert training.round_count >= 10
+    assert training.totals.update_count >= 10
     assert training.size_limited_round_count >= 9
 
 

@@ -1,10 +1,14 @@
 """job.toml as operators edit it, and bundle.json."""
 
+import tomllib
+
 import pytest
+import tomli_w
 
 from splittune.common.errors import InvalidInputError
 from splittune.job.bundle import load_manifest
 from splittune.job.settings import JobDirectory
+from splittune.job.training_settings import Schedule, TrainingSettings
 from tests.support.jobs import copy_tiny_job
 
 
@@ -40,7 +44,7 @@ def test_byte_order_mark_and_crlf_give_the_same_settings(job):
         ("token_budget = 5000", "token_budget = 0", "training.token_budget=0"),
         ("token_budget = 5000", "token_buget = 5000", "unknown field `token_buget`"),
         ("[pool]", "[pools]", "unknown field `pools`"),
-        ("format_version = 1", "format_version = 2", "format_version=2 must be 1"),
+        ("format_version = 2", "format_version = 3", "format_version=3 must be 1 or 2"),
         ("cut_layer = 2", "cut_layer = 12", "cut_layer=12 must be at least 1 and less than layer_count=4"),
         ("cut_layer = 2", "cut_layer = 1", "do not describe the device bundle"),
         ("cut_layer = 2", "", "missing required field `cut_layer`"),
@@ -69,3 +73,15 @@ def test_invalid_manifest_names_the_file_and_the_cause(tmp_path, content, messag
 
     with pytest.raises(InvalidInputError, match=f"bundle.json.*{message}"):
         load_manifest(tmp_path)
+
+
+def test_format_1_keeps_the_linear_schedule_and_its_defaults(job):
+    table = tomllib.loads(job.settings_path.read_text()) | {
+        "format_version": 1,
+        "training": {"momentum": 0.5},
+    }
+    job.settings_path.write_text(tomli_w.dumps(table))
+
+    assert job.load_settings().training == TrainingSettings(
+        schedule=Schedule.LINEAR, token_budget=60_000_000, reference_round_tokens=8192, momentum=0.5
+    )

@@ -5,6 +5,7 @@ import argparse
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.cli._values import parse_count
 from splittune.common.errors import InvalidInputError
+from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.control import SetTokenBudget
 
 
@@ -20,6 +21,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     with open_client(arguments) as client:
         current = client.get_version()
         _, current_budget = current.budget_changes[-1]
+        if current_budget == UNLIMITED_TOKEN_BUDGET:
+            raise InvalidInputError("the job has no token budget to raise; it trains until `splittune pause`")
         if token_budget < current_budget:
             raise InvalidInputError(
                 f"token_budget={token_budget} is a total and must be at least the current {current_budget}"

@@ -42,7 +42,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="SIZE",
         help="refuse a cut that needs more memory on a device, such as 2GB or 512MiB",
     )
-    parser.add_argument("--token-budget", type=parse_count, help="the job ends after this many tokens")
+    parser.add_argument(
+        "--token-budget", type=parse_count, help="the job ends after this many tokens (default: no limit)"
+    )
     parser.add_argument(
         "--settings", type=Path, metavar="FILE", help="TOML file with [training], [device] or [pool] values"
     )
@@ -147,6 +149,8 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
     from splittune.model.preparation.device_cost import count_parameters, estimate_device_cost
 
     settings = job.load_settings()
+    token_budget = settings.training.token_budget or None
+    budget_text = f"{token_budget:,} tokens" if token_budget else "none; the job trains while steps arrive"
     architecture = settings.architecture
     cost = estimate_device_cost(architecture, settings.cut_layer, settings.device)
     back_parameter_count = count_parameters(architecture.get_back_shapes(settings.cut_layer))
@@ -156,7 +160,7 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
             "job_id": settings.job_id,
             "cut_layer": settings.cut_layer,
             "vocabulary_size": architecture.vocabulary_size,
-            "token_budget": settings.training.token_budget,
+            "token_budget": token_budget,
             "back_parameter_count": back_parameter_count,
             "bundle_bytes": bundle_bytes,
             "device": msgspec.to_builtins(cost),
@@ -165,7 +169,7 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
         return
     print(
         f"Prepared job {settings.job_id} in {job.path}\n"
-        f"  Budget          {settings.training.token_budget:,} tokens\n"
+        f"  Budget          {budget_text}\n"
         f"  Vocabulary      {architecture.vocabulary_size:,} tokens\n"
         f"  Back            {architecture.layer_count - settings.cut_layer} of {architecture.layer_count} "
         f"blocks and the head, {back_parameter_count / 1e6:,.1f}M parameters\n"

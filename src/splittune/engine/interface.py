@@ -20,7 +20,7 @@ class RoundProgress(msgspec.Struct, frozen=True, kw_only=True):
     trained_token_count: int  # Tokens committed before this round.
     token_budget: int
     update_count: int  # Earlier rounds that contained at least one step.
-    device_diversity: float = 1.0  # See `diversity.compute_device_diversity`.
+    device_diversity: float = 1.0  # See `progress.compute_device_diversity`.
 
 
 class StepScore(msgspec.Struct, frozen=True):

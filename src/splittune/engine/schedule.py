@@ -1,4 +1,4 @@
-"""The learning-rate schedule: a function of the job's progress and of the round's size."""
+"""The learning rate and the weight average, as functions of the tokens so far and of the round's size."""
 
 import math
 from collections.abc import Sequence
@@ -6,35 +6,55 @@ from collections.abc import Sequence
 import msgspec
 
 from splittune.engine.interface import RoundProgress
-from splittune.job.training_settings import TrainingSettings
+from splittune.job.training_settings import Schedule, TrainingSettings
 from splittune.protocol.optimizer_resets import OptimizerReset
 
-
-def compute_decay_factor(trained_fraction: float, settings: TrainingSettings) -> float:
-    """Return the linear warm-up and linear decay factor after trained_fraction of the token budget."""
-    if trained_fraction < settings.warmup_fraction:
-        return trained_fraction / settings.warmup_fraction
-    return max((1 - trained_fraction) / (1 - settings.warmup_fraction), settings.final_learning_rate_fraction)
+_WARMUP_ROUND_COUNT = 4
 
 
 def compute_round_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:
     """Return the fraction of a whole optimizer step, in rate and in momentum decay, that a round takes."""
-    return min(progress.round_token_count / settings.linear_round_tokens, 1) * progress.device_diversity
+    fraction = min(progress.round_token_count / settings.linear_round_tokens, 1)
+    return fraction * progress.device_diversity if settings.schedule is Schedule.LINEAR else fraction
 
 
 def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSettings) -> float:
-    """Return the multiplier of the configured learning rates for one round."""
-    trained_fraction = (progress.trained_token_count + progress.round_token_count / 2) / progress.token_budget
-    # The useful round size grows with the square root of the budget. Muon's update has the same size for
-    # any gradient, so a smaller round, whose gradient is noisier, needs a lower rate (journal/0027).
-    reference_tokens = settings.reference_round_tokens * math.sqrt(progress.token_budget / 1_000_000)
+    """Return the multiplier of the configured learning rates for one round.
+
+    Muon's update has the same size for any gradient, so a smaller round, whose gradient is noisier, needs
+    a lower rate. The useful round size grows with the square root of the token count (journal/0165).
+    """
     whole_round_tokens = max(progress.round_token_count, settings.linear_round_tokens)
+    if settings.schedule is Schedule.LINEAR:
+        token_count, ramp = progress.token_budget, _compute_linear_ramp(progress, settings)
+    else:
+        token_count = _count_effective_tokens(progress, settings)
+        ramp = min(token_count / (_WARMUP_ROUND_COUNT * whole_round_tokens), 1)
+    reference_tokens = settings.reference_round_tokens * math.sqrt(token_count / 1_000_000)
     size_factor = math.sqrt(min(whole_round_tokens / reference_tokens, 1))
-    return (
-        compute_decay_factor(trained_fraction, settings)
-        * size_factor
-        * compute_round_fraction(progress, settings)
-    )
+    return ramp * size_factor * compute_round_fraction(progress, settings)
+
+
+def compute_average_weight(progress: RoundProgress, settings: TrainingSettings) -> float:
+    """Return the fraction in (0, 1] by which the average moves toward the weights that the round produces.
+
+    It depends on tokens alone, so the average does not depend on how they are divided into rounds.
+    """
+    if settings.schedule is Schedule.LINEAR:
+        return 1.0
+    earlier_fraction = max(1 - progress.round_token_count / _count_effective_tokens(progress, settings), 0)
+    return 1 - math.pow(earlier_fraction, settings.average_power + 1)
+
+
+def _count_effective_tokens(progress: RoundProgress, settings: TrainingSettings) -> int:
+    return max(min(progress.trained_token_count + progress.round_token_count, settings.horizon_tokens), 1)
+
+
+def _compute_linear_ramp(progress: RoundProgress, settings: TrainingSettings) -> float:
+    trained_fraction = (progress.trained_token_count + progress.round_token_count / 2) / progress.token_budget
+    if trained_fraction < settings.warmup_fraction:
+        return trained_fraction / settings.warmup_fraction
+    return max((1 - trained_fraction) / (1 - settings.warmup_fraction), settings.final_learning_rate_fraction)
 
 
 def compute_tile_progress(

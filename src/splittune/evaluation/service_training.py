@@ -9,10 +9,9 @@ from splittune.common.buffers import Buffer
 from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
-from splittune.engine.diversity import compute_device_diversity
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
-from splittune.engine.interface import RoundProgress
+from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.model.job_weights import load_base_weights, load_front_weights
 from splittune.model.transformer import Weights
@@ -55,10 +54,12 @@ class ServiceTraining:
         self._optimizer_states: dict[int, Buffer] = {}
         self.acked_steps: list[list[tuple[int, float]]] = [[] for _ in device_texts]  # (seed, scalar)
         self._last_step_numbers: dict[int, int] = {}
-        self._step_count = 0
-        self.token_count = 0
-        self.round_count = 0
+        self.totals = RunningTotals()
         self.size_limited_round_count = 0
+
+    @property
+    def token_count(self) -> int:
+        return self.totals.token_count
 
     @property
     def weights(self) -> Weights:
@@ -95,8 +96,8 @@ class ServiceTraining:
     def _propose_steps(self) -> dict[int, PackedStep]:
         training = self._settings.training
         remaining_token_count = min(
-            max(1, training.token_budget // training.min_round_count),
-            training.token_budget - self.token_count,
+            max(1, training.get_token_budget() // training.min_round_count),
+            training.get_token_budget() - self.token_count,
         )
         active_indexes = [index for index, packer in enumerate(self._packers) if packer.has_notes]
         steps: dict[int, PackedStep] = {}
@@ -118,16 +119,10 @@ class ServiceTraining:
                 self._get_front(index), steps[index], self._derive_next_seed(index)
             )
 
-        progress = RoundProgress(
-            round_token_count=sum(step.token_count for step in steps.values()),
-            trained_token_count=self.token_count,
-            token_budget=self._settings.training.token_budget,
-            update_count=self.round_count,
-            device_diversity=compute_device_diversity(
-                [self._last_step_numbers.get(index, 0) for index in steps],
-                self._step_count,
-                len(self._last_step_numbers),
-            ),
+        token_count = sum(step.token_count for step in steps.values())
+        previous_step_numbers = [self._last_step_numbers.get(index, 0) for index in steps]
+        progress = build_round_progress(
+            self.totals, self._settings.training.get_token_budget(), token_count, previous_step_numbers
         )
         payloads = self._engine.workers.run_tasks(compute_payload, steps)
         scores = self._engine.train_round(payloads, self._optimizer_states, progress)
@@ -135,7 +130,7 @@ class ServiceTraining:
             sign = self._sign_rng.choice((-1, 1)) if self._sign_rng else 1
             self.acked_steps[index].append((self._derive_next_seed(index), sign * score.scalar))
             self._packers[index].record_passes(step.segment_keys)
-            self._step_count += 1
-            self._last_step_numbers[index] = self._step_count
-        self.token_count += progress.round_token_count
-        self.round_count += 1
+        self._last_step_numbers |= {
+            index: number for number, index in enumerate(steps, self.totals.step_count + 1)
+        }
+        self.totals.add_round(token_count, previous_step_numbers)

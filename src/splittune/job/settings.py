@@ -16,7 +16,13 @@ from splittune.job.device_settings import DeviceSettings
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
 
-JOB_FORMAT_VERSION = 1
+JOB_FORMAT_VERSION = 2
+# The defaults of format 1 that differ from today's. They keep the learning rate of a running job continuous.
+_FORMAT_1_TRAINING_DEFAULTS = {
+    "schedule": "linear",
+    "token_budget": 60_000_000,
+    "reference_round_tokens": 8192,
+}
 
 
 class TunableSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -140,8 +146,12 @@ class JobDirectory:
             )
         table = read_toml(self.settings_path)
         try:
-            if (format_version := table.get("format_version")) != JOB_FORMAT_VERSION:
-                raise InvalidInputError(f"format_version={format_version!r} must be {JOB_FORMAT_VERSION}")
+            if (format_version := table.get("format_version")) not in (1, JOB_FORMAT_VERSION):
+                raise InvalidInputError(
+                    f"format_version={format_version!r} must be 1 or {JOB_FORMAT_VERSION}"
+                )
+            if format_version == 1 and isinstance(training := table.setdefault("training", {}), dict):
+                table["training"] = _FORMAT_1_TRAINING_DEFAULTS | training
             settings = msgspec.convert(table, JobSettings)
             _check_manifest(settings, load_manifest(self.bundle_directory))
         except (msgspec.ValidationError, InvalidInputError) as error:

@@ -4,8 +4,16 @@ import math
 from enum import StrEnum
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from splittune.common.errors import InvalidInputError
+
+UNLIMITED_TOKEN_BUDGET = 2**53 - 1  # The replicated budget of a job that has none.
+
+
+class Schedule(StrEnum):
+    OPEN_ENDED = "open_ended"  # Reads no budget; checkpoints hold an average of the weights.
+    LINEAR = "linear"  # That of job format 1: decays over token_budget; checkpoints hold the live weights.
 
 
 class MatrixOptimizer(StrEnum):
@@ -21,22 +29,29 @@ class TensorEncoding(StrEnum):
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    # The job ends after this many tokens; the learning rate decays over them.
-    token_budget: int = 60_000_000
-    # A round admits about token_budget / min_round_count tokens at most.
+    # The job ends after this many tokens. Default: it trains for as long as steps arrive.
+    token_budget: int | UnsetType = UNSET
+    # With a budget, a round admits about token_budget / min_round_count tokens at most.
     min_round_count: int = 256
+
+    schedule: Schedule = Schedule.OPEN_ENDED
+    # A token's weight in the average grows with this power of its position in the job.
+    average_power: float = 4.0
+    # After this many tokens, the rate and the average's window stay constant, so the job keeps adapting.
+    horizon_tokens: int = 10_000_000_000
 
     # Peak learning rates. For block matrices and the head, each is about the root mean square of an update.
     learning_rate: float = 6e-4
     head_learning_rate: float = 3e-4
     vector_learning_rate: float = 2e-3
-    # The smallest round that gets the peak rates at a budget of 1M tokens; see `engine.schedule`.
-    reference_round_tokens: int = 8192
+    # The smallest round that gets the peak rates after 1M tokens; see `engine.schedule`.
+    reference_round_tokens: int = 36_000
     # A smaller round acts as a fraction of one of this size, to bound a token's influence (journal/0027).
     linear_round_tokens: int = 512
     # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
     # saturates, which makes the loss jagged and the scalars noisy (journal/0012).
     key_learning_rate_fraction: float = 0.05
+    # Only `Schedule.LINEAR` uses these two.
     warmup_fraction: float = 0.05
     final_learning_rate_fraction: float = 0.02
 
@@ -57,8 +72,12 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     state_encoding: TensorEncoding = TensorEncoding.INT8
 
     def __post_init__(self) -> None:
+        if self.token_budget is UNSET and self.schedule is Schedule.LINEAR:
+            raise InvalidInputError(f"training.schedule={self.schedule} requires training.token_budget")
+        if self.get_token_budget() < 1:
+            raise InvalidInputError(f"training.token_budget={self.token_budget} must be at least 1")
         for name in (
-            "token_budget",
+            "horizon_tokens",
             "min_round_count",
             "reference_round_tokens",
             "linear_round_tokens",
@@ -72,6 +91,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             "head_learning_rate",
             "vector_learning_rate",
             "key_learning_rate_fraction",
+            "average_power",
         ):
             if not 0 <= getattr(self, name) < math.inf:
                 raise InvalidInputError(
@@ -83,3 +103,6 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         for name in ("gradient_encoding", "state_encoding"):
             if getattr(self, name) is TensorEncoding.INT4:
                 raise InvalidInputError(f"training.{name}=int4 must be int8, bfloat16 or float32")
+
+    def get_token_budget(self) -> int:
+        return UNLIMITED_TOKEN_BUDGET if self.token_budget is UNSET else self.token_budget

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.engine.diversity import compute_device_diversity
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress
+from splittune.engine.progress import build_round_progress
 from splittune.engine.schedule import compute_tile_progress
 from splittune.protocol.control import Command
 from splittune.protocol.messages import Rejection, RejectionCause
@@ -133,14 +133,8 @@ class RoundAttempt:
         computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
         ledger = self._context.replica.ledger
         previous_records = ledger.get_sessions(plan.admitted["device_key"])["record"]
-        progress = RoundProgress(
-            round_token_count=plan.token_count,
-            trained_token_count=ledger.token_count,
-            token_budget=ledger.control.token_budget,
-            update_count=ledger.update_count,
-            device_diversity=compute_device_diversity(
-                previous_records["step_number"].tolist(), ledger.step_count, ledger.device_count
-            ),
+        progress = build_round_progress(
+            ledger, ledger.control.token_budget, plan.token_count, previous_records["step_number"].tolist()
         )
         resets = ledger.list_resets_with(self.reset_tiles)
         reductions = [

@@ -149,7 +149,7 @@ async def open_services(
 def _build_member_settings(config: ServerConfig, settings: JobSettings) -> MemberSettings:
     return MemberSettings(
         job_id=settings.job_id,
-        token_budget=settings.training.token_budget,
+        token_budget=settings.training.get_token_budget(),
         min_round_count=settings.training.min_round_count,
         max_staleness_versions=settings.pool.get_max_staleness_versions(),
         min_round_seconds=settings.pool.get_min_round_seconds(),

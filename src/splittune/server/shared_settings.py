@@ -46,8 +46,9 @@ def _select_shared_values(settings: JobSettings) -> dict[str, Any]:
         **{
             f"{section_name}.{name}": value
             for section_name, section in sections.items()
-            for name, value in msgspec.structs.asdict(section).items()
+            for name, value in msgspec.to_builtins(section).items()
         },
+        "training.token_budget": settings.training.get_token_budget(),
         "pool.max_staleness_versions": settings.pool.get_max_staleness_versions(),
         "pool.snapshot_interval_versions": settings.pool.snapshot_interval_versions,
         "pool.precision": settings.pool.precision,

@@ -16,9 +16,9 @@ import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
 from splittune.common.machine import count_usable_cores
-from splittune.engine.diversity import compute_device_diversity
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
+from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.engine.schedule import compute_tile_progress
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
@@ -147,25 +147,21 @@ class RoundChecker:
             self.findings["P1"].add_evidence("recomputed gradients", checked_count)
 
     def _iterate_rounds(self) -> Iterator[_Round]:
-        all_steps = self.pool.steps
-        budgets = [(0, self.job.load_settings().training.token_budget), *self.pool.summary.budget_changes]
-        trained_token_count = step_count = device_count = 0
-        for update_count, steps in enumerate(_split_steps(all_steps, "scored_version")):
+        budgets = [
+            (0, self.job.load_settings().training.get_token_budget()),
+            *self.pool.summary.budget_changes,
+        ]
+        totals = RunningTotals()
+        for steps in _split_steps(self.pool.steps, "scored_version"):
             version = int(steps["scored_version"][0])
-            progress = RoundProgress(
-                round_token_count=int(steps["token_count"].sum(dtype=np.int64)),
-                trained_token_count=trained_token_count,
-                token_budget=[budget for first_version, budget in budgets if first_version <= version][-1],
-                update_count=update_count,
-                device_diversity=compute_device_diversity(
-                    steps["previous_step_number"].tolist(), step_count, device_count
-                ),
-            )
+            budget = [budget for first_version, budget in budgets if first_version <= version][-1]
+            token_count = int(steps["token_count"].sum(dtype=np.int64))
+            previous_step_numbers = steps["previous_step_number"].tolist()
             batches = [list(map(self._load_payload, batch)) for batch in _split_steps(steps, "member_rank")]
-            yield _Round(steps, batches, progress)
-            trained_token_count += progress.round_token_count
-            step_count += len(steps)
-            device_count += int(np.count_nonzero(steps["previous_step_number"] == 0))
+            yield _Round(
+                steps, batches, build_round_progress(totals, budget, token_count, previous_step_numbers)
+            )
+            totals.add_round(token_count, previous_step_numbers)
 
     def _load_payload(self, step: np.void) -> StepPayload:
         payload_hash = step["payload_hash"].tobytes()

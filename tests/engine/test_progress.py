@@ -1,6 +1,6 @@
 import pytest
 
-from splittune.engine.diversity import compute_device_diversity
+from splittune.engine.progress import compute_device_diversity
 
 
 @pytest.mark.parametrize(
