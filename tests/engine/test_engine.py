@@ -121,12 +121,13 @@ def test_training_lowers_loss_and_imported_tiles_reproduce_the_engine():
         assert compute_round(replica, payloads)[0] == compute_round(engine, payloads)[0]
 
 
-def test_agreement_samples_correlate_with_scalars():
+def test_linearized_scalars_correlate_with_scalars():
     with open_engine(precision="float32") as engine:
-        for seed in range(8):
-            compute_round(engine, generate_payloads(ARCHITECTURES["neox"], 4, seed))
-        assert np.corrcoef(np.array(engine.take_agreement_samples()).T)[0, 1] > 0.95
-        assert engine.take_agreement_samples() == []
+        scores, _ = compute_round(engine, generate_payloads(ARCHITECTURES["neox"], 32, 0))
+        assert (
+            np.corrcoef([(score.scalar, score.linearized_scalar) for score in scores], rowvar=False)[0, 1]
+            > 0.95
+        )
 
 
 def test_wrong_sizes_are_rejected():

@@ -59,6 +59,7 @@ class FrontRuntime:
             labels=step.labels.astype("<i4").tobytes(),
             plus=plus.tobytes(),
             minus=minus.tobytes(),
+            unseen_token_count=step.unseen_token_count,
         )
 
     def compute_activations(self, front: Front, input_ids: list[int]) -> npt.NDArray[np.float16]:

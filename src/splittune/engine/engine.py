@@ -5,7 +5,6 @@ other than thread_count. A call that writes weights must not overlap with any ot
 `EngineTrainer` enforces that.
 """
 
-import collections
 import threading
 from collections.abc import Callable, Mapping, MutableMapping, Sequence
 
@@ -19,17 +18,17 @@ from splittune.engine.codecs import view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
-from splittune.engine.kernels.interpreter import MINUS_LOSS, PLUS_LOSS, PROJECTION
+from splittune.engine.kernels.interpreter import IS_CORRECT, MINUS_LOSS, PLUS_LOSS, PROJECTION
 from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, view_array
 from splittune.engine.kernels.packed_weights import PackedWeights, WeightBlock
 from splittune.engine.optimizer import TileKind, compute_update
+from splittune.engine.outliers import compute_outlier_loss
 from splittune.engine.scheduler import RoundScheduler
 from splittune.engine.tiles import Tile, TiledTensors, build_tiles
 from splittune.engine.workers import WorkerPool
 from splittune.model.transformer import Weights
 from splittune.protocol.messages import StepPayload
 
-_MAX_AGREEMENT_SAMPLE_COUNT = 1024
 _MAX_SCALAR = float(np.finfo(np.float32).max)
 
 
@@ -48,7 +47,6 @@ class Engine:
         self._packed_weights = PackedWeights(
             settings.architecture, settings.cut_layer, settings.gemm_dtype.itemsize
         )
-        self._agreement_samples = collections.deque[tuple[float, float]](maxlen=_MAX_AGREEMENT_SAMPLE_COUNT)
         self.workers = WorkerPool(settings.thread_count)
         self._scheduler = RoundScheduler(settings, self._packed_weights, self.tiles)
         hash_stops = np.cumsum([tile.shape[1] for tile in self.tiles])
@@ -99,13 +97,10 @@ class Engine:
             raise InvalidInputError("payloads must contain at least one step")
         cancellation = cancellation or threading.Event()
         try:
-            losses, scalars, linearized_scalars = self._score_steps(payloads, emit_gradient, cancellation)
+            return self._score_steps(payloads, emit_gradient, cancellation)
         except FloatingPointError as error:
             step_indexes = self._bisect_steps(payloads, range(len(payloads)), cancellation)
             raise NonFiniteStepsError(step_indexes) from error
-        if not self.settings.uses_midpoint_gradient:
-            self._agreement_samples.extend(zip(scalars, linearized_scalars, strict=True))
-        return list(map(StepScore, scalars, losses))
 
     def reduce_tile(
         self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress
@@ -147,10 +142,6 @@ class Engine:
         """Return a hash of the weights, from the hashes that each write computes for its tiles' columns."""
         return xxhash.xxh3_128_digest(self._column_hashes.data)
 
-    def take_agreement_samples(self) -> list[tuple[float, float]]:
-        """Remove and return recent (scalar, dot(gradient at the cut, plus - minus) / (2 * epsilon))."""
-        return [self._agreement_samples.popleft() for _ in range(len(self._agreement_samples))]
-
     def _locate_tile(self, tile: Tile, column_hashes: npt.NDArray[np.uint32]) -> WeightBlock:
         if tile.kind is TileKind.VECTOR:
             addresses = self._packed_weights.locate_vectors(tile.columns)
@@ -181,12 +172,13 @@ class Engine:
         payloads: Sequence[StepPayload],
         emit_gradient: Callable[[int, Buffer], None],
         cancellation: threading.Event,
-    ) -> list[list[float]]:
-        """Return the steps' float32 losses, scalars and linearized scalars, or raise FloatingPointError."""
+    ) -> list[StepScore]:
+        """Raises FloatingPointError."""
         tokens = self._scheduler.run_round(payloads, emit_gradient, cancellation)
         token_counts = np.array([payload.token_count for payload in payloads])
+        starts = token_counts.cumsum() - token_counts
         with np.errstate(all="ignore"):
-            means = np.add.reduceat(tokens.results, token_counts.cumsum() - token_counts).T / token_counts
+            means = np.add.reduceat(tokens.results, starts).T / token_counts
             # The unclipped derivative of a degenerate upload can exceed the range of float32.
             linearized_scalars = np.nan_to_num(means[PROJECTION] / (2 * self.settings.epsilon))
             linearized_scalars = linearized_scalars.clip(-_MAX_SCALAR, _MAX_SCALAR)
@@ -196,7 +188,20 @@ class Engine:
             results = np.array([means[PLUS_LOSS], scalars, linearized_scalars], np.float32)
         if not np.isfinite(results).all():
             raise FloatingPointError("a loss or scalar is not finite")
-        return [row.tolist() for row in results]
+        unseen_stops = starts + [payload.unseen_token_count for payload in payloads]
+        is_unseen = np.arange(len(tokens.results)) < unseen_stops.repeat(token_counts)
+        unseen_sums = np.add.reduceat(tokens.results[:, [PLUS_LOSS, IS_CORRECT]] * is_unseen[:, None], starts)
+        return list(
+            map(
+                StepScore,
+                results[1].tolist(),
+                results[0].tolist(),
+                unseen_sums[:, 0].tolist(),
+                unseen_sums[:, 1].astype(int).tolist(),
+                (results[0] > compute_outlier_loss(self.settings.architecture.vocabulary_size)).tolist(),
+                [None] * len(payloads) if self.settings.uses_midpoint_gradient else results[2].tolist(),
+            )
+        )
 
     def _is_finite(self, payloads: Sequence[StepPayload], cancellation: threading.Event) -> bool:
         try:

@@ -26,6 +26,12 @@ class RoundProgress(msgspec.Struct, frozen=True, kw_only=True):
 class StepScore(msgspec.Struct, frozen=True):
     scalar: float
     loss: float  # Per-token mean of the plus pass.
+    # The rest is for monitoring. The first two cover the payload's leading unseen_token_count tokens.
+    unseen_loss_sum: float = 0.0
+    unseen_correct_count: int = 0
+    is_outlying: bool = False  # See `outliers.compute_outlier_loss`.
+    # dot(gradient at the cut, plus - minus) / (2 * epsilon), unless that is the scalar itself.
+    linearized_scalar: float | None = None
 
 
 class NonFiniteStepsError(Exception):

@@ -116,10 +116,6 @@ class EngineTrainer:
         """Return a copy of the float32 weights by canonical name."""
         return await self.read_weights(lambda weights: {name: weights[name].clone() for name in weights})
 
-    def take_agreement_samples(self) -> list[tuple[float, float]]:
-        """See `Engine.take_agreement_samples`."""
-        return self.engine.take_agreement_samples()
-
     async def _run_call(self, function: Callable[[], Result], *, writes_weights: bool = False) -> Result:
         self._pending_calls = [entry for entry in self._pending_calls if not entry[0].done()]
         conflicts = [call for call, is_write in self._pending_calls if is_write or writes_weights]

@@ -63,6 +63,8 @@ class PendingStep:
     payload_hash: bytes
     outcome: asyncio.Future[StepOutcome]
     site: str = ""
+    device_id: str = ""  # This and unix_time, when the upload arrived, are for monitoring.
+    unix_time: float = 0.0
 
     def set_outcome(self, outcome: StepOutcome) -> None:
         """Answer the step, unless it is already answered or its request was cancelled."""

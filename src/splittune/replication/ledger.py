@@ -16,6 +16,7 @@ from splittune.protocol.messages import Ack, Rejection, RejectionCause
 from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack
 from splittune.replication.storage.blob_file import compute_checksum
+from splittune.replication.training_statistics import TrainingStatistics
 
 # A device's last committed step, and the chain hash of its list including that step.
 SESSION_DTYPE = np.dtype([("record", STEP_RECORD_DTYPE), ("chain_hash", f"V{HASH_SIZE_BYTES}")])
@@ -26,6 +27,7 @@ class LedgerUpdate(msgspec.Struct, frozen=True):
     sessions: bytes  # SESSION_DTYPE rows of the round's steps, by step number.
     commands: list[Command]
     reset_tiles: list[int] = []  # Tiles whose optimizer state is the initial one before this round.
+    observations: list[bytes] = []  # Each computing member's `encode_observations`, in rank order.
 
 
 class _Summary(msgspec.Struct, kw_only=True):
@@ -36,6 +38,12 @@ class _Summary(msgspec.Struct, kw_only=True):
     encoded_control: bytes
     budget_changes: list[tuple[int, int]]
     optimizer_resets: list[OptimizerReset] = []
+
+
+class _State(msgspec.Struct, array_like=True):
+    summary: _Summary
+    sessions: memoryview
+    statistics: bytes = b""  # Absent in release 0.1.0.
 
 
 class Ledger:
@@ -50,6 +58,7 @@ class Ledger:
         )
         # The steps of the last round that had any. The history files may not hold them yet.
         self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)
+        self.statistics = TrainingStatistics()
         self._summary = _Summary(encoded_control=b"", budget_changes=[(0, token_budget)])
         self._store_control(control)
         # Row 0 stays zero: it is the session of every device that has no committed step.
@@ -134,6 +143,7 @@ class Ledger:
         if len(records):
             self._store_sessions(sessions)
             self.last_records = records
+            self.statistics.add_round(records, update.observations)
             summary.step_count += len(records)
             summary.token_count += int(records["token_count"].sum())
             summary.update_count += 1
@@ -147,13 +157,15 @@ class Ledger:
         return records
 
     def export_state(self) -> bytes:
-        return msgspec.msgpack.encode((self._summary, self._get_session_bytes()))
+        state = _State(self._summary, self._get_session_bytes(), self.statistics.export_state())
+        return msgspec.msgpack.encode(state)
 
     def import_state(self, state: Buffer) -> None:
         """Replace the contents with the result of export_state."""
-        self._summary, session_bytes = msgspec.msgpack.decode(state, type=tuple[_Summary, bytes])
+        decoded = msgspec.msgpack.decode(state, type=_State)
+        self._summary, self.statistics = decoded.summary, TrainingStatistics(decoded.statistics)
         self._store_control(msgspec.msgpack.decode(self._summary.encoded_control, type=JobControl))
-        sessions = np.frombuffer(session_bytes, SESSION_DTYPE)
+        sessions = np.frombuffer(decoded.sessions, SESSION_DTYPE)
         self._row_indexes = {}
         self._store_sessions(sessions)
         records = sessions["record"]

@@ -27,7 +27,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
 class Topic(IntEnum):
     PROPOSAL = 0  # To all; value: Proposal.
     GRADIENT = 1  # To the tile's owner; body: the gradient.
-    SCORES = 2  # To all; value: planning.encode_scores.
+    SCORES = 2  # To all; value: (encode_scores, encode_observations).
     UPDATE = 3  # From the owner to all; value: checksum of the optimizer state; body: the update.
     OPTIMIZER_STATE = 4  # From the owner to the other holders; body: the state.
     DURABLE = 5  # To the coordinator; value: the manifest hash.

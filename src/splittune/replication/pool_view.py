@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import msgspec
 
 from splittune.replication.interface import MemberInfo, PoolMismatchError
-from splittune.replication.ports import MetadataStore, MetadataUnavailableError
+from splittune.replication.ports import MetadataFullError, MetadataStore, MetadataUnavailableError
 from splittune.replication.records import POOL_KEY, REGISTRY_PREFIX, PoolRecord, decode_record, encode_record
 from splittune.replication.waiting import ChangeSignal, get_time
 
@@ -34,6 +34,7 @@ class PoolView:
 
     def __init__(self, metadata: MetadataStore, info: MemberInfo, signal: ChangeSignal) -> None:
         self.record = PoolRecord(pool_id="", job_id="", base_digest=b"")
+        self.full_store_error = ""  # Why the last poll could not write, if the store is full.
         self._metadata = metadata
         self._info = info
         self._signal = signal
@@ -108,7 +109,9 @@ class PoolView:
                 if get_time() >= next_poll_time:
                     next_poll_time = get_time() + POLL_INTERVAL_SECONDS
                     await self._poll_registry()
+                    self.full_store_error = ""
             except MetadataUnavailableError as error:
+                self.full_store_error = str(error) if isinstance(error, MetadataFullError) else ""
                 next_poll_time = get_time() + POLL_INTERVAL_SECONDS
                 if self.is_connected:
                     _logger.warning("%s", error)

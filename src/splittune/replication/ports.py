@@ -51,6 +51,10 @@ class MetadataUnavailableError(SplittuneError):
     """The metadata store did not answer. A write may or may not take effect, even later."""
 
 
+class MetadataFullError(MetadataUnavailableError):
+    """The metadata store refuses writes until an operator frees space. The message gives the remedy."""
+
+
 class MetadataStore(Protocol):
     """A key-value store, linearizable except for `get_prefix`.
 

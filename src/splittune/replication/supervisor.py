@@ -141,7 +141,7 @@ class Supervisor:
         context = self._context
         members = context.view.record.members
         if not context.view.is_connected:
-            return "the metadata store is unreachable"
+            return context.view.full_store_error or "the metadata store is unreachable"
         if reason := self.disk_error or self._transfer.missing_data:
             return reason
         if not self.is_caught_up:

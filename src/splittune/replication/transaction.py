@@ -18,6 +18,7 @@ from splittune.replication.computation import Computation
 from splittune.replication.context import MemberContext
 from splittune.replication.interface import PendingStep
 from splittune.replication.ledger import LedgerUpdate
+from splittune.replication.observations import encode_observations
 from splittune.replication.peer_messages import Proposal, RoundMessage, Topic
 from splittune.replication.planning import (
     RoundPlan,
@@ -189,7 +190,8 @@ class RoundAttempt:
                     steps[index].set_outcome(Rejection(cause=RejectionCause.INVALID_PAYLOAD, message=message))
                 raise RoundAbortedError(str(error)) from error
             encoded_scores = encode_scores(self._context.settings.job_id, steps, scores)
-            self._send(self._ranks, Topic.SCORES, value=encoded_scores)
+            value = msgspec.msgpack.encode((encoded_scores, encode_observations(steps, scores)))
+            self._send(self._ranks, Topic.SCORES, value=value)
         self.end_phase("compute")
 
     async def _reduce_tile(
@@ -220,9 +222,13 @@ class RoundAttempt:
     async def _collect_scores(
         self, plan: RoundPlan, computing_ranks: list[int], commands: list[Command]
     ) -> None:
-        scores = await self._receive_values(Topic.SCORES, computing_ranks)
-        sessions = build_sessions(plan, scores, self._context.replica.ledger)
-        self.updates[LEDGER_PART] = msgspec.msgpack.encode(LedgerUpdate(sessions, commands, self.reset_tiles))
+        values = await self._receive_values(Topic.SCORES, computing_ranks)
+        pairs = [msgspec.msgpack.decode(value, type=tuple[bytes, bytes]) for value in values]
+        sessions = build_sessions(plan, [scores for scores, _ in pairs], self._context.replica.ledger)
+        update = LedgerUpdate(
+            sessions, commands, self.reset_tiles, [observations for _, observations in pairs]
+        )
+        self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
 
     async def _persist_parent_state(self) -> None:
         """Write what depends only on the previous version, concurrently with the computation."""

@@ -61,6 +61,7 @@ class PackedStep:
     labels: TokenIds  # [token_count]
     note_lengths: npt.NDArray[np.uint16]  # [note_count]; the sum is token_count
     segment_keys: tuple[int, ...]  # [note_count]
+    unseen_token_count: int = 0  # Of the leading notes that are on their first pass.
 
     @property
     def token_count(self) -> int:
@@ -125,11 +126,14 @@ class NotePacker:
                 break
             segments.append(segment)
             token_count += len(segment) - 1
+        keys = tuple(self._schedule.keys[index] for index in indexes[: len(segments)])
+        note_lengths = np.array([len(segment) - 1 for segment in segments], np.uint16)
         return PackedStep(
             input_ids=np.concatenate([segment[:-1] for segment in segments]),
             labels=np.concatenate([segment[1:] for segment in segments]),
-            note_lengths=np.array([len(segment) - 1 for segment in segments], np.uint16),
-            segment_keys=tuple(self._schedule.keys[index] for index in indexes[: len(segments)]),
+            note_lengths=note_lengths,
+            segment_keys=keys,
+            unseen_token_count=int(note_lengths[self._schedule.get_pass_counts(keys).cumsum() == 0].sum()),
         )
 
     def record_passes(self, segment_keys: Iterable[int]) -> None:

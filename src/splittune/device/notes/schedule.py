@@ -58,6 +58,9 @@ class SegmentSchedule:
             self._scan_segments(0)
         return [index for _, index in self._queue[: self._lookahead_count]]
 
+    def get_pass_counts(self, segment_keys: Iterable[int]) -> npt.NDArray[np.int64]:
+        return self._pass_counts.get_counts(np.fromiter(segment_keys, np.uint64))
+
     def record_passes(self, segment_keys: Iterable[int]) -> None:
         keys = np.fromiter(segment_keys, np.uint64)
         self._pass_counts.add_keys(keys)

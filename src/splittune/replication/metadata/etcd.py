@@ -23,10 +23,15 @@ import msgspec
 from yarl import URL
 
 from splittune.common.errors import InvalidInputError
-from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.ports import MetadataFullError, MetadataUnavailableError
 
 # A member without a leader then fails at once instead of waiting for an election.
 _REQUEST_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
+_NO_SPACE_ERROR = b"database space exceeded"
+_NO_SPACE_MESSAGE = (
+    "etcd has raised its NOSPACE alarm and refuses writes; run `etcdctl compact REVISION`, "
+    "`etcdctl defrag --cluster` and `etcdctl alarm disarm`, or raise its --quota-backend-bytes"
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -249,6 +254,8 @@ class EtcdMetadataStore:
             async with self._session.post(url, data=data, allow_redirects=False) as http_response:
                 content = await http_response.read()
             if http_response.status != 200:
+                if _NO_SPACE_ERROR in content:
+                    raise MetadataFullError(_NO_SPACE_MESSAGE)
                 detail = " ".join(content[:200].decode(errors="replace").split())
                 raise _RequestError(f"{endpoint}: HTTP status {http_response.status}: {detail}")
             response = msgspec.json.decode(content, type=_Response, strict=False)

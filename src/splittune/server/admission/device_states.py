@@ -12,6 +12,7 @@ _MAX_DEVICE_COUNT = 100_000
 class DeviceState:
     """Losing it affects only scheduling and rate limits, never a step's outcome."""
 
+    device_id: str
     device_key: int
     site: str
     granted_sequence: int = 0  # The last sequence that passed admission on this server.
@@ -31,5 +32,7 @@ class DeviceStates:
             return state
         if len(self._states) >= _MAX_DEVICE_COUNT:
             self._states.popitem(last=False)
-        state = self._states[caller] = DeviceState(device_key=caller.device_key, site=caller.site)
+        state = self._states[caller] = DeviceState(
+            device_id=caller.device_id, device_key=caller.device_key, site=caller.site
+        )
         return state

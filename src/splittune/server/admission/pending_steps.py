@@ -52,11 +52,10 @@ class PendingSteps:
             del self._steps[step.device_key, step.sequence]
         outcome, now = step.outcome.result(), self._loop.time()
         if isinstance(outcome, Ack):
-            record = self._member.ledger.get_last_record(step.device_key)
-            if record is None or outcome.payload_hash != step.payload_hash:
+            if outcome.payload_hash != step.payload_hash:
                 self._statistics.counters.duplicate_count += 1
                 return
-            self._statistics.record_ack(step, outcome, float(record["loss"]), now - step.times.received)
+            self._statistics.record_ack(step, outcome, now - step.times.received)
             session.last_ack_time = now
             if session.is_closed_loop:
                 self._scheduler.expect_step()

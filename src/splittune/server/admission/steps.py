@@ -204,6 +204,8 @@ class StepService:
             payload_hash=upload.payload_hash,
             outcome=self._loop.create_future(),
             site=session.site,
+            device_id=session.device_id,
+            unix_time=time.time(),
             times=StepTimes(granted=now - (time.time() - upload.issued_at_seconds), received=now),
         )
         self.pending.add_step(session, step)

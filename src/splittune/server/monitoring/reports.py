@@ -1,8 +1,7 @@
 """One server's contribution to the pool-wide status."""
 
-from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import msgspec
 import psutil
@@ -13,8 +12,6 @@ from splittune.replication.member import Member
 from splittune.replication.transport.network import TcpNetwork
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.monitoring.statistics import ServerStatistics, Window
-
-_MAX_AGREEMENT_SAMPLE_COUNT = 256
 
 
 class ServerReport(msgspec.Struct, kw_only=True, tag=1):
@@ -29,7 +26,6 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=1):
     stalled_seconds: float
     site_ack_counts: dict[str, int]
     site_refusal_counts: dict[str, int]
-    agreement_samples: list[tuple[float, float]]
 
 
 @dataclass(kw_only=True)
@@ -41,15 +37,11 @@ class ServerReporter:
     network: TcpNetwork
     count_connections: Callable[[], int]
     has_pinned_checkpoint: Callable[[], bool]
-    _agreement_samples: deque[tuple[float, float]] = field(
-        default_factory=lambda: deque(maxlen=_MAX_AGREEMENT_SAMPLE_COUNT), init=False
-    )
 
     def build_report(self) -> ServerReport:
         """Return a report that shares no mutable object with the server."""
         status, statistics = self.member.get_status(), self.statistics
         window, window_seconds = statistics.get_window()
-        self._agreement_samples.extend(self.trainer.take_agreement_samples())
         engine_settings = self.trainer.engine.settings
         process = psutil.Process()
         figures = ServerFigures(
@@ -90,5 +82,4 @@ class ServerReporter:
             stalled_seconds=statistics.stalled_seconds,
             site_ack_counts=dict(statistics.site_ack_counts),
             site_refusal_counts=dict(statistics.site_refusal_counts),
-            agreement_samples=list(self._agreement_samples),
         )

@@ -127,7 +127,7 @@ class ServerStatistics:
         window.local_step_count += report.local_step_count
         window.add_phases(report.phase_seconds)
 
-    def record_ack(self, step: QueuedStep, ack: Ack, loss: float, ack_seconds: float) -> None:
+    def record_ack(self, step: QueuedStep, ack: Ack, ack_seconds: float) -> None:
         site = self._get_site_label(step.site)
         self.counters.acked_step_count += 1
         self.site_ack_counts[site] += 1
@@ -135,7 +135,6 @@ class ServerStatistics:
         sample = sites.get(site) or sites.setdefault(site, StepSample())
         sample.step_count += 1
         sample.token_count += step.payload.token_count
-        sample.loss_sum += loss * step.payload.token_count
         sample.ack_seconds.add_value(ack_seconds)
         sample.staleness_versions.add_value(ack.staleness)
         sample.staleness_seconds.add_value(max(0.0, step.times.proposed - step.times.granted))

@@ -160,7 +160,7 @@ class StatusCollector:
 
     def _build_health(self, reports: Sequence[ServerReport]) -> TrainingHealth:
         loss_curve, heldout_curve = self._loss_curve.get_points(), self._heldout_curve.points
-        samples = [sample for report in reports for sample in report.agreement_samples]
+        samples = self._member.ledger.statistics.scalar_samples[["scalar", "linearized_scalar"]].tolist()
         return TrainingHealth(
             loss=loss_curve[-1].loss if loss_curve else None,
             heldout_loss=heldout_curve[-1].loss if heldout_curve else None,
@@ -190,7 +190,7 @@ def _summarize_steps(reports: Sequence[ServerReport], site: str | None) -> tuple
         staleness_steps=total.staleness_steps.build_distribution(is_integer=True),
         staleness_seconds=total.staleness_seconds.build_distribution(),
     )
-    return figures, total.loss_sum / total.token_count if total.token_count else None
+    return figures, None
 
 
 def _build_sites(reports: Sequence[ServerReport], control: JobControl) -> list[SiteStatus]:

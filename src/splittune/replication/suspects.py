@@ -1,0 +1,56 @@
+"""Accumulates the evidence against devices whose steps are outlying, in a table of bounded size."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import numpy.typing as npt
+
+MAX_SUSPECT_COUNT = 2048
+MIN_NAMED_SCORE = 12
+_MAX_SCORE = 2 * MIN_NAMED_SCORE
+_ORDINARY_STEP_SCORE = -2  # So the score grows only if more than two thirds of the steps are outlying.
+SUSPECT_DTYPE = np.dtype(
+    [
+        ("device_key", "<u8"),
+        ("score", "<i4"),
+        ("site_index", "<u4"),
+        ("step_count", "<u8"),  # Outlying steps since the device entered the table.
+        ("loss_sum", "<f8"),  # Of those steps.
+        ("unix_time", "<f8"),  # Of the last of them.
+    ]
+)
+
+
+class SuspectTable:
+    """A cumulative-sum test for each device. A device leaves the table when its score falls to 0."""
+
+    def __init__(self, rows: bytes = b"", device_ids: Sequence[str] = ()) -> None:
+        self.rows = np.frombuffer(rows, SUSPECT_DTYPE).copy()
+        self.device_ids = np.array(device_ids, object)  # By row.
+
+    def add_steps(
+        self, device_keys: npt.NDArray[np.uint64], outliers: npt.NDArray[np.void], device_ids: Sequence[str]
+    ) -> None:
+        """Add a round, which has each of device_keys once.
+
+        outliers holds a row with a score and a step_count of 1 for each outlying step, and device_ids
+        their devices.
+        """
+        rows = self.rows
+        if len(rows) == len(outliers) == 0:
+            return
+        _, indexes, outlier_indexes = np.intersect1d(
+            rows["device_key"], outliers["device_key"], assume_unique=True, return_indices=True
+        )
+        updated_rows = outliers[outlier_indexes]
+        for name in ("score", "step_count", "loss_sum"):
+            updated_rows[name] += rows[name][indexes]
+        updated_rows["score"] = np.minimum(updated_rows["score"], _MAX_SCORE)
+        rows["score"][np.isin(rows["device_key"], device_keys, assume_unique=True)] += _ORDINARY_STEP_SCORE
+        rows[indexes] = updated_rows
+        rows = np.concatenate([rows, np.delete(outliers, outlier_indexes)])
+        ids = np.concatenate([self.device_ids, np.delete(np.array(device_ids, object), outlier_indexes)])
+        # A full table keeps the highest scores, and of equal ones the most recent.
+        order = np.lexsort((-rows["unix_time"], -rows["score"]))[:MAX_SUSPECT_COUNT]
+        order = order[rows["score"][order] > 0]
+        self.rows, self.device_ids = rows[order], ids[order]
