@@ -78,8 +78,6 @@ def main() -> None:
         nonlocal max_activation
         first_step_count = front.step_count
         with closing(Engine(EngineSettings.from_job(settings, 1), model_weights)) as engine:
-            scheduler = engine._scheduler  # A fixed back needs no weight gradients, so keep only one tile.
-            scheduler._tiles, scheduler._tile_table = scheduler._tiles[:1], scheduler._tile_table[:1]
             for sequence in range(first_step_count + 1, first_step_count + step_count + 1):
                 seed = derive_seed("fixed-back", arguments.device, sequence)
                 if (step := packer.pack_step(seed)) is None:

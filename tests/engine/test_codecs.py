@@ -93,7 +93,7 @@ def test_invalid_update_is_rejected_before_weights_change():
         valid, update = (
             encode_values(np.ones(tile.shape, "f4"), TensorEncoding.INT8) for tile in engine.tiles[:2]
         )
-        truncations = [update[:length] for length in range(0, len(update), 3)]
+        truncations = [update[:length] for length in range(1, len(update), 3)]
         for invalid in [
             *truncations,
             update + bytes(4),

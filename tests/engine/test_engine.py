@@ -12,6 +12,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.engine.engine import Engine
 from splittune.engine.interface import NonFiniteStepsError
 from splittune.engine.kernels import tracing
+from splittune.engine.scheduler import RoundControl
 from splittune.protocol.messages import StepPayload
 from tests.support.engines import (
     ARCHITECTURES,
@@ -102,7 +103,11 @@ def test_cancelled_computation_raises():
     cancellation = threading.Event()
     cancellation.set()
     with open_engine() as engine, pytest.raises(CancelledError):
-        engine.compute_steps(generate_payloads(ARCHITECTURES["neox"], 3), lambda *_: None, cancellation)
+        engine.compute_steps(
+            generate_payloads(ARCHITECTURES["neox"], 3),
+            lambda *_: None,
+            RoundControl(cancellation=cancellation),
+        )
 
 
 def test_training_lowers_loss_and_imported_tiles_reproduce_the_engine():

@@ -38,22 +38,24 @@ def test_round_equals_the_synchronous_round(trainer):
     assert asyncio.run(run_round()) == expected
 
 
-def test_write_waits_for_a_cancelled_read(trainer):
+def test_write_waits_for_a_cancelled_read(trainer, monkeypatch):
     has_started, may_finish, observed_sums = threading.Event(), threading.Event(), []
 
-    def sum_head_slowly(weights):
+    def sum_head_slowly(is_averaged):
         has_started.set()
         may_finish.wait()
-        observed_sums.append(weights["head.weight"][0].abs().sum().item())
+        observed_sums.append(float(abs(trainer.engine.weights["head.weight"][0]).sum()))
+
+    monkeypatch.setattr(trainer.engine, "copy_weights", sum_head_slowly)
 
     async def run_scenario():
-        read = asyncio.create_task(trainer.read_weights(sum_head_slowly))
+        read = asyncio.create_task(trainer.export_weights())
         await asyncio.to_thread(has_started.wait)
         read.cancel()
         write = asyncio.create_task(trainer.import_tile(0, bytes(4 * trainer.tile_sizes[0])))
         await asyncio.wait([write], timeout=0.2)
         may_finish.set()
-        await trainer.read_weights(sum_head_slowly)
+        await trainer.export_weights()
 
     asyncio.run(run_scenario())
     assert observed_sums[0] > 0

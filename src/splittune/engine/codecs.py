@@ -2,16 +2,27 @@
 
 A buffer is a sequence of matrices of known shapes. Each has a 4-byte header (format version, encoding),
 for int8 and int4 one float32 scale per row, then the row-major values, padded to a multiple of 4 bytes.
+
+An update is one matrix. If it also moves the weights' average, 8 bytes precede it: format version 2, two
+zero bytes, and the float32 average weight. Without them that weight is 1, so the average equals the weights.
 """
 
 import struct
+from typing import NamedTuple
 
 import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.encodings import INT4_GROUP_SIZE, INT4_ITEM_SIZE
-from splittune.engine.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES, INT8_BYTES, Matrix, round_up
+from splittune.engine.kernels.matrices import (
+    ABSENT_MATRIX,
+    BFLOAT16_BYTES,
+    FLOAT32_BYTES,
+    INT8_BYTES,
+    Matrix,
+    round_up,
+)
 from splittune.job.training_settings import TensorEncoding
 
 FORMAT_VERSION = 1
@@ -19,6 +30,8 @@ FORMAT_VERSION = 1
 MatrixShape = tuple[int, int]
 
 _HEADER = struct.Struct("<HH")
+_AVERAGED_UPDATE_PREFIX = _HEADER.pack(2, 0)
+_AVERAGED_UPDATE_HEADER = struct.Struct("<4sf")
 _ITEM_SIZES = {
     TensorEncoding.INT8: INT8_BYTES,
     TensorEncoding.BFLOAT16: BFLOAT16_BYTES,
@@ -50,6 +63,32 @@ def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list
     if len(matrices) != matrix_count or offset != len(buffer):
         raise InvalidInputError(f"buffer of {len(buffer)} bytes does not match {shape=}, {matrix_count=}")
     return matrices
+
+
+class UpdateView(NamedTuple):
+    matrix: Matrix  # Absent if the update is empty.
+    average_weight: float
+    buffer: Buffer  # Keeps the matrix's memory alive.
+
+
+def attach_average_weight(matrix: Buffer, average_weight: float) -> Buffer:
+    """Return the update that adds matrix to the weights, then moves their average by average_weight."""
+    if average_weight == 1:
+        return matrix
+    return _AVERAGED_UPDATE_HEADER.pack(_AVERAGED_UPDATE_PREFIX, average_weight) + matrix
+
+
+def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
+    """Validate an update, which may be empty."""
+    if not update:
+        return UpdateView(ABSENT_MATRIX, 1.0, update)
+    average_weight, header_bytes = 1.0, _AVERAGED_UPDATE_HEADER.size
+    if len(update) > header_bytes and update[: _HEADER.size] == _AVERAGED_UPDATE_PREFIX:
+        _, average_weight = _AVERAGED_UPDATE_HEADER.unpack_from(update)
+        update = memoryview(update)[header_bytes:]
+    if not 0 <= average_weight <= 1:
+        raise InvalidInputError(f"{average_weight=} must be from 0 to 1")
+    return UpdateView(view_matrices(update, shape, 1)[0], average_weight, update)
 
 
 def _get_layout(shape: MatrixShape, item_size: int) -> tuple[int, int, int]:

@@ -1,4 +1,8 @@
-"""Allocates a round's memory, starts the compute threads on its task graph, and emits their gradients."""
+"""Allocates a round's memory, starts the compute threads on its task graph, and emits their gradients.
+
+Rounds overlap. One at a time owns the packed weights, from its first task until its last stage ends. The next
+round then queues for the threads, each of which enters it on finding no unstarted task of the earlier one.
+"""
 
 import contextlib
 import itertools
@@ -8,29 +12,33 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
+from dataclasses import dataclass, field
 
 import numpy as np
 import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
-from splittune.engine.batches import concatenate_steps, partition_notes
+from splittune.engine.batches import Partition, concatenate_steps, partition_notes
 from splittune.engine.codecs import allocate_matrices, view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.kernels import task_graph
 from splittune.engine.kernels.interpreter import PROJECTION
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, Arena, Matrix, ThreadArena, build_table, round_up
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, ThreadArena, build_table, round_up
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.products import BLOCK_HEIGHT
-from splittune.engine.kernels.task_graph import Chunk, Int64Array, Outputs, Tokens
+from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
 from splittune.engine.kernels.tracing import Trace
 from splittune.engine.optimizer import TileKind
-from splittune.engine.tiles import Tile
+from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundMemory, RoundResources
+from splittune.engine.tiles import VECTORS_NAME, Tile
+from splittune.engine.weight_store import WeightStore
 from splittune.protocol.messages import StepPayload
 
 # A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
 _MAX_SQUARED_NORM = 2.0**100
-_CANCELLATION_POLL_MILLISECONDS = 20
-_THREAD_EXIT = -1  # Sent through the pipe instead of a tile index.
+_THREAD_EXIT = -3  # Sent through the pipe instead of a tile index.
+# With this many unfinished gradients per thread, a caller has the duration of two tasks to start a round.
+_DRAINING_TILE_COUNT_PER_THREAD = 3
 _NICENESS_INCREMENT = 5
 
 
@@ -40,16 +48,36 @@ def _lower_thread_priority() -> None:
         os.nice(_NICENESS_INCREMENT)
 
 
+@dataclass
+class RoundControl:
+    """Connects a call on the compute threads to its caller."""
+
+    version: int | None = None  # None selects the committed version.
+    cancellation: threading.Event = field(default_factory=threading.Event)
+    report_draining: Callable[[], object] = lambda: None  # See `ComputeReport.is_draining`.
+    # By activity (see `task_graph.REPACKING`), summed over the threads.
+    nanoseconds: Int64Array = field(default_factory=lambda: np.zeros(task_graph.ACTIVITY_COUNT, np.int64))
+
+
+class _PreemptedError(Exception):
+    """A round that has emitted nothing must yield the packed weights to one of an earlier version."""
+
+
 class RoundScheduler:
-    def __init__(self, settings: EngineSettings, weights: PackedWeights, tiles: Sequence[Tile]) -> None:
+    def __init__(
+        self, settings: EngineSettings, weights: PackedWeights, store: WeightStore, tiles: Sequence[Tile]
+    ) -> None:
         self._settings = settings
+        self._store = store
         self._tiles = tiles
         self._trace = Trace(weights, settings.uses_midpoint_gradient)
-        self._tile_table = np.array([self._describe_tile(tile) for tile in tiles], task_graph.TILE_DTYPE)
+        ranks = {name: rank for rank, name in enumerate([VECTORS_NAME, *self._trace.first_stage_indexes])}
+        indexes = sorted(range(len(tiles)), key=lambda index: ranks[tiles[index].matrix_name])
+        rows = [(index, *self._describe_tile(tiles[index])) for index in indexes]
+        self._tile_table = np.array(rows, task_graph.TILE_DTYPE)
         self._threads = ThreadPoolExecutor(settings.thread_count, "compute", _lower_thread_priority)
         self._scratch = ThreadArena()
-        self._saved_activations, self._vector_gradients, self._accumulators = Arena(), Arena(), Arena()
-        self._round_lock = threading.Lock()  # A cancelled round may still be using the arenas.
+        self._resources = RoundResources()
 
     @property
     def max_gradient_sizes(self) -> npt.NDArray[np.float64]:
@@ -63,7 +91,7 @@ class RoundScheduler:
         self,
         payloads: Sequence[StepPayload],
         emit_gradient: Callable[[int, Buffer], None],
-        cancellation: threading.Event,
+        control: RoundControl,
     ) -> Tokens:
         """Emit each tile's gradient and return the tokens with their results, for at least one step.
 
@@ -73,15 +101,38 @@ class RoundScheduler:
         shapes, encoding = [tile.shape for tile in self._tiles], self._settings.gradient_encoding
         gradients = {index: allocate_matrices(shape, 1, encoding) for index, shape in enumerate(shapes)}
         views = build_table([view_matrices(gradients[index], shapes[index], 1)[0] for index in gradients])
+        version = self._store.version if control.version is None else control.version
+        inputs = Inputs(self._store.table, version, self._store.events.address)
+        max_token_count = max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
+        partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, max_token_count)
+        draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(shapes) - 1)
 
-        def emit_tile(tile_index: int, squared_norm: float) -> None:
-            if not squared_norm <= _MAX_SQUARED_NORM:
-                raise FloatingPointError(f"the gradient of {tile_index=} has {squared_norm=}")
-            emit_gradient(tile_index, gradients.pop(tile_index))
+        def handle_values(values: list[int], squared_norms: npt.NDArray[np.float64]) -> None:
+            for value in values:
+                if value == task_graph.WEIGHTS_RELEASED:
+                    lease.release_weights()
+                elif value == task_graph.VERSION_LOST:
+                    raise AssertionError(f"{version=} precedes the committed version={self._store.version}")
+                elif not (squared_norm := squared_norms[value]) <= _MAX_SQUARED_NORM:
+                    raise FloatingPointError(f"the gradient of tile_index={value} has {squared_norm=}")
+                else:
+                    emit_gradient(value, gradients.pop(value))
+                    if len(gradients) == draining_count:
+                        control.report_draining()
+            if control.cancellation.is_set():
+                raise CancelledError
+            # This version's updates may depend on the result of that round.
+            if len(gradients) == len(shapes) and lease.is_blocking_earlier_version():
+                raise _PreemptedError
 
-        with self._round_lock:
-            for chunk in self._allocate_chunks(tokens):
-                self._run_chunk(tokens, chunk, views, emit_tile, cancellation)
+        is_large = 2 * len(tokens.labels) > max_token_count
+        while gradients:
+            with (
+                contextlib.suppress(_PreemptedError),
+                self._resources.acquire_lease(version, is_large, control.cancellation) as lease,
+            ):
+                for chunk in self._allocate_chunks(partition, lease.memory):
+                    self._run_chunk(inputs, tokens, chunk, views, handle_values, control)
         self._restore_projections(tokens)
         return tokens
 
@@ -93,25 +144,23 @@ class RoundScheduler:
 
     def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
         if tile.kind is TileKind.VECTOR:
-            return self._trace.code.first_minus_stage - 1, True, 0, tile.columns.start, 0, 0
+            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0
         operands = self._trace.gradient_operands[tile.matrix_name]
         offsets = operands.output_gradients.offset_per_row, operands.inputs.offset_per_row
-        return operands.stage_index, False, tile.rows.start, tile.columns.start, *offsets
+        first_stage = self._trace.first_stage_indexes[tile.matrix_name]
+        return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *offsets
 
-    def _allocate_chunks(self, tokens: Tokens) -> Iterator[Chunk]:
+    def _allocate_chunks(self, partition: Partition, memory: RoundMemory) -> Iterator[Chunk]:
         """Yield the round's chunks. Each reuses the memory of the one before."""
-        max_token_count = max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
-        token_starts, note_starts, microbatch_starts = partition_notes(
-            tokens.note_lengths, tokens.segment_lengths, max_token_count
-        )
+        token_starts, note_starts, microbatch_starts = partition
         row_capacities = [round_up(count, BLOCK_HEIGHT) for count in np.diff(token_starts).tolist()]
         sizes_bytes = [capacity * self._trace.saved_bytes_per_row for capacity in row_capacities]
         chunks = list(itertools.starmap(range, itertools.pairwise(microbatch_starts.tolist())))
         offsets = np.cumsum([0, *sizes_bytes])
         saved_bytes = max(int(offsets[chunk.stop] - offsets[chunk.start]) for chunk in chunks)
-        saved_address = self._saved_activations.reserve_bytes(saved_bytes)
+        saved_address = memory.saved_activations.reserve_bytes(saved_bytes)
         vector_size = self._trace.vector_size
-        vector_address = self._vector_gradients.reserve_bytes(len(sizes_bytes) * vector_size * FLOAT32_BYTES)
+        vector_address = memory.vector_gradients.reserve_bytes(len(sizes_bytes) * vector_size * FLOAT32_BYTES)
         accumulator_bytes = len(self._tiles) * task_graph.ACCUMULATOR_BYTES
         for chunk in chunks:
             boundaries = slice(chunk.start, chunk.stop + 1)
@@ -122,22 +171,23 @@ class RoundScheduler:
                 vector_gradients=Matrix(
                     vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, FLOAT32_BYTES
                 ),
-                accumulators=self._accumulators.reserve_bytes(accumulator_bytes) if len(chunks) > 1 else 0,
+                accumulators=memory.accumulators.reserve_bytes(accumulator_bytes) if len(chunks) > 1 else 0,
                 is_first=chunk is chunks[0],
                 is_last=chunk is chunks[-1],
             )
 
     def _run_chunk(
         self,
+        inputs: Inputs,
         tokens: Tokens,
         chunk: Chunk,
         gradient_views: Int64Array,
-        emit_tile: Callable[[int, float], None],
-        cancellation: threading.Event,
+        handle_values: Callable[[list[int], npt.NDArray[np.float64]], None],
+        control: RoundControl,
     ) -> None:
         """Return or raise only after all threads have stopped, because they write to the round's memory."""
         code, token_counts = self._trace.code, np.diff(chunk.token_starts)
-        progress = task_graph.create_progress(len(self._tiles), len(code.stage_starts) - 1, len(token_counts))
+        progress = task_graph.create_progress(self._tile_table, len(code.stage_starts) - 1, len(token_counts))
         scratch_bytes = task_graph.get_scratch_size(
             code, int(token_counts.max()), int(tokens.note_lengths.max())
         )
@@ -145,23 +195,24 @@ class RoundScheduler:
         def run_thread() -> None:
             try:
                 scratch = self._scratch.reserve_bytes(scratch_bytes)
-                task_graph.run_tasks(code, self._tile_table, tokens, chunk, outputs, progress, scratch)
+                task_graph.run_tasks(
+                    code, self._tile_table, inputs, tokens, chunk, outputs, progress, scratch
+                )
             finally:
                 pipe.report_exit()
 
-        with contextlib.closing(_TilePipe()) as pipe:
-            outputs, calls = Outputs(gradient_views, np.empty(len(self._tiles)), pipe.write_descriptor), []
-            try:
-                for _ in range(self._settings.thread_count):
-                    calls.append(self._threads.submit(run_thread))
-                    pipe.writer_count += 1
-                while pipe.writer_count:
-                    if cancellation.is_set():
-                        raise CancelledError
-                    for tile_index in pipe.read_tile_indexes():
-                        emit_tile(tile_index, outputs.squared_norms[tile_index])
-            finally:
-                progress.stop_flag[0] = 1
+        pipe, calls = _TilePipe(), []
+        outputs = Outputs(gradient_views, np.empty(len(self._tiles)), pipe.write_descriptor)
+        try:
+            for _ in range(self._settings.thread_count):
+                calls.append(self._threads.submit(run_thread))
+                pipe.writer_count += 1
+            while pipe.writer_count:
+                handle_values(pipe.read_values(), outputs.squared_norms)
+        finally:
+            self._store.events.publish_value(progress.stop_flag.ctypes.data, 1)
+            pipe.close()
+            control.nanoseconds += progress.nanoseconds
         for call in calls:
             call.result()
 
@@ -178,9 +229,9 @@ class _TilePipe:
     def report_exit(self) -> None:
         os.write(self.write_descriptor, np.int32(_THREAD_EXIT).tobytes())
 
-    def read_tile_indexes(self) -> list[int]:
-        """Return the indexes that arrive within a short timeout."""
-        if not self._poller.poll(_CANCELLATION_POLL_MILLISECONDS):
+    def read_values(self) -> list[int]:
+        """Return the values that arrive within a short timeout."""
+        if not self._poller.poll(1000 * CANCELLATION_POLL_SECONDS):
             return []
         values = memoryview(os.read(self._read_descriptor, 4096)).cast("i").tolist()
         self.writer_count -= values.count(_THREAD_EXIT)
@@ -189,6 +240,6 @@ class _TilePipe:
     def close(self) -> None:
         """Wait until every writer has exited, then close the pipe."""
         while self.writer_count:
-            self.read_tile_indexes()
+            self.read_values()
         os.close(self._read_descriptor)
         os.close(self.write_descriptor)

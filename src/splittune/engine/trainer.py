@@ -1,19 +1,19 @@
-"""Adapts an `Engine` to the event loop, as a `ports.Trainer`."""
+"""Adapts an `Engine` to the event loop, as an `interface.Trainer`."""
 
 import asyncio
 import threading
-import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from enum import Flag, auto
 from functools import partial
-from typing import Any, TypeVar
-
-from torch import Tensor
+from typing import Any, NamedTuple, TypeVar
 
 from splittune.common.buffers import Buffer
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import ComputeReport, RoundProgress, StepScore
+from splittune.engine.kernels.task_graph import WAITING
+from splittune.engine.scheduler import RoundControl
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
 from splittune.model.transformer import Weights
@@ -24,8 +24,21 @@ Result = TypeVar("Result")
 _MAX_CONCURRENT_CALL_COUNT = 4
 
 
+class _Access(Flag):
+    """What a call uses. Two calls that share a bit run in order, unless neither is a write."""
+
+    COMMITTED = auto()  # The float32 weights, the average and their hashes.
+    STAGED = auto()  # The packed weights, and the meaning of version numbers.
+
+
+class _Call(NamedTuple):
+    future: Future[Any]
+    access: _Access
+    is_write: bool
+
+
 class EngineTrainer:
-    """Calls that read weights run concurrently. One that writes runs alone, after all earlier calls.
+    """Runs each call after the earlier ones that conflict with it. Commits and rounds do not conflict.
 
     A cancelled write still completes, so the weights never hold a part of one.
     """
@@ -34,29 +47,26 @@ class EngineTrainer:
         self.engine = engine
         self.tile_sizes = [tile.size for tile in engine.tiles]
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="trainer")
-        self._pending_calls: list[tuple[Future[Any], bool]] = []  # (call, whether it writes weights)
-        self._version = 0
-        self._version_changed = asyncio.Event()
-        self._staged_updates: dict[int, dict[int, Buffer]] = {}
+        # Rounds wait for updates, so they must not occupy the threads that commits and reads need.
+        self._round_executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="round")
+        self._pending_calls: list[_Call] = []
+        self._cancellations: set[threading.Event] = set()
 
     def close(self) -> None:
-        """Wait for running calls, then close the engine."""
+        """Cancel rounds, wait for running calls, then close the engine."""
+        self._cancel_rounds()
+        self._round_executor.shutdown()
         self._executor.shutdown()
         self.engine.close()
 
     def stage_update(self, version: int, tile_index: int, update: Buffer) -> None:
-        self._staged_updates.setdefault(version, {})[tile_index] = update
+        self.engine.store.stage_update(version, tile_index, update)
 
     async def commit_version(self, version: int) -> None:
-        updates = self._staged_updates.pop(version)
-        assert version == self._version + 1 and len(updates) == len(self.tile_sizes)
-        self._version = version
-        self._version_changed.set()  # Calls that it wakes run after the write that the next line submits.
-        await self.apply_updates({index: update for index, update in updates.items() if update})
+        await self._run_call(partial(self.engine.store.commit_version, version), is_write=True)
 
     async def discard_staged(self, version: int) -> None:
-        self._staged_updates.clear()
-        self._version = version
+        await self._replace_state(partial(self.engine.store.discard_staged, version))
 
     async def compute_steps(
         self,
@@ -65,27 +75,28 @@ class EngineTrainer:
         emit_gradient: Callable[[int, Buffer], None],
         report: ComputeReport | None = None,
     ) -> list[StepScore]:
-        while self._version < version:
-            self._version_changed.clear()
-            await self._version_changed.wait()
-        assert version == self._version
-        report, start_time = report or ComputeReport(), time.monotonic()
-        loop, cancellation = asyncio.get_running_loop(), threading.Event()
+        loop, report = asyncio.get_running_loop(), report or ComputeReport()
+        control = RoundControl(
+            version, report_draining=partial(loop.call_soon_threadsafe, report.is_draining.set)
+        )
 
         def deliver_gradient(tile_index: int, gradient: Buffer) -> None:
-            if not cancellation.is_set():
+            if not control.cancellation.is_set():
                 emit_gradient(tile_index, gradient)
 
         def schedule_delivery(tile_index: int, gradient: Buffer) -> None:
             loop.call_soon_threadsafe(deliver_gradient, tile_index, gradient)
 
+        self._cancellations.add(control.cancellation)
         try:
-            return await self._run_call(
-                partial(self.engine.compute_steps, list(payloads), schedule_delivery, cancellation)
-            )
+            function = partial(self.engine.compute_steps, list(payloads), schedule_delivery, control)
+            return await self._run_call(function, _Access.STAGED)
         finally:
-            cancellation.set()
-            report.busy_seconds = time.monotonic() - start_time
+            control.cancellation.set()
+            self._cancellations.remove(control.cancellation)
+            seconds = control.nanoseconds / (1e9 * self.engine.settings.thread_count)
+            report.wait_seconds = float(seconds[WAITING])
+            report.busy_seconds = float(seconds.sum() - seconds[WAITING])
             report.is_draining.set()
 
     async def reduce_tile(
@@ -95,38 +106,50 @@ class EngineTrainer:
         return await asyncio.wrap_future(self.engine.workers.submit(task))
 
     async def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
-        await self._run_call(partial(self.engine.apply_updates, dict(updates)), writes_weights=True)
+        await self._replace_state(partial(self.engine.apply_updates, dict(updates)))
 
     async def export_tile(self, tile_index: int) -> Buffer:
         return await self._run_call(partial(self.engine.export_tile, tile_index))
 
     async def import_tile(self, tile_index: int, weights: Buffer) -> None:
-        await self._run_call(partial(self.engine.import_tile, tile_index, weights), writes_weights=True)
+        await self._replace_state(partial(self.engine.import_tile, tile_index, weights))
 
     async def compute_digest(self) -> bytes:
-        if all(call.done() for call, is_write in self._pending_calls if is_write):
+        if all(call.future.done() for call in self._pending_calls if call.is_write):
             return self.engine.compute_digest()  # It takes less time than a switch to another thread.
         return await self._run_call(self.engine.compute_digest)
 
-    async def read_weights(self, function: Callable[[Weights], Result]) -> Result:
-        """Call function on the live weights in a thread. The next commit waits for it, so keep it short."""
-        return await self._run_call(partial(function, self.engine.weights))
+    async def export_weights(self, *, is_averaged: bool = False) -> Weights:
+        """See `Engine.copy_weights`."""
+        return await self._run_call(partial(self.engine.copy_weights, is_averaged=is_averaged))
 
-    async def export_weights(self) -> dict[str, Tensor]:
-        """Return a copy of the float32 weights by canonical name."""
-        return await self.read_weights(lambda weights: {name: weights[name].clone() for name in weights})
+    def _cancel_rounds(self) -> None:
+        for cancellation in self._cancellations:
+            cancellation.set()
 
-    async def _run_call(self, function: Callable[[], Result], *, writes_weights: bool = False) -> Result:
-        self._pending_calls = [entry for entry in self._pending_calls if not entry[0].done()]
-        conflicts = [call for call, is_write in self._pending_calls if is_write or writes_weights]
+    async def _replace_state(self, function: Callable[[], None]) -> None:
+        self._cancel_rounds()  # One that waits for a staged update would never end.
+        await self._run_call(function, _Access.COMMITTED | _Access.STAGED, is_write=True)
+
+    async def _run_call(
+        self, function: Callable[[], Result], access: _Access = _Access.COMMITTED, *, is_write: bool = False
+    ) -> Result:
+        self._pending_calls = [call for call in self._pending_calls if not call.future.done()]
+        conflicts = [
+            call.future
+            for call in self._pending_calls
+            if call.access & access and (call.is_write or is_write)
+        ]
 
         def run_after_conflicts() -> Result:
-            # The executor starts calls in order, so every conflicting call is running or finished.
+            # Each executor starts calls in order, so the earliest unfinished call is always running.
             wait(conflicts)
             return function()
 
-        call = self._executor.submit(run_after_conflicts)
-        self._pending_calls.append((call, writes_weights))
+        call = (self._round_executor if access is _Access.STAGED else self._executor).submit(
+            run_after_conflicts
+        )
+        self._pending_calls.append(_Call(call, access, is_write))
         result = asyncio.wrap_future(call)
         # If the caller is cancelled, nobody else retrieves the exception, and asyncio would log it.
         result.add_done_callback(lambda future: future.cancelled() or future.exception())

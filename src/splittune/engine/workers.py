@@ -20,6 +20,7 @@ class WorkerPool(ThreadPoolExecutor):
 
     def __init__(self, thread_count: int, name: str = "worker") -> None:
         super().__init__(thread_count, name, _disable_intra_op_threads)
+        self.thread_count = thread_count
 
     def run_tasks(self, function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
         """Call function on each item in parallel. Returns or raises only after all calls have ended."""

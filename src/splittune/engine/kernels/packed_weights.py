@@ -1,73 +1,23 @@
 """The copy of the back's weights that the kernels read."""
 
 import itertools
-from collections.abc import Sequence
 from functools import partial
-from typing import NamedTuple
 
 import numpy as np
-import numpy.typing as npt
 import torch
 
-from splittune.engine.kernels.compilation import compile_entry_point, compile_kernel
-from splittune.engine.kernels.encodings import add_encoded
 from splittune.engine.kernels.interpreter import Region
 from splittune.engine.kernels.matrices import (
     FLOAT32_BYTES,
     Arena,
-    Matrix,
-    ThreadArena,
-    clear_matrix,
-    copy_matrix,
-    load_vector,
-    read_matrix,
-    store_vector,
 )
 from splittune.engine.kernels.products import (
-    PACKING_WORKSPACE_BYTES,
     PANEL_WIDTH,
     get_packed_size,
-    pack_weights,
 )
 from splittune.engine.kernels.program import ABSENT, Operand
-from splittune.engine.kernels.vectors import LANE_COUNT, extend_hashes
 from splittune.job.architecture import Architecture
 from splittune.model.transformer import compute_rotation
-
-
-class WeightBlock(NamedTuple):
-    """The caller's float32 weights and their columns' hashes, and the addresses of the weights' copies."""
-
-    weights: Matrix
-    hashes: Matrix
-    address: int
-    transposed_address: int  # 0 for vectors, whose one copy is not packed.
-
-
-# Offsets within a row that holds the fields of an update and then those of its WeightBlock.
-_UPDATE, _WEIGHTS, _HASHES, _ADDRESSES = (index * len(Matrix._fields) for index in range(4))
-
-
-@compile_kernel
-def _hash_columns(weights: Matrix, hashes: Matrix) -> None:
-    clear_matrix(hashes)
-    for row in range(weights.row_count):
-        for column in range(0, weights.column_count, LANE_COUNT):
-            extended = extend_hashes(load_vector(hashes, 0, column), load_vector(weights, row, column))
-            store_vector(hashes, 0, column, extended)
-
-
-@compile_entry_point
-def _update_blocks(table: npt.NDArray[np.int64], item_size: int, workspace: int) -> None:
-    for index in range(len(table)):
-        weights = read_matrix(table, index, _WEIGHTS)
-        add_encoded(read_matrix(table, index, _UPDATE), weights)
-        _hash_columns(weights, read_matrix(table, index, _HASHES))
-        address, transposed_address = table[index, _ADDRESSES], table[index, _ADDRESSES + 1]
-        if transposed_address:
-            pack_weights(weights, address, transposed_address, item_size, workspace)
-        else:
-            copy_matrix(weights, Matrix(address, 0, 1, weights.column_count, FLOAT32_BYTES))
 
 
 class PackedWeights:
@@ -91,7 +41,7 @@ class PackedWeights:
             for name, shape in (self.shapes.items() if is_transposed else reversed(self.shapes.items()))
             if len(shape) == 2
         }  # In order of use, so that prefetching continues from one matrix into the next.
-        self._arena, self._scratch = Arena(), ThreadArena()
+        self._arena = Arena()
         base_address = self._arena.reserve_bytes(sum(matrix_sizes.values()))
         addresses = itertools.accumulate(matrix_sizes.values(), initial=base_address)
         self._matrix_addresses = dict(zip(matrix_sizes, addresses, strict=False))
@@ -113,12 +63,6 @@ class PackedWeights:
     def locate_vectors(self, columns: slice) -> tuple[int, int]:
         """Like locate_block, for a part of the concatenated vectors."""
         return self._vectors[columns].ctypes.data, 0
-
-    def update_blocks(self, updates: Sequence[tuple[WeightBlock, Matrix]]) -> None:
-        """Add each encoded update, unless absent, to its block's weights. Renew their hashes and copies."""
-        rows = [(*update, *block.weights, *block.hashes, *block[2:]) for block, update in updates]
-        workspace = self._scratch.reserve_bytes(PACKING_WORKSPACE_BYTES)
-        _update_blocks(np.array(rows, np.int64), self.item_size, workspace)
 
     def get_matrix(self, name: str, *, is_transposed: bool) -> Operand:
         return Operand(0, self.item_size, Region.ABSOLUTE, self._matrix_addresses[name, is_transposed])

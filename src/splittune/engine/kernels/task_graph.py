@@ -1,8 +1,9 @@
 """Runs a round's passes as a graph of single-threaded tasks, without ever taking the GIL.
 
-A task is one stage of one microbatch, or one tile's gradient over all microbatches. A free thread takes
-the first task that is ready, in the order: tiles, then stages from the earliest. So gradients leave early,
-minus passes come last, and no thread waits for a slower one while other work remains.
+A task repacks one tile's weights, runs one stage of one microbatch, or computes one tile's gradient over all
+microbatches. A free thread takes the first task that is ready, in that order of kinds, with tiles and stages
+in the order of the forward pass. So the gradients whose updates the next round needs first leave first, and
+the remaining gradients hide their exchange. A thread sleeps while no task is ready.
 """
 
 from typing import NamedTuple
@@ -33,23 +34,40 @@ from splittune.engine.kernels.products import (
     get_packed_size,
 )
 from splittune.engine.kernels.synchronization import (
-    increment_atomic,
+    add_atomic,
+    get_element_address,
     load_atomic,
-    sleep_microseconds,
+    read_event_count,
+    read_nanoseconds,
+    signal_event,
+    wait_for_event,
     write_int32,
 )
 from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.kernels.weight_tiles import (
+    REPACKING_SCRATCH_BYTES,
+    WeightTiles,
+    is_tile_available,
+    repack_tile,
+)
 
 Int64Array = npt.NDArray[np.int64]
 
 # A matrix tile's gradient is left.T @ right over the packed, saved operands with these offsets per row.
 TILE_DTYPE = np.dtype(
-    [(name, np.int64) for name in ("last_stage", "is_vector", "row", "column", "left_offset", "right_offset")]
+    [(name, np.int64) for name in ("index", "first_stage")]  # first_stage is the first that reads the tile.
+    + [
+        (name, np.int64)
+        for name in ("last_stage", "is_vector", "row", "column", "left_offset", "right_offset")
+    ]
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
 
+REPACKING, STAGES, GRADIENTS, WAITING, ACTIVITY_COUNT = range(5)  # Indexes of `Progress.nanoseconds`.
+# Sent through the pipe like tile indexes: no task reads the weights any longer; the version is overwritten.
+WEIGHTS_RELEASED, VERSION_LOST = -1, -2
+
 _NO_READY_TASK, _NO_TASK_LEFT = -1, -2
-_POLL_MICROSECONDS = 50
 
 
 class Tokens(NamedTuple):
@@ -83,55 +101,79 @@ class Outputs(NamedTuple):
     pipe: int
 
 
+class Inputs(NamedTuple):
+    """The weights that a round reads."""
+
+    weights: WeightTiles
+    version: int
+    events: int  # The address of an `EventCount` that is signalled when a task may have become ready.
+
+
 class Progress(NamedTuple):
     """The counters that the threads of one chunk share."""
 
     claim_counts: Int64Array  # By task. The thread that raises it from 0 runs the task.
     completion_counts: Int64Array  # By task.
     stage_completion_counts: Int64Array
+    missing_tile_counts: Int64Array  # By stage: the tiles that it is the first to read, until repacked.
+    nanoseconds: Int64Array  # By activity, summed over the threads.
     stop_flag: Int64Array  # Once its one element is nonzero, no further task starts.
 
 
-def create_progress(tile_count: int, stage_count: int, microbatch_count: int) -> Progress:
-    task_count = tile_count + stage_count * microbatch_count
-    return Progress(*(np.zeros(size, np.int64) for size in (task_count, task_count, stage_count, 1)))
+def create_progress(tiles: npt.NDArray[np.void], stage_count: int, microbatch_count: int) -> Progress:
+    task_count = 2 * len(tiles) + stage_count * microbatch_count
+    return Progress(
+        claim_counts=np.zeros(task_count, np.int64),
+        completion_counts=np.zeros(task_count, np.int64),
+        stage_completion_counts=np.zeros(stage_count, np.int64),
+        missing_tile_counts=np.bincount(tiles["first_stage"], minlength=stage_count),
+        nanoseconds=np.zeros(ACTIVITY_COUNT, np.int64),
+        stop_flag=np.zeros(1, np.int64),
+    )
 
 
 def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> int:
     """Return the number of bytes that each thread needs, for microbatches of up to max_token_count tokens."""
     buffer_bytes = round_up(max_token_count, BLOCK_HEIGHT) * code.scratch_bytes_per_row
     return max(
-        ACCUMULATOR_BYTES, buffer_bytes + attention.get_workspace_size(max_note_length, code.head_size)
+        ACCUMULATOR_BYTES,
+        REPACKING_SCRATCH_BYTES,
+        buffer_bytes + attention.get_workspace_size(max_note_length, code.head_size),
     )
 
 
 @compile_inline
-def _get_counter(counters: Int64Array, index: int) -> int:
-    return int(counters.ctypes.data) + index * counters.itemsize
+def _load_counter(counters: Int64Array, index: int) -> int:
+    return int(load_atomic(get_element_address(counters, index)))
 
 
 @compile_inline
-def _claim_task(code: Code, tiles: npt.NDArray[np.void], microbatch_count: int, progress: Progress) -> int:
-    result = _NO_TASK_LEFT
+def _add_to_counter(counters: Int64Array, index: int, term: int) -> int:
+    """Return the counter's new value."""
+    return int(add_atomic(get_element_address(counters, index), term)) + term
+
+
+@compile_inline
+def _claim_task(
+    tiles: npt.NDArray[np.void], inputs: Inputs, microbatch_count: int, progress: Progress
+) -> int:
+    result, first_gradient_task = _NO_TASK_LEFT, len(progress.claim_counts) - len(tiles)
     for task in range(len(progress.claim_counts)):
-        if load_atomic(_get_counter(progress.claim_counts, task)):
+        if _load_counter(progress.claim_counts, task):
             continue
         if task < len(tiles):
-            counter = _get_counter(progress.stage_completion_counts, tiles[task]["last_stage"])
-            is_ready = load_atomic(counter) == microbatch_count
-        else:
+            is_ready = is_tile_available(inputs.weights, inputs.version, tiles[task]["index"])
+        elif task < first_gradient_task:
             stage = (task - len(tiles)) // microbatch_count
-            is_ready = (
-                stage in (0, code.first_minus_stage)
-                or load_atomic(_get_counter(progress.completion_counts, task - microbatch_count)) > 0
+            is_ready = _load_counter(progress.missing_tile_counts, stage) == 0 and (
+                stage == 0 or _load_counter(progress.completion_counts, task - microbatch_count) > 0
             )
-            if is_ready and code.first_minus_stage < stage == len(code.stage_starts) - 2:
-                # The minus pass's last stage reads a gradient of the plus pass.
-                last_plus_task = task - (stage - code.first_minus_stage + 1) * microbatch_count
-                is_ready = load_atomic(_get_counter(progress.completion_counts, last_plus_task)) > 0
+        else:
+            stage = tiles[task - first_gradient_task]["last_stage"]
+            is_ready = _load_counter(progress.stage_completion_counts, stage) == microbatch_count
         if not is_ready:
             result = _NO_READY_TASK
-        elif increment_atomic(_get_counter(progress.claim_counts, task)) == 0:
+        elif _add_to_counter(progress.claim_counts, task, 1) == 1:
             return task
     return result
 
@@ -172,10 +214,31 @@ def _sum_gradient(tile: np.void, chunk: Chunk, item_size: int, total: Matrix) ->
     accumulate_gradient(operands, item_size, total, not chunk.is_first)
 
 
+@compile_inline
+def _send_value(outputs: Outputs, value: int) -> None:
+    while not write_int32(outputs.pipe, value):
+        pass
+
+
+@compile_kernel
+def _compute_gradient(code: Code, tile: np.void, chunk: Chunk, outputs: Outputs, scratch: int) -> None:
+    index = tile["index"]
+    gradient = read_matrix(outputs.gradients, index, 0)
+    address = chunk.accumulators + index * ACCUMULATOR_BYTES if chunk.accumulators else scratch
+    row_stride = round_up(gradient.column_count, PANEL_WIDTH) * FLOAT32_BYTES + VECTOR_BYTES
+    total = Matrix(address, row_stride, gradient.row_count, gradient.column_count, FLOAT32_BYTES)
+    _sum_gradient(tile, chunk, code.item_size, total)
+    if chunk.is_last:
+        encode_rows(total, gradient)
+        outputs.squared_norms[index] = compute_squared_norm(total)
+        _send_value(outputs, index)
+
+
 @compile_entry_point
 def run_tasks(
     code: Code,
     tiles: npt.NDArray[np.void],
+    inputs: Inputs,
     tokens: Tokens,
     chunk: Chunk,
     outputs: Outputs,
@@ -184,25 +247,34 @@ def run_tasks(
 ) -> None:
     """Run tasks until all have started. Threads call this together, each with its own scratch address."""
     microbatch_count = len(chunk.token_starts) - 1
-    while not load_atomic(_get_counter(progress.stop_flag, 0)):
-        task = _claim_task(code, tiles, microbatch_count, progress)
+    first_gradient_task = len(progress.claim_counts) - len(tiles)
+    while True:
+        start_time, event_count = read_nanoseconds(), read_event_count(inputs.events)
+        if _load_counter(progress.stop_flag, 0):
+            return
+        task = _claim_task(tiles, inputs, microbatch_count, progress)
         if task == _NO_TASK_LEFT:
             return
         if task == _NO_READY_TASK:
-            sleep_microseconds(_POLL_MICROSECONDS)
-        elif task >= len(tiles):
+            activity = WAITING
+            wait_for_event(inputs.events, event_count)
+        elif task < len(tiles):
+            activity = REPACKING
+            if repack_tile(inputs.weights, inputs.version, tiles[task]["index"], code.item_size, scratch):
+                if _add_to_counter(progress.missing_tile_counts, tiles[task]["first_stage"], -1) == 0:
+                    signal_event(inputs.events)
+            else:
+                _send_value(outputs, VERSION_LOST)
+        elif task < first_gradient_task:
+            activity = STAGES
             stage, index = divmod(task - len(tiles), microbatch_count)
             run_stage(code, stage, _get_microbatch(tokens, chunk, index), scratch)
-            increment_atomic(_get_counter(progress.completion_counts, task))
-            increment_atomic(_get_counter(progress.stage_completion_counts, stage))
+            _add_to_counter(progress.completion_counts, task, 1)
+            is_complete = _add_to_counter(progress.stage_completion_counts, stage, 1) == microbatch_count
+            signal_event(inputs.events)
+            if is_complete and chunk.is_last and stage == len(progress.stage_completion_counts) - 1:
+                _send_value(outputs, WEIGHTS_RELEASED)
         else:
-            gradient = read_matrix(outputs.gradients, task, 0)
-            address = chunk.accumulators + task * ACCUMULATOR_BYTES if chunk.accumulators else scratch
-            row_stride = round_up(gradient.column_count, PANEL_WIDTH) * FLOAT32_BYTES + VECTOR_BYTES
-            total = Matrix(address, row_stride, gradient.row_count, gradient.column_count, FLOAT32_BYTES)
-            _sum_gradient(tiles[task], chunk, code.item_size, total)
-            if chunk.is_last:
-                encode_rows(total, gradient)
-                outputs.squared_norms[task] = compute_squared_norm(total)
-                while not write_int32(outputs.pipe, task):
-                    sleep_microseconds(_POLL_MICROSECONDS)
+            activity = GRADIENTS
+            _compute_gradient(code, tiles[task - first_gradient_task], chunk, outputs, scratch)
+        _add_to_counter(progress.nanoseconds, activity, read_nanoseconds() - start_time)

@@ -1,0 +1,159 @@
+"""The passes over one tile's weights: adding a committed update, and packing a version for the kernels."""
+
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
+from splittune.engine.kernels.encodings import add_encoded
+from splittune.engine.kernels.matrices import (
+    FLOAT32_BYTES,
+    Matrix,
+    clear_matrix,
+    copy_matrix,
+    load_vector,
+    read_matrix,
+    store_vector,
+)
+from splittune.engine.kernels.products import DEPTH_BLOCK_SIZE, PACKING_WORKSPACE_BYTES, pack_weights
+from splittune.engine.kernels.synchronization import (
+    MUTEX_BYTES,
+    get_element_address,
+    initialize_mutex,
+    load_atomic,
+    lock_mutex,
+    unlock_mutex,
+)
+from splittune.engine.kernels.vectors import LANE_COUNT, extend_hashes
+
+Int64Array = npt.NDArray[np.int64]
+
+NO_VERSION = -1
+MUTEX_DTYPE = np.dtype([("bytes", np.uint8, MUTEX_BYTES)])
+REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPACE_BYTES
+
+# The offsets of four matrices within a row of `WeightTiles.locations`. Two addresses follow them.
+_WEIGHTS, _AVERAGE, _HASHES, _AVERAGE_HASHES, _ADDRESSES = (index * len(Matrix._fields) for index in range(5))
+
+
+class WeightTiles(NamedTuple):
+    """Arrays by tile index. Those of staged updates have one block of tiles for each stageable version."""
+
+    # The float32 weights, their average, the hashes of the columns of each, and the addresses of the packed
+    # and the packed transposed weights. The last is 0 for vectors, whose one copy is not packed.
+    locations: Int64Array
+    mutexes: npt.NDArray[np.void]  # Each guards a tile's weights and its committed version.
+    committed_versions: Int64Array
+    packed_versions: Int64Array
+    has_average: npt.NDArray[np.bool_]  # If not, the average equals the weights and is not stored.
+    staged_updates: Int64Array  # Rows for `read_matrix`.
+    staged_versions: Int64Array  # Each is published after its row of staged_updates.
+
+
+@compile_entry_point
+def initialize_mutexes(mutexes: npt.NDArray[np.void]) -> None:
+    for index in range(len(mutexes)):
+        initialize_mutex(get_element_address(mutexes, index))
+
+
+@compile_inline
+def get_staging_row(tiles: WeightTiles, version: int, index: int) -> int:
+    return (version * len(tiles.locations) + index) % len(tiles.staged_versions)
+
+
+@compile_inline
+def is_tile_available(tiles: WeightTiles, version: int, index: int) -> bool:
+    """Return whether all of the tile's updates up to version have been staged."""
+    # A row is reused only after its version is committed, so a later version in it counts as staged.
+    for needed_version in range(
+        version, load_atomic(get_element_address(tiles.committed_versions, index)), -1
+    ):
+        row = get_staging_row(tiles, needed_version, index)
+        if load_atomic(get_element_address(tiles.staged_versions, row)) < needed_version:
+            return False
+    return True
+
+
+@compile_kernel
+def repack_tile(tiles: WeightTiles, version: int, index: int, item_size: int, scratch: int) -> bool:
+    """Make the packed copies hold an available version. Return False if a later one is already committed."""
+    if tiles.packed_versions[index] == version:
+        return True
+    weights, mutex = read_matrix(tiles.locations, index, _WEIGHTS), get_element_address(tiles.mutexes, index)
+    row_count, column_count = weights.row_count, weights.column_count
+    staged = Matrix(
+        scratch + PACKING_WORKSPACE_BYTES,
+        column_count * FLOAT32_BYTES,
+        row_count,
+        column_count,
+        FLOAT32_BYTES,
+    )
+    lock_mutex(mutex)
+    committed_version = tiles.committed_versions[index]
+    copy_matrix(weights, staged)
+    for staged_version in range(committed_version + 1, version + 1):
+        add_encoded(
+            read_matrix(tiles.staged_updates, get_staging_row(tiles, staged_version, index), 0), staged
+        )
+    unlock_mutex(mutex)
+    if committed_version > version:
+        return False
+    address, transposed_address = tiles.locations[index, _ADDRESSES], tiles.locations[index, _ADDRESSES + 1]
+    if transposed_address:
+        pack_weights(staged, address, transposed_address, item_size, scratch)
+    else:
+        copy_matrix(staged, Matrix(address, 0, 1, column_count, FLOAT32_BYTES))
+    tiles.packed_versions[index] = version
+    return True
+
+
+@compile_kernel
+def _hash_columns(values: Matrix, hashes: Matrix) -> None:
+    clear_matrix(hashes)
+    for row in range(values.row_count):
+        for column in range(0, values.column_count, LANE_COUNT):
+            extended = extend_hashes(load_vector(hashes, 0, column), load_vector(values, row, column))
+            store_vector(hashes, 0, column, extended)
+
+
+@compile_kernel
+def _update_average(weights: Matrix, average: Matrix, average_weight: float) -> None:
+    """Three exactly rounded float32 operations, without fused multiply-add, give each CPU the same bits."""
+    for row in range(weights.row_count):
+        for column in range(0, weights.column_count, LANE_COUNT):
+            value = load_vector(average, row, column)
+            difference = load_vector(weights, row, column) - value
+            store_vector(average, row, column, value + difference * average_weight)
+
+
+@compile_entry_point
+def update_tiles(
+    tiles: WeightTiles,
+    indexes: Int64Array,
+    updates: Int64Array,
+    average_weights: npt.NDArray[np.float32],
+    version: int,
+) -> None:
+    """Add each update that is present to its tile and the tile's average, and renew the tile's hashes."""
+    for position, index in enumerate(indexes):
+        weights, average = (
+            read_matrix(tiles.locations, index, _WEIGHTS),
+            read_matrix(tiles.locations, index, _AVERAGE),
+        )
+        update, is_averaged = read_matrix(updates, position, 0), average_weights[position] < 1
+        if update.address and is_averaged and not tiles.has_average[index]:
+            copy_matrix(weights, average)
+        lock_mutex(get_element_address(tiles.mutexes, index))
+        add_encoded(update, weights)
+        tiles.committed_versions[index] = version
+        unlock_mutex(get_element_address(tiles.mutexes, index))
+        _hash_columns(weights, read_matrix(tiles.locations, index, _HASHES))
+        if update.address:
+            tiles.has_average[index] = is_averaged
+            if is_averaged:
+                _update_average(weights, average, average_weights[position])
+        if tiles.has_average[index]:
+            _hash_columns(average, read_matrix(tiles.locations, index, _AVERAGE_HASHES))
+        else:
+            clear_matrix(read_matrix(tiles.locations, index, _AVERAGE_HASHES))

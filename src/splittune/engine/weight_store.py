@@ -1,0 +1,153 @@
+"""The back's committed float32 weights, their running average, and the updates of staged versions.
+
+Staging only records an update. A round packs the version that it reads from the committed weights and the
+staged updates, so nothing uncommitted ever has to be undone.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from splittune.common.buffers import Buffer
+from splittune.common.errors import InvalidInputError
+from splittune.engine.codecs import UpdateView, view_update
+from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
+from splittune.engine.kernels import weight_tiles
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, build_table, view_array
+from splittune.engine.kernels.packed_weights import PackedWeights
+from splittune.engine.kernels.synchronization import EventCount, get_element_address
+from splittune.engine.kernels.weight_tiles import NO_VERSION, WeightTiles
+from splittune.engine.optimizer import TileKind
+from splittune.engine.tiles import Tile, TiledTensors
+from splittune.engine.workers import WorkerPool
+from splittune.model.transformer import Weights
+
+
+class WeightStore:
+    """stage_update and commit_version may overlap with rounds and with each other; other writes may not.
+
+    No write but stage_update may overlap with a read of the committed state.
+    """
+
+    def __init__(
+        self, tiles: Sequence[Tile], packed_weights: PackedWeights, weights: Weights, workers: WorkerPool
+    ) -> None:
+        self.version = 0  # The committed one.
+        self.events = EventCount()  # Wakes the compute threads.
+        self._tiles, self._packed_weights, self._workers = tiles, packed_weights, workers
+        # The pages of the average take no memory until it is first written.
+        self._weights, self._average = (
+            TiledTensors(packed_weights.shapes),
+            TiledTensors(packed_weights.shapes),
+        )
+        self._weights.load_tensors(weights)
+        self._staged_updates: dict[int, dict[int, UpdateView]] = {}  # By version and tile index.
+        hash_stops = np.cumsum([tile.shape[1] for tile in tiles])
+        self._column_hashes = np.zeros((2, hash_stops[-1]), np.uint32)  # Of the weights and of the average.
+        locations = map(self._locate_tile, tiles, np.split(self._column_hashes, hash_stops, axis=1))
+        staging_row_count = MAX_STAGED_VERSION_COUNT * len(tiles)
+        self.table = WeightTiles(
+            locations=np.array(list(locations), np.int64),
+            mutexes=np.zeros(len(tiles), weight_tiles.MUTEX_DTYPE),
+            committed_versions=np.zeros(len(tiles), np.int64),
+            packed_versions=np.full(len(tiles), NO_VERSION, np.int64),
+            has_average=np.zeros(len(tiles), np.bool_),
+            staged_updates=np.zeros((staging_row_count, len(Matrix._fields)), np.int64),
+            staged_versions=np.full(staging_row_count, NO_VERSION, np.int64),
+        )
+        weight_tiles.initialize_mutexes(self.table.mutexes)
+        self.apply_updates(dict.fromkeys(range(len(tiles)), b""))
+
+    @property
+    def weights(self) -> Weights:
+        """The live committed weights by canonical name. Callers must not write to them."""
+        return self._weights.by_name
+
+    def copy_weights(self, *, is_averaged: bool = False) -> Weights:
+        """Return a copy of the committed weights or of their average, by canonical name."""
+        copy = TiledTensors(self._packed_weights.shapes)
+        for tile, has_average in zip(self._tiles, self.table.has_average, strict=True):
+            source = self._average if is_averaged and has_average else self._weights
+            copy.get_tile(tile)[:] = source.get_tile(tile)
+        return copy.by_name
+
+    def stage_update(self, version: int, tile_index: int, update: Buffer) -> None:
+        """See `Trainer.stage_update`."""
+        if not self.version < version <= self.version + MAX_STAGED_VERSION_COUNT:
+            raise AssertionError(f"cannot stage {version=} after committed version={self.version}")
+        view = view_update(update, self._tiles[tile_index].shape)
+        if self._staged_updates.setdefault(version, {}).setdefault(tile_index, view) is not view:
+            raise AssertionError(f"{tile_index=} of {version=} is already staged")
+        row = weight_tiles.get_staging_row(self.table, version, tile_index)
+        self.table.staged_updates[row] = view.matrix
+        self.events.publish_value(get_element_address(self.table.staged_versions, row), version)
+
+    def commit_version(self, version: int) -> None:
+        """See `Trainer.commit_version`."""
+        updates = self._staged_updates.get(version, {})
+        if version != self.version + 1 or len(updates) != len(self._tiles):
+            raise AssertionError(
+                f"cannot commit {version=} with {len(updates)} staged tiles after version={self.version}"
+            )
+        self._update_tiles(updates, version)
+        self.version = version
+        del self._staged_updates[version]
+
+    def discard_staged(self, version: int) -> None:
+        """See `Trainer.discard_staged`."""
+        self._staged_updates.clear()
+        self.table.staged_versions[:] = self.table.packed_versions[:] = NO_VERSION
+        self.table.committed_versions[:] = self.version = version
+
+    def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
+        """See `Trainer.apply_updates`. If one update is malformed, none is applied."""
+        views = {index: view_update(update, self._tiles[index].shape) for index, update in updates.items()}
+        self.table.packed_versions[list(views)] = NO_VERSION
+        self._update_tiles(views, self.version)
+
+    def export_tile(self, tile_index: int) -> Buffer:
+        """Return a copy of one tile's row-major float32 weights, followed by its average if it has one."""
+        sources = (self._weights, self._average)[: 1 + self.table.has_average[tile_index]]
+        values = np.stack([source.get_tile(self._tiles[tile_index]) for source in sources])
+        return values.reshape(-1).view(np.uint8).data
+
+    def import_tile(self, tile_index: int, state: Buffer) -> None:
+        """Replace one tile's committed state with a result of export_tile."""
+        tile = self._tiles[tile_index]
+        if len(state) not in (sizes := (FLOAT32_BYTES * tile.size, 2 * FLOAT32_BYTES * tile.size)):
+            raise InvalidInputError(f"{tile_index=} needs {sizes[0]} or {sizes[1]} bytes, not {len(state)}")
+        matrices = np.frombuffer(state, "<f4").reshape(-1, *tile.shape)
+        for target, matrix in zip((self._weights, self._average), matrices, strict=False):
+            target.get_tile(tile)[:] = matrix
+        self.table.has_average[tile_index] = len(matrices) == 2
+        self.apply_updates({tile_index: b""})
+
+    def compute_digest(self) -> bytes:
+        """Return a hash of the committed state, from the column hashes that each write computes."""
+        return xxhash.xxh3_128_digest(self._column_hashes[: 1 + self.table.has_average.any()].data)
+
+    def _locate_tile(self, tile: Tile, column_hashes: npt.NDArray[np.uint32]) -> list[int]:
+        if tile.kind is TileKind.VECTOR:
+            addresses = self._packed_weights.locate_vectors(tile.columns)
+        else:
+            addresses = self._packed_weights.locate_block(tile.matrix_name, tile.rows, tile.columns)
+        arrays = self._weights.get_tile(tile), self._average.get_tile(tile), *column_hashes[:, None]
+        return [*(field for array in arrays for field in view_array(array)), *addresses]
+
+    def _update_tiles(self, updates: Mapping[int, UpdateView], version: int) -> None:
+        def update_share(indexes: list[int]) -> None:
+            weight_tiles.update_tiles(
+                self.table,
+                np.array(indexes, np.int64),
+                build_table([updates[index].matrix for index in indexes]),
+                np.array([updates[index].average_weight for index in indexes], np.float32),
+                version,
+            )
+
+        # One tile takes less time than passing the GIL to another thread, so each thread gets one task.
+        task_count = min(len(updates), self._workers.thread_count)
+        self._workers.run_tasks(
+            update_share, [list(updates)[start::task_count] for start in range(task_count)]
+        )

@@ -1,0 +1,92 @@
+from contextlib import closing
+
+import numpy as np
+import pytest
+import xxhash
+
+from splittune.common.errors import InvalidInputError
+from splittune.engine.codecs import attach_average_weight
+from splittune.engine.engine import Engine
+from splittune.job.training_settings import TensorEncoding
+from tests.support.engines import ARCHITECTURES, build_settings, encode_values, generate_weights
+
+
+def open_engine():
+    return closing(Engine(build_settings(), generate_weights(ARCHITECTURES["neox"])))
+
+
+@pytest.fixture
+def engine():
+    with open_engine() as instance:
+        yield instance
+
+
+def read_tile(engine, index):
+    """Return the tile's weights, followed by its average if it has one."""
+    return np.frombuffer(engine.export_tile(index), "<f4").reshape(-1, *engine.tiles[index].shape)
+
+
+def add_random_values(engine, index, average_weight, seed=0):
+    values = np.random.default_rng(seed).normal(size=engine.tiles[index].shape).astype(np.float32)
+    update = attach_average_weight(encode_values(values, TensorEncoding.FLOAT32), average_weight)
+    engine.apply_updates({index: update})
+    return values
+
+
+@pytest.mark.parametrize("index", [0, -1], ids=["head", "vectors"])
+def test_average_has_the_bits_of_three_float32_operations(engine, index):
+    index %= len(engine.tiles)
+    [weights] = [average] = read_tile(engine, index)
+    for seed, average_weight in enumerate([0.5, 0.3, 0.0, 1e-3]):
+        weights = weights + add_random_values(engine, index, average_weight, seed)
+        average = average + (weights - average) * np.float32(average_weight)
+        engine.apply_updates({index: b""})
+        assert read_tile(engine, index).tobytes() == weights.tobytes() + average.tobytes()
+
+
+def test_copy_selects_the_weights_or_their_average(engine):
+    add_random_values(engine, 0, 0.25)
+    tile, copies = engine.tiles[0], [engine.copy_weights(is_averaged=flag) for flag in (False, True)]
+    for copy, expected in zip(copies, read_tile(engine, 0), strict=True):
+        assert np.array_equal(copy.pop(tile.matrix_name)[tile.rows, tile.columns], expected)
+        assert all(np.array_equal(copy[name], engine.weights[name]) for name in copy)
+
+
+def test_digest_and_export_cover_the_average(engine):
+    with open_engine() as other:
+        add_random_values(engine, 0, 0.25)
+        add_random_values(other, 0, 0.5)
+        assert np.array_equal(read_tile(engine, 0)[0], read_tile(other, 0)[0])
+        assert engine.compute_digest() != other.compute_digest()
+        other.import_tile(0, engine.export_tile(0))
+        assert engine.compute_digest() == other.compute_digest()
+
+
+def test_update_or_tile_without_an_average_resets_it(engine):
+    base_digest, base_tile = engine.compute_digest(), engine.export_tile(0)
+    add_random_values(engine, 0, 0.25)
+    add_random_values(engine, 0, 1)
+    assert len(read_tile(engine, 0)) == 1
+    add_random_values(engine, 0, 0.25)
+    engine.import_tile(0, base_tile)
+    assert (engine.compute_digest(), engine.export_tile(0)) == (base_digest, base_tile)
+
+
+def test_digest_without_an_average_is_that_of_stored_manifests(engine):
+    """Manifests and backups store the digest, so its definition is a format."""
+    column_hashes = []
+    for index, tile in enumerate(engine.tiles):
+        hashes = np.zeros(tile.shape[1], np.uint32)
+        for row in read_tile(engine, index)[0].view(np.uint32):
+            total = hashes + row * np.uint32(0x85EBCA77)
+            hashes = (total << 13 | total >> 19) * np.uint32(0x9E3779B1)
+        column_hashes.append(hashes)
+    assert engine.compute_digest() == xxhash.xxh3_128_digest(np.concatenate(column_hashes).tobytes())
+
+
+@pytest.mark.parametrize("average_weight", [-0.5, 1.5, float("nan")])
+def test_invalid_average_weight_changes_nothing(engine, average_weight):
+    digest = engine.compute_digest()
+    with pytest.raises(InvalidInputError, match="average_weight"):
+        add_random_values(engine, 0, average_weight)
+    assert engine.compute_digest() == digest
