@@ -25,6 +25,7 @@ from splittune.protocol.identifiers import (
 from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause
 
 _HISTORY_PAGE_SIZE = 7
+_current_request = threading.local()
 
 # A fault receives the function that executes the request. Returning None closes the connection.
 Fault = Callable[[Callable[[], object]], object]
@@ -63,6 +64,8 @@ class FakePool:
         self.urls: list[str] = []
         self.upload_url: str | None = None
         self.server_list_hash = 0
+        self.grant_fields: dict[str, object] = {}
+        self.resumed_urls: list[str] = []  # One for each connection that resumed a TLS session.
         self.faults: dict[str, deque[Fault]] = defaultdict(deque)  # By request name; each applies once.
         self.requests: list[tuple[str, str]] = []  # (URL, request name)
         self.ranges: list[tuple[str, int]] = []  # (file name, start) of each bundle range served
@@ -138,6 +141,7 @@ class FakePool:
             version=len(self.acks),
             upload_url=self.upload_url,
             server_list_hash=self.server_list_hash,
+            **self.grant_fields,
         )
 
     def _handle_submit(self, body: bytes) -> object:
@@ -156,7 +160,20 @@ class FakePool:
         )
         self.acks.append(ack)
         self.payloads.append(request.payload)
-        return ack
+        if not request.requests_next_grant:
+            return ack
+        next_request = msgspec.structs.replace(
+            msgspec.msgpack.decode(request.ticket, type=messages.BeginRequest),
+            sequence=ack.sequence + 1,
+            chain_hash=hash_acks(self.acks),
+        )
+        return msgspec.structs.replace(
+            ack, next_grant=self._handle_begin(msgspec.msgpack.encode(next_request))
+        )
+
+    def send_heartbeat(self) -> None:
+        """Send an interim response to the request that the calling fault is handling."""
+        _current_request.handler.wfile.write(b"HTTP/1.1 102 Processing\r\n\r\n")
 
     def _handle_history(self, body: bytes) -> object:
         request = msgspec.msgpack.decode(body, type=messages.HistoryRequest)
@@ -179,6 +196,12 @@ class FakePool:
 class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+
+    def setup(self) -> None:
+        super().setup()
+        _current_request.handler = self
+        if self.connection.session_reused:
+            self.server.pool.resumed_urls.append(self.server.url)
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))

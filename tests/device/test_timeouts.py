@@ -1,9 +1,14 @@
+import contextlib
+import socket
+import threading
 import time
 
 import pytest
 
 from splittune.common.errors import SplittuneError
 from splittune.operations.downloads import download_file
+from splittune.protocol.events import TimeoutEvent
+from tests.device.fake_pool import drop_request, pass_request
 
 
 def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(pool, open_device):
@@ -20,3 +25,67 @@ def test_download_to_an_unwritable_path_is_not_retried(pool, tmp_path):
     with pytest.raises(SplittuneError, match=r"cannot write .*missing"):
         download_file(pool.urls, pool.credential, "/state", tmp_path / "missing" / "state", 5)
     assert len(pool.requests) == 1
+
+
+def list_upload_urls(pool):
+    return [url for url, name in pool.requests if name == "submit"]
+
+
+def test_upload_moves_to_another_server_when_heartbeats_stop(pool, open_device):
+    pool.grant_fields["heartbeat_seconds"] = 0.4
+    is_finished = threading.Event()
+    pool.faults["submit"].append(lambda execute: is_finished.wait(60) and None)
+    with pool.run_server(), open_device(min_request_timeout_seconds=60) as device:
+        assert device.run_step(timeout_seconds=30).ack == pool.acks[0]
+        is_finished.set()
+
+    assert list_upload_urls(pool) == pool.urls
+
+
+def test_slow_server_that_sends_heartbeats_gets_one_upload(pool, open_device):
+    def answer_slowly(execute):
+        for _ in range(25):
+            pool.send_heartbeat()
+            time.sleep(0.1)
+        return execute()
+
+    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.faults["submit"].append(answer_slowly)
+    with pool.run_server(), open_device() as device:
+        assert device.run_step().ack == pool.acks[0]
+
+    assert list_upload_urls(pool) == pool.urls[:1]
+
+
+def test_heartbeats_do_not_extend_the_request_timeout(pool, open_device):
+    def send_heartbeats(execute):
+        with contextlib.suppress(OSError):
+            while True:
+                pool.send_heartbeat()
+                time.sleep(0.1)
+
+    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.faults["submit"].append(send_heartbeats)
+    with pool.run_server(), open_device(min_request_timeout_seconds=1.5) as device:
+        assert device.run_step(timeout_seconds=30).ack == pool.acks[0]
+
+    assert list_upload_urls(pool) == pool.urls
+
+
+def test_failover_skips_a_server_that_never_completes_the_handshake(pool, open_device, events):
+    pool.grant_fields["heartbeat_seconds"] = 0.4
+    with socket.create_server(("127.0.0.1", 0)) as listener:  # It never accepts, like a stopped process.
+        pool.upload_url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        with open_device(min_request_timeout_seconds=60) as device:
+            assert device.run_step(timeout_seconds=30).ack == pool.acks[0]
+
+    assert next(event for event in events if isinstance(event, TimeoutEvent)).url == pool.upload_url
+
+
+def test_reconnection_resumes_the_tls_session(pool, open_device):
+    with open_device() as device:
+        device.run_step()
+        pool.faults["submit"].extend([drop_request, pass_request, drop_request])
+        device.train(2)
+
+    assert pool.resumed_urls == 2 * pool.urls

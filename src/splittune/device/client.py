@@ -1,5 +1,10 @@
-"""Typed calls of the device API. Each makes one attempt, and never sleeps."""
+"""Typed calls of the device API. Each makes one attempt, and never sleeps.
 
+A server sends heartbeats while a step waits. The client leaves a server that misses them, and stays with one
+that is merely slow, so a pool under load receives no second uploads (journal/0161).
+"""
+
+import contextlib
 import logging
 import math
 import random
@@ -15,9 +20,11 @@ from splittune.common.errors import SplittuneError
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.protocol.connection import (
+    PROGRESS_PREFERENCE,
     ConnectionFailedError,
     PoolConnection,
     Response,
+    SilenceLimits,
     UntrustedServerError,
 )
 from splittune.protocol.events import Event, RefusalEvent, RejectionEvent, TimeoutEvent
@@ -39,11 +46,18 @@ from splittune.protocol.messages import (
 
 _MIN_BACKOFF_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 5.0
-_RETRY_AFTER_JITTER = 0.25
+_RETRY_AFTER_JITTER = 0.1
 _TIMEOUT_RESPONSE_TIME_RATIO = 3
 _RESPONSE_TIME_DECAY = 0.8
 _MAX_ADAPTIVE_TIMEOUT_SECONDS = 600.0
 _MAX_TIMEOUT_SECONDS = 86_400.0  # A socket needs a finite timeout.
+_CONNECT_SECONDS = 0.4  # A new attempt is quicker than the retransmission of a lost SYN, which takes 1 s.
+_SILENCE_HEARTBEAT_RATIO = 2.5  # Allows one retransmission of a lost heartbeat.
+# Silence limits grow with each timeout and shrink with each success, to suit slow links and busy servers.
+_SILENCE_GROWTH = 1.5
+_SILENCE_DECAY = 0.9
+_MAX_SILENCE_FACTOR = 10.0
+_HEARTBEAT_HEADERS = {"Prefer": PROGRESS_PREFERENCE}
 
 _Reply = TypeVar("_Reply")
 _REPLY_DECODER = msgspec.msgpack.Decoder(
@@ -88,9 +102,10 @@ class DeviceClient:
         self.server_list_hash = 0  # Of the latest grant.
         self._recorder = recorder
         self._min_timeout_seconds = options.min_request_timeout_seconds
-        self._ack_timeout_seconds = 0.0  # Of the latest grant.
+        self._ack_timeout_seconds = self._heartbeat_seconds = 0.0  # Of the latest grant.
+        self._silence_factor = 1.0
         self._response_seconds: dict[str, float] = {}  # Longest recent wait, by request name.
-        self._backoff_seconds = _MIN_BACKOFF_SECONDS
+        self._backoff_seconds = 0.0
         self._untrusted_urls: set[str] = set()
 
     def get_job(self) -> JobDescription:
@@ -111,15 +126,26 @@ class DeviceClient:
         return response.body
 
     def begin_step(self, request: BeginRequest) -> Grant | Ack:
-        response = self._send_request("begin", msgspec.msgpack.encode(request))
-        reply = cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
-        if isinstance(reply, Grant):
-            self.server_list_hash = reply.server_list_hash
-            self._ack_timeout_seconds = reply.ack_timeout_seconds
-        return reply
+        response = self._send_request("begin", msgspec.msgpack.encode(request), self._get_step_headers())
+        return cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
 
     def submit_step(self, encoded_request: bytes) -> Ack:
-        return self._decode_reply(self._send_request("submit", encoded_request), Ack)
+        response = self._send_request("submit", encoded_request, self._get_step_headers())
+        return self._decode_reply(response, Ack)
+
+    def accept_grant(self, grant: Grant) -> None:
+        """Adopt the grant's timeouts and upload server."""
+        self.server_list_hash = grant.server_list_hash
+        self._ack_timeout_seconds = grant.ack_timeout_seconds
+        self._heartbeat_seconds = grant.heartbeat_seconds
+        if grant.upload_url is not None:
+            self.connection.select_server(grant.upload_url)
+
+    def prepare_connection(self) -> None:
+        """Connect now, so that the next request need not. A failure selects another server."""
+        seconds = _CONNECT_SECONDS * self._silence_factor
+        with contextlib.suppress(ConnectionFailedError):
+            self.connection.connect(SilenceLimits(seconds, seconds))
 
     def read_history(self, request: HistoryRequest) -> HistoryPage:
         return self._decode_reply(self._send_request("history", msgspec.msgpack.encode(request)), HistoryPage)
@@ -128,12 +154,23 @@ class DeviceClient:
         return self._decode_reply(self._send_request("predict", msgspec.msgpack.encode(request)), Prediction)
 
     def raise_with_backoff(self, message: str) -> NoReturn:
-        """Raise RetryableError with a jittered delay that doubles with each consecutive failure."""
+        """Raise RetryableError with a jittered delay that starts at 0 and doubles with each failure."""
         delay_seconds = self._backoff_seconds
-        self._backoff_seconds = min(2 * delay_seconds, _MAX_BACKOFF_SECONDS)
+        self._backoff_seconds = min(max(2 * delay_seconds, _MIN_BACKOFF_SECONDS), _MAX_BACKOFF_SECONDS)
         if delay_seconds < self._backoff_seconds == _MAX_BACKOFF_SECONDS:
             logger.warning("Offline, and retrying until the pool answers: %s", message)
         raise RetryableError(message, delay_seconds * random.random())
+
+    def _get_step_headers(self) -> dict[str, str] | None:
+        return _HEARTBEAT_HEADERS if self._heartbeat_seconds > 0 else None
+
+    def _get_silence_limits(self, name: str) -> SilenceLimits:
+        connect_seconds = _CONNECT_SECONDS * self._silence_factor
+        # Before the first grant, a slow handshake may be one of thousands at a shift change.
+        if name not in ("begin", "submit", "job") or not self._heartbeat_seconds > 0:
+            return SilenceLimits(connect_seconds)
+        request_seconds = _SILENCE_HEARTBEAT_RATIO * self._heartbeat_seconds * self._silence_factor
+        return SilenceLimits(connect_seconds, connect_seconds, request_seconds)
 
     def _send_request(
         self, name: str, body: bytes | None = None, headers: dict[str, str] | None = None
@@ -150,12 +187,15 @@ class DeviceClient:
             timeout_seconds, max(self.max_timeout_seconds, _MIN_BACKOFF_SECONDS), _MAX_TIMEOUT_SECONDS
         )
         method = "GET" if body is None else "POST"
+        limits = self._get_silence_limits(name)
         try:
             return self.connection.send_request(
-                method, f"/v1/{name}", body, timeout_seconds=timeout_seconds, headers=headers
+                method, f"/v1/{name}", body, timeout_seconds=timeout_seconds, limits=limits, headers=headers
             )
         except ConnectionFailedError as error:
             self._record_failure(TimeoutEvent, message=str(error))
+            if isinstance(error.__cause__, TimeoutError):
+                self._silence_factor = min(_SILENCE_GROWTH * self._silence_factor, _MAX_SILENCE_FACTOR)
             if isinstance(error, UntrustedServerError):
                 self._untrusted_urls.add(self.request_url)
                 if self._untrusted_urls.issuperset(self.connection.urls):
@@ -197,7 +237,8 @@ class DeviceClient:
     def _record_success(self) -> None:
         if self._backoff_seconds == _MAX_BACKOFF_SECONDS:
             logger.info("Online again, through %s", self.request_url)
-        self._backoff_seconds = _MIN_BACKOFF_SECONDS
+        self._backoff_seconds = 0.0
+        self._silence_factor = max(1.0, _SILENCE_DECAY * self._silence_factor)
         self._untrusted_urls.clear()
 
     def _record_failure(self, event_type: type[Event], **fields: Any) -> None:

@@ -22,6 +22,7 @@ from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import JobSession, StepResult, StepStatus
+from splittune.device.state import DeviceState, JobState
 from splittune.protocol.messages import RefusalCause, RejectionCause
 
 _FLAG_POLL_SECONDS = 0.1
@@ -63,8 +64,12 @@ class Device:
         notes_format: NotesFormat = DEFAULT_NOTES_FORMAT,
         runtime: FrontRuntime | None = None,
         options: DeviceOptions | None = None,
+        state: DeviceState | None = None,
     ) -> None:
-        """notes is a list of texts or the path of a notes file. runtime replaces the bundle download."""
+        """notes is a list of texts or the path of a notes file. runtime replaces the bundle download.
+
+        state replaces the notes, the front and the ack log in the job of runtime, for load generators.
+        """
         if not isinstance(credential, Credential):
             credential = read_credential(Path(credential))
         if credential.role is not Role.DEVICE:
@@ -90,7 +95,7 @@ class Device:
                 self._client.connection.add_urls(job.server_urls)
                 runtime = FrontRuntime(self._directory.get_bundle_directory(job.job_id))
             if runtime is not None:
-                self._open_session(runtime)
+                self._open_session(runtime, state)
             resources.callback(self._close_session)
             self._resources = resources.pop_all()
 
@@ -110,12 +115,12 @@ class Device:
     def step_count(self) -> int:
         """The number of this device's acked steps in the current job."""
         with self._lock:
-            return self._session.get_state().front.step_count if self._session else 0
+            return self._session.get_state().step_count if self._session else 0
 
     def compute_digest(self) -> str | None:
         """Return the digest of the front, or None before the first bundle is downloaded."""
         with self._lock:
-            return self._session.get_state().front.compute_digest() if self._session else None
+            return self._session.get_state().compute_digest() if self._session else None
 
     def add_notes(self, texts: Iterable[str]) -> None:
         """Train on texts too. They are kept in memory only, but their pass counts are durable."""
@@ -276,10 +281,14 @@ class Device:
         self._session = None  # Frees the old front before the new one is allocated.
         return self._open_session(runtime)
 
-    def _open_session(self, runtime: FrontRuntime) -> JobSession:
+    def _open_session(self, runtime: FrontRuntime, state: DeviceState | None = None) -> JobSession:
         directory = self._directory.get_state_directory(runtime.manifest.job_id)
+
+        def open_state() -> DeviceState:
+            return state or JobState(directory, runtime, self._credential.id, self._options, self._notes)
+
         self._session = JobSession(
-            directory, runtime, self._credential, self._notes, self._client, self._recorder, self._options
+            open_state, runtime, self._credential, self._client, self._recorder, self._options
         )
         logger.info("Opened job %s with step_count=%d", self.job_id, self.step_count)
         return self._session

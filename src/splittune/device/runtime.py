@@ -13,7 +13,8 @@ from splittune.device.notes.packer import NoteTokenizer, PackedStep
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.front import Front
 from splittune.job import bundle
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.activations import encode_passes
+from splittune.protocol.messages import Encoding, StepPayload
 
 _SEED_COUNT = 2**53
 
@@ -44,7 +45,9 @@ class FrontRuntime:
             directory / bundle.GRAPH_FILE_NAME, options, providers=["CPUExecutionProvider"]
         )
 
-    def compute_payload(self, front: Front, step: PackedStep, seed: int) -> StepPayload:
+    def compute_payload(
+        self, front: Front, step: PackedStep, seed: int, encoding: Encoding = Encoding.FLOAT16
+    ) -> StepPayload:
         """Run step through front at +epsilon and -epsilon along the direction of seed.
 
         Some seeds select the base front instead; see `DeviceSettings.base_front_fraction`.
@@ -53,13 +56,15 @@ class FrontRuntime:
         uses_base_front = front.step_count > 0 and seed >= (1 - settings.base_front_fraction) * _SEED_COUNT
         weights = _map_weights(self.base_weights_path) if uses_base_front else front.weights
         positions = np.concatenate([np.arange(length) for length in step.note_lengths.tolist()])
-        plus, minus = self._run_graph(weights, step.input_ids, positions, seed, settings.epsilon)
+        passes = self._run_graph(weights, step.input_ids, positions, seed, settings.epsilon)
+        plus, minus = encode_passes(passes, encoding)
         return StepPayload(
             note_lengths=step.note_lengths.astype("<u2").tobytes(),
             labels=step.labels.astype("<i4").tobytes(),
-            plus=plus.tobytes(),
-            minus=minus.tobytes(),
             unseen_token_count=step.unseen_token_count,
+            plus=plus,
+            minus=minus,
+            encoding=encoding,
         )
 
     def compute_activations(self, front: Front, input_ids: list[int]) -> npt.NDArray[np.float16]:
@@ -67,7 +72,8 @@ class FrontRuntime:
         passes = self._run_graph(
             front.weights, np.array(input_ids), np.arange(len(input_ids)), seed=0, epsilon=0.0
         )
-        return passes[0, ...]
+        with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
+            return np.asarray(passes[0], "<f2")
 
     def _run_graph(
         self,
@@ -76,7 +82,7 @@ class FrontRuntime:
         positions: npt.NDArray[np.integer],
         seed: int,
         epsilon: float,
-    ) -> npt.NDArray[np.float16]:
+    ) -> Float32Array:
         inputs = {
             bundle.EMBEDDED_INPUT_NAME: self._embedding[input_ids].astype(np.float32),
             bundle.POSITIONS_INPUT_NAME: positions.astype(np.int64),
@@ -85,8 +91,7 @@ class FrontRuntime:
             **weights,
         }
         (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs)
-        with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
-            return np.asarray(passes, "<f2")  # [2, token_count, hidden_size]
+        return np.asarray(passes)  # [2, token_count, hidden_size]
 
 
 def _map_weights(path: Path) -> dict[str, Float32Array]:

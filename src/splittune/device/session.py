@@ -7,10 +7,10 @@ one attempt does not prove that an earlier attempt failed.
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
-from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -18,12 +18,10 @@ from splittune.common.credentials import Credential
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.ack_log import AckRecord
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
-from splittune.device.note_source import NoteSource
-from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
-from splittune.device.state import JobState
+from splittune.device.state import ComputedStep, DeviceState, JobState
 from splittune.protocol.events import (
     AckEvent,
     DigestEvent,
@@ -37,6 +35,7 @@ from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_
 from splittune.protocol.messages import (
     Ack,
     BeginRequest,
+    Encoding,
     Grant,
     HistoryPage,
     HistoryRequest,
@@ -69,9 +68,13 @@ class StepResult:
     sent_bytes: int = 0  # Upload bodies of all attempts.
 
 
-@dataclass(frozen=True)
-class _Upload:
-    step: PackedStep
+class _SentStep(NamedTuple):
+    token_count: int
+    segment_keys: tuple[int, ...]
+
+
+class _Upload(NamedTuple):
+    step: _SentStep
     ticket_version: int
     payload_hash: bytes
     body: bytes
@@ -81,8 +84,9 @@ class _Upload:
 class _PendingStep:
     """What the attempts of one sequence share."""
 
+    grant: Grant | None = None  # From the previous ack; replaces `begin` in the first attempt.
     upload: _Upload | None = None  # The next attempt sends it again.
-    sent_steps: dict[bytes, PackedStep] = field(default_factory=dict)  # By payload hash; any may commit.
+    sent_steps: dict[bytes, _SentStep] = field(default_factory=dict)  # By payload hash; any may commit.
     sent_bytes: int = 0
     rejected_upload_count: int = 0
     history_pages: list[HistoryPage] = field(default_factory=list)  # Newest first.
@@ -91,33 +95,33 @@ class _PendingStep:
 class JobSession:
     def __init__(
         self,
-        directory: Path,
+        open_state: Callable[[], DeviceState],
         runtime: FrontRuntime,
         credential: Credential,
-        notes: NoteSource,
         client: DeviceClient,
         recorder: EventRecorder,
         options: DeviceOptions,
     ) -> None:
         self.runtime = runtime
         self.job_id = runtime.manifest.job_id
-        self._directory = directory
+        self._open_state = open_state
         self._credential = credential
         self._device_key = derive_device_key(credential.id)
-        self._notes = notes
         self._client = client
         self._recorder = recorder
         self._options = options
-        self._state: JobState | None = None
+        self._state: DeviceState | None = None
+        self._ack_time: float | None = None  # Monotonic; None once the next step has started.
+        self._idle_seconds = 0.0  # Between the latest ack and the start of the step after it.
         self._pending = _PendingStep()
         self.get_state()
 
-    def get_state(self) -> JobState:
+    def get_state(self) -> DeviceState:
         """Return the local state, loading it from disk at first and after a failed commit."""
         if self._state is None:
-            self._state = JobState(self._directory, self.runtime, self._credential.id, self._options)
+            self._state = self._open_state()
             self._pending = _PendingStep()
-            step_count = self._state.front.step_count
+            step_count = self._state.step_count
             self._recorder.record_event(
                 StartEvent, step_count, job_id=self.job_id, site=self._credential.site
             )
@@ -131,15 +135,15 @@ class JobSession:
         pending = self._pending
         try:
             if pending.upload is None:
-                packer = self._update_packer()
-                if not packer.has_notes and not pending.sent_steps:
+                if not state.has_notes() and not pending.sent_steps:
                     return StepResult(StepStatus.IDLE)
-                reply = self._begin_step(state)
+                reply = self._take_grant() or self._begin_step(state)
                 if isinstance(reply, Ack):
                     return self._finish_step(reply)
-                if (step := packer.pack_step(reply.seed)) is None:
+                encoding = Encoding.INT8 if Encoding.INT8 in reply.encodings else Encoding.FLOAT16
+                if (step := state.compute_step(reply.seed, encoding)) is None:
                     return StepResult(StepStatus.IDLE)
-                pending.upload = self._prepare_upload(state, reply, step)
+                pending.upload = self._prepare_upload(reply, step)
             return self._finish_step(self._submit_upload(pending.upload))
         except RetryableError as error:
             # After a server failure, another server accepts the same upload.
@@ -158,7 +162,7 @@ class JobSession:
         state, pages = self.get_state(), self._pending.history_pages
         while not pages or pages[-1].next_cursor is not None:
             cursor = pages[-1].next_cursor if pages else None
-            request = HistoryRequest(job_id=self.job_id, after_sequence=state.front.step_count, cursor=cursor)
+            request = HistoryRequest(job_id=self.job_id, after_sequence=state.step_count, cursor=cursor)
             pages.append(self._client.read_history(request))
         acks = [ack for page in reversed(pages) for ack in page.acks]
         pool_chain_hash = pages[0].chain_hash
@@ -167,7 +171,7 @@ class JobSession:
             raise SplittuneError("the pool's history has no chain_hash; upgrade the servers before devices")
         if hash_steps(state.chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != pool_chain_hash:
             self._reset_diverged_log(
-                f"diverged: the device's {state.front.step_count} acks are not a prefix of the pool's list"
+                f"diverged: the device's {state.step_count} acks are not a prefix of the pool's list"
             )
             self._client.raise_with_backoff("the ack log was reset")
         if len(acks) == 1:
@@ -185,10 +189,13 @@ class JobSession:
         if len(prompt_ids) >= max_input_count:
             raise InvalidInputError(f"text has {len(prompt_ids)} tokens; the limit is {max_input_count - 1}")
         self.restore_acks()
-        front = self.get_state().front
+        state = self.get_state()
+        assert isinstance(state, JobState), "a prediction needs a front"
         token_ids = list(prompt_ids)
         while len(token_ids) < min(len(prompt_ids) + max_token_count, max_input_count):
-            activations = self.runtime.compute_activations(front, [tokenizer.end_of_text_id, *token_ids])
+            activations = self.runtime.compute_activations(
+                state.front, [tokenizer.end_of_text_id, *token_ids]
+            )
             request = PredictRequest(job_id=self.job_id, activations=activations.tobytes())
             token_id = self._client.predict_token(request).token_id
             if token_id == tokenizer.end_of_text_id:
@@ -199,51 +206,57 @@ class JobSession:
         return continuation.lstrip() if text[-1:].isspace() else continuation
 
     def record_digest(self, reason: str) -> None:
-        if self._state is not None and self._recorder.is_enabled:
-            front = self._state.front
-            self._recorder.record_event(
-                DigestEvent, front.step_count, digest=front.compute_digest(), reason=reason
-            )
+        state = self._state
+        if state is not None and self._recorder.is_enabled and (digest := state.compute_digest()):
+            self._recorder.record_event(DigestEvent, state.step_count, digest=digest, reason=reason)
 
-    def _update_packer(self) -> NotePacker:
-        packer = self.get_state().packer
-        packer.set_notes(self._notes.get_texts())
-        return packer
+    def _take_grant(self) -> Grant | None:
+        """Return the grant that came with the previous ack, unless it is used or has expired."""
+        if self._ack_time is not None:
+            self._idle_seconds, self._ack_time = time.monotonic() - self._ack_time, None
+        grant, self._pending.grant = self._pending.grant, None
+        return grant if grant is not None and self._idle_seconds < grant.lifetime_seconds else None
 
-    def _begin_step(self, state: JobState) -> Grant | Ack:
+    def _begin_step(self, state: DeviceState) -> Grant | Ack:
         request = BeginRequest(
             job_id=self.job_id,
             base_digest=self.runtime.manifest.base_digest,
             device_id=self._credential.id,
-            sequence=state.front.step_count + 1,
+            sequence=state.step_count + 1,
             chain_hash=state.chain_hash,
         )
         reply = self._client.begin_step(request)
         if isinstance(reply, Grant):
-            self._recorder.record_event(
-                GrantEvent,
-                request.sequence,
-                url=self._client.request_url,
-                sent_time=self._client.sent_time,
-                seed=reply.seed,
-                ticket_version=reply.version,
-            )
-            if reply.upload_url is not None:
-                self._client.connection.select_server(reply.upload_url)
+            self._accept_grant(reply, request.sequence)
         return reply
 
-    def _prepare_upload(self, state: JobState, grant: Grant, step: PackedStep) -> _Upload:
-        payload = self.runtime.compute_payload(state.front, step, grant.seed)
-        payload_hash = hash_payload(payload)
-        self._recorder.record_payload(payload_hash, payload)
-        self._pending.sent_steps[payload_hash] = step
-        body = msgspec.msgpack.encode(SubmitRequest(ticket=grant.ticket, payload=payload))
-        return _Upload(step, grant.version, payload_hash, body)
+    def _accept_grant(self, grant: Grant, sequence: int) -> None:
+        self._recorder.record_event(
+            GrantEvent,
+            sequence,
+            url=self._client.request_url,
+            sent_time=self._client.sent_time,
+            seed=grant.seed,
+            ticket_version=grant.version,
+        )
+        self._client.accept_grant(grant)
+
+    def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _Upload:
+        payload_hash = hash_payload(step.payload)
+        self._recorder.record_payload(payload_hash, step.payload)
+        sent_step = _SentStep(step.payload.token_count, step.segment_keys)
+        self._pending.sent_steps[payload_hash] = sent_step
+        # A grant that expires unused would take capacity from other devices.
+        requests_next_grant = self._idle_seconds < grant.lifetime_seconds
+        request = SubmitRequest(
+            ticket=grant.ticket, payload=step.payload, requests_next_grant=requests_next_grant
+        )
+        return _Upload(sent_step, grant.version, payload_hash, msgspec.msgpack.encode(request))
 
     def _submit_upload(self, upload: _Upload) -> Ack:
         self._recorder.record_event(
             SubmitEvent,
-            self.get_state().front.step_count + 1,
+            self.get_state().step_count + 1,
             url=self._client.connection.url,
             ticket_version=upload.ticket_version,
             payload_hash=upload.payload_hash.hex(),
@@ -257,22 +270,29 @@ class JobSession:
         step = self._pending.sent_steps.get(ack.payload_hash)
         # An unknown payload was usually sent before a restart. Packing is deterministic, so the packer
         # selects its notes again.
-        if step is None and (step := self._update_packer().pack_step(ack.seed)):
+        if step is None and (packed := self.get_state().pack_step(ack.seed)):
+            step = _SentStep(packed.token_count, packed.segment_keys)
             self._pending.sent_steps[ack.payload_hash] = step
         result = StepResult(
             StepStatus.ACKED,
-            ack,
+            ack if ack.next_grant is None else msgspec.structs.replace(ack, next_grant=None),
             token_count=step.token_count if step else 0,
             latency_seconds=time.time() - self._client.due_time,
             sent_bytes=self._pending.sent_bytes,
         )
+        self._ack_time = time.monotonic()
         self._commit_acks([ack])
+        if ack.next_grant is not None:
+            self._pending.grant = ack.next_grant
+            self._accept_grant(ack.next_grant, ack.sequence + 1)
+            if ack.next_grant.upload_url is not None:
+                self._client.prepare_connection()
         return result
 
     def _commit_acks(self, acks: Sequence[Ack]) -> None:
         state = self.get_state()
         records = []
-        for sequence, ack in enumerate(acks, state.front.step_count + 1):
+        for sequence, ack in enumerate(acks, state.step_count + 1):
             step = self._pending.sent_steps.get(ack.payload_hash)
             self._record_ack(ack, step)
             seed = derive_seed(self.job_id, self._device_key, sequence)
@@ -287,14 +307,14 @@ class JobSession:
         self._pending = _PendingStep()
         self._state = state
 
-        step_count = state.front.step_count
+        step_count = state.step_count
         is_periodic_step = step_count.bit_count() == 1 or step_count % _DIGEST_INTERVAL_STEPS == 0
         if digest := state.save_snapshot_if_due():
             self._recorder.record_event(DigestEvent, step_count, digest=digest, reason="snapshot")
         elif is_periodic_step and self._options.record_periodic_digests:
             self.record_digest("periodic")
 
-    def _record_ack(self, ack: Ack, step: PackedStep | None) -> None:
+    def _record_ack(self, ack: Ack, step: _SentStep | None) -> None:
         fields = get_ack_fields(ack)
         if step is None:
             self._recorder.record_event(RestoreEvent, **fields)
@@ -314,7 +334,8 @@ class JobSession:
         if not self._options.reset_on_divergence:
             hint = "if the pool was restored from a backup, restart with --reset-on-divergence"
             raise RejectedError(f"{reason}; {hint}", RejectionCause.DIVERGED) from None
-        logger.warning("%s; moved the ack log to %s", reason, self.get_state().archive_log())
+        logger.warning("Adopting the pool's list of acks: %s", reason)
+        self.get_state().discard_records()
         self._state = None
 
     def _handle_rejection(self, error: RejectedError) -> None:
@@ -332,6 +353,6 @@ class JobSession:
                 if error.cause is RejectionCause.INVALID_PAYLOAD:
                     logger.warning("Skipping %d notes: %s", len(upload.step.segment_keys), error)
                     del self._pending.sent_steps[upload.payload_hash]
-                    self.get_state().packer.exclude_segments(upload.step.segment_keys)
+                    self.get_state().exclude_segments(upload.step.segment_keys)
             case _:
                 raise error

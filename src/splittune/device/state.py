@@ -2,9 +2,10 @@
 
 import itertools
 import logging
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from safetensors import SafetensorError, safe_open
@@ -13,11 +14,13 @@ from safetensors.numpy import save_file
 from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
 from splittune.device.ack_log import AckLog, AckRecord
-from splittune.device.notes.packer import NotePacker
+from splittune.device.note_source import NoteSource
+from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.options import DeviceOptions
 from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
+from splittune.protocol.messages import Encoding, StepPayload
 
 SNAPSHOT_FORMAT_VERSION = 1
 ACK_LOG_FILE_NAME = "acks.log"
@@ -33,16 +36,64 @@ class _SnapshotMetadata(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
 
 
-class JobState:
+class ComputedStep(NamedTuple):
+    payload: StepPayload
+    segment_keys: tuple[int, ...] = ()  # The notes that the step uses.
+
+
+class DeviceState(ABC):
+    """What the step protocol needs of a device. This class keeps only the chain of acks, in memory."""
+
+    step_count = 0
+    chain_hash = EMPTY_CHAIN_HASH
+
+    @abstractmethod
+    def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
+        """Return the next step, or None if no note is below the pass limit."""
+
+    def has_notes(self) -> bool:
+        return True
+
+    def pack_step(self, seed: int) -> PackedStep | None:
+        """Return the notes that `compute_step` uses for seed, if they are known."""
+        return None
+
+    def exclude_segments(self, segment_keys: Iterable[int]) -> None:  # noqa: B027
+        """Stop using the notes of a step that the pool rejected."""
+
+    def commit_records(self, records: Sequence[AckRecord]) -> None:
+        self.chain_hash = _hash_records(self.chain_hash, records)
+        self.step_count += len(records)
+
+    def discard_records(self) -> None:
+        """Make the state open with no steps the next time."""
+        self.step_count, self.chain_hash = 0, EMPTY_CHAIN_HASH
+
+    def compute_digest(self) -> str | None:
+        """Return the digest of the front, if there is one."""
+        return None
+
+    def save_snapshot_if_due(self) -> str | None:
+        """Save a snapshot if the interval has passed, and return its digest."""
+        return None
+
+
+class JobState(DeviceState):
     """Invariant: `front` equals the base weights replayed with the ack log, which `chain_hash` covers."""
 
     def __init__(
-        self, directory: Path, runtime: FrontRuntime, device_id: str, options: DeviceOptions
+        self,
+        directory: Path,
+        runtime: FrontRuntime,
+        device_id: str,
+        options: DeviceOptions,
+        notes: NoteSource | None = None,
     ) -> None:
         directory.mkdir(exist_ok=True)
         manifest = runtime.manifest
         self._directory = directory
         self._runtime = runtime
+        self._notes = notes
         self._snapshot_interval_steps = options.snapshot_interval_steps
         self._log = AckLog(
             directory / ACK_LOG_FILE_NAME,
@@ -55,18 +106,40 @@ class JobState:
         self._snapshot_step_count = self.front.step_count
         later_records = itertools.islice(self._log.read_records(), self.front.step_count, None)
         self.front.apply_steps((record.seed, record.scalar) for record in later_records)
+        self.step_count = self.front.step_count
         self.packer = NotePacker(runtime.tokenizer, manifest.device, temporary_directory=directory)
         self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
+
+    def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
+        if (step := self.packer.pack_step(seed)) is None:
+            return None
+        return ComputedStep(
+            self._runtime.compute_payload(self.front, step, seed, encoding), step.segment_keys
+        )
+
+    def has_notes(self) -> bool:
+        """Read new notes, and return whether any note is below the pass limit."""
+        if self._notes is not None:
+            self.packer.set_notes(self._notes.get_texts())
+        return self.packer.has_notes
+
+    def pack_step(self, seed: int) -> PackedStep | None:
+        return self.packer.pack_step(seed) if self.has_notes() else None
+
+    def exclude_segments(self, segment_keys: Iterable[int]) -> None:
+        self.packer.exclude_segments(segment_keys)
+
+    def compute_digest(self) -> str:
+        return self.front.compute_digest()
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""
         self._log.append_records(records)
-        self.chain_hash = _hash_records(self.chain_hash, records)
+        super().commit_records(records)
         self.front.apply_steps((record.seed, record.scalar) for record in records)
         self.packer.record_passes(key for record in records for key in record.segment_keys)
 
     def save_snapshot_if_due(self) -> str | None:
-        """Save a snapshot if the interval has passed, and return its digest."""
         step_count = self.front.step_count
         interval_steps = self._snapshot_interval_steps
         if interval_steps is None or step_count - self._snapshot_step_count < interval_steps:
@@ -89,11 +162,11 @@ class JobState:
             temporary_path.unlink(missing_ok=True)
         return metadata.digest
 
-    def archive_log(self) -> Path:
+    def discard_records(self) -> None:
         """Rename the ack log, so that the directory next opens with no steps. Discard the object after."""
         path = self._directory / f"acks.diverged-{self.chain_hash.hex()}.log"
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
-        return path
+        logger.warning("Moved the ack log to %s", path)
 
     def _load_snapshot(self) -> Front | None:
         """Return the snapshot's front if it is intact and covers a prefix of the ack log."""

@@ -1,12 +1,17 @@
 """One keep-alive HTTPS connection to a pool, with failover between its servers."""
 
+import contextlib
+import functools
 import http.client
+import math
 import random
 import socket
 import ssl
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from splittune.common.credentials import Credential, create_client_context
@@ -16,8 +21,8 @@ from splittune.protocol.proxy import find_proxy
 
 # As the `Prefer` header, asks for `102 Processing` responses until the final one is ready.
 PROGRESS_PREFERENCE = "processing"
-_CONNECT_TIMEOUT_SECONDS = 4.0  # Allows two retransmissions of a lost SYN.
 _CHUNK_SIZE_BYTES = 1 << 20
+_REQUEST_ERRORS = (OSError, UnicodeError, http.client.HTTPException)
 
 
 class ConnectionFailedError(SplittuneError):
@@ -35,6 +40,17 @@ class Response:
     body: bytes
 
 
+class SilenceLimits(NamedTuple):
+    """How long a server may be silent in each phase of a request."""
+
+    connect_seconds: float = 4.0  # Allows two retransmissions of a lost SYN.
+    handshake_seconds: float = math.inf
+    request_seconds: float = math.inf
+
+
+_DEFAULT_LIMITS = SilenceLimits()
+
+
 def normalize_url(url: str) -> str:
     """Return url as https://HOST:PORT. Raises InvalidInputError."""
     try:
@@ -48,47 +64,69 @@ def normalize_url(url: str) -> str:
 
 
 class _FinalResponse(http.client.HTTPResponse):
-    """Skips `102 Processing`, which `http.client` takes for a final response."""
+    """Skips `102 Processing`, which `http.client` takes for a final response, until a monotonic deadline."""
+
+    def __init__(self, *arguments: Any, deadline: float, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._deadline = deadline
 
     def begin(self) -> None:
         super().begin()
         while self.status == HTTPStatus.PROCESSING:
+            if time.monotonic() > self._deadline:
+                raise TimeoutError("timed out while the server was processing the request")
             self.headers = None  # type: ignore[assignment]  # Otherwise begin returns at once.
             super().begin()
 
 
 class _TlsConnection(http.client.HTTPConnection):
-    """An HTTPS connection that can set TCP_MAXSEG, which takes effect only before `connect`."""
+    """An HTTPS connection that can set TCP_MAXSEG before `connect`, and resume a TLS session."""
 
-    response_class = _FinalResponse
+    sock: ssl.SSLSocket | Any  # None while there is no connection.
+    auto_open = False
 
-    def __init__(self, url: str, context: ssl.SSLContext, tcp_segment_bytes: int | None) -> None:
+    def __init__(self, url: str) -> None:
         parts = urlsplit(url)
         super().__init__(parts.hostname or "", parts.port or http.client.HTTPS_PORT)
         self.proxy = find_proxy(self.host, self.port)
-        self._tls_context = context
-        self._tcp_segment_bytes = tcp_segment_bytes
+        self._request_parts: list[bytes] = []
 
-    def connect(self) -> None:
+    def open_socket(
+        self,
+        context: ssl.SSLContext,
+        session: ssl.SSLSession | None,
+        limits: SilenceLimits,
+        tcp_segment_bytes: int | None,
+    ) -> None:
         next_hop = self.proxy or self
         addresses = socket.getaddrinfo(next_hop.host, next_hop.port, type=socket.SOCK_STREAM)
         for index, (family, socket_type, _, _, address) in enumerate(addresses):
             with socket.socket(family, socket_type) as tcp_socket:  # wrap_socket detaches it.
-                tcp_socket.settimeout(min(self.timeout or _CONNECT_TIMEOUT_SECONDS, _CONNECT_TIMEOUT_SECONDS))
+                tcp_socket.settimeout(limits.connect_seconds)
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                if self._tcp_segment_bytes is not None:
-                    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, self._tcp_segment_bytes)
+                if tcp_segment_bytes is not None:
+                    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, tcp_segment_bytes)
                 try:
                     tcp_socket.connect(address)
                 except OSError:
                     if index + 1 < len(addresses):
                         continue
                     raise
-                tcp_socket.settimeout(self.timeout)
+                tcp_socket.settimeout(limits.handshake_seconds)
                 if self.proxy:
                     self.proxy.open_tunnel(tcp_socket, self.host, self.port)
-                self.sock = self._tls_context.wrap_socket(tcp_socket)
+                self.sock = context.wrap_socket(tcp_socket, session=session)
                 return
+
+    def send(self, data: Any) -> None:
+        self._request_parts.append(data)
+
+    def read_response(self, deadline: float) -> http.client.HTTPResponse:
+        """Send the request, with its headers and body in one write, and read the response's headers."""
+        request, self._request_parts = b"".join(self._request_parts), []
+        self.sock.sendall(request)
+        self.response_class = functools.partial(_FinalResponse, deadline=deadline)  # type: ignore[assignment]
+        return self.getresponse()
 
 
 def _read_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
@@ -114,6 +152,8 @@ class PoolConnection:
         self._tcp_segment_bytes = tcp_segment_bytes
         self._connection: _TlsConnection | None = None
         self._failed_urls: set[str] = set()
+        self._tls_sessions: dict[str, ssl.SSLSession] = {}  # By URL: servers do not share ticket keys.
+        self._has_saved_session = False  # Of the current socket.
 
     def add_urls(self, urls: Iterable[str]) -> None:
         """Add failover candidates."""
@@ -134,6 +174,11 @@ class PoolConnection:
         if candidates := [url for url in self.urls if url not in self._failed_urls]:
             self.select_server(random.choice(candidates))
 
+    def connect(self, limits: SilenceLimits) -> None:
+        """Connect to `url` ahead of a request. limits must be finite. Fails as `send_request` does."""
+        with self._handle_failure("connecting to", ""):
+            self._open_connection(limits)
+
     def send_request(
         self,
         method: str,
@@ -141,48 +186,73 @@ class PoolConnection:
         body: bytes | None = None,
         *,
         timeout_seconds: float,
+        limits: SilenceLimits = _DEFAULT_LIMITS,
         headers: Mapping[str, str] | None = None,
         consume_body: Callable[[Iterator[bytes]], None] | None = None,
     ) -> Response:
-        """Send an idempotent request to `url`. timeout_seconds limits each socket operation.
+        """Send an idempotent request to `url`. timeout_seconds and limits limit each socket operation.
 
+        If limits.request_seconds is finite, interim responses do not extend timeout_seconds.
         consume_body receives the body of a 200 response in place of the result. A call may be repeated
         from the start of the body. It must not raise OSError for a failure of its own.
         On a timeout or connection error, fails over and raises ConnectionFailedError.
         """
-        while True:
-            if self._connection is None:
-                self._connection = _TlsConnection(self.url, self._context, self._tcp_segment_bytes)
-            connection = self._connection
-            connection.timeout = timeout_seconds
-            is_reused = connection.sock is not None
-            try:
-                if is_reused:
-                    connection.sock.settimeout(timeout_seconds)
-                connection.request(method, path, body, {**self._headers, **(headers or {})})
-                with connection.getresponse() as response:
-                    if consume_body and response.status == HTTPStatus.OK:
-                        consume_body(_read_chunks(response))
-                        return Response(response.status, response.headers, b"")
-                    return Response(response.status, response.headers, response.read())
-            except (OSError, UnicodeError, http.client.HTTPException) as error:
-                self.close()
-                if is_reused and not isinstance(error, TimeoutError):
-                    continue  # The server may have closed the idle connection.
-                proxy = connection.proxy
-                route = f" through the proxy {proxy.host}:{proxy.port}" if proxy else ""
-                message = f"{method} {self.url}{path}{route} failed: {error}"
-                self.fail_over()
-                if isinstance(error, ssl.SSLCertVerificationError):
-                    hint = "check that the credential belongs to this pool, and this machine's clock"
-                    raise UntrustedServerError(f"{message}; {hint}") from error
-                raise ConnectionFailedError(message) from error
-            except BaseException:
-                self.close()  # An interrupted request leaves an unread response.
-                raise
+        deadline = time.monotonic() + (timeout_seconds if limits.request_seconds < math.inf else math.inf)
+        limits = SilenceLimits(*(min(seconds, timeout_seconds) for seconds in limits))
+        with self._handle_failure(method, path):
+            while True:
+                is_reused = self._connection is not None and self._connection.sock is not None
+                try:
+                    connection = self._open_connection(limits)
+                    tls_socket = connection.sock
+                    tls_socket.settimeout(limits.request_seconds)
+                    connection.request(method, path, body, {**self._headers, **(headers or {})})
+                    with connection.read_response(deadline) as response:
+                        self._save_session(tls_socket)
+                        if consume_body and response.status == HTTPStatus.OK:
+                            consume_body(_read_chunks(response))
+                            return Response(response.status, response.headers, b"")
+                        return Response(response.status, response.headers, response.read())
+                except _REQUEST_ERRORS as error:
+                    if not is_reused or isinstance(error, TimeoutError):
+                        raise
+                    self.close()  # The server may have closed the idle connection.
 
     def close(self) -> None:
         """Close the socket. The next request reconnects."""
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+
+    def _open_connection(self, limits: SilenceLimits) -> _TlsConnection:
+        if self._connection is None:
+            self._connection = _TlsConnection(self.url)
+        if self._connection.sock is None:
+            session = self._tls_sessions.pop(self.url, None)  # A ticket is for one use.
+            self._has_saved_session = False
+            self._connection.open_socket(self._context, session, limits, self._tcp_segment_bytes)
+        return self._connection
+
+    def _save_session(self, tls_socket: ssl.SSLSocket) -> None:
+        """Keep the session ticket, which TLS 1.3 delivers after the handshake, before the first response."""
+        if not self._has_saved_session and (session := tls_socket.session) and session.has_ticket:
+            self._tls_sessions[self.url] = session
+        self._has_saved_session = True
+
+    @contextlib.contextmanager
+    def _handle_failure(self, action: str, path: str) -> Iterator[None]:
+        try:
+            yield
+        except _REQUEST_ERRORS as error:
+            proxy = self._connection and self._connection.proxy
+            route = f" through the proxy {proxy.host}:{proxy.port}" if proxy else ""
+            message = f"{action} {self.url}{path}{route} failed: {error}"
+            self.close()
+            self.fail_over()
+            if isinstance(error, ssl.SSLCertVerificationError):
+                hint = "check that the credential belongs to this pool, and this machine's clock"
+                raise UntrustedServerError(f"{message}; {hint}") from error
+            raise ConnectionFailedError(message) from error
+        except BaseException:
+            self.close()  # An interrupted request leaves an unread response.
+            raise
