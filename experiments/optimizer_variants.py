@@ -22,8 +22,8 @@ from splittune.evaluation.full_training import FullTraining, FullTrainingSetting
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.job_weights import load_base_weights
-from splittune.model.scoring import NoteScorer, _GroupedOperations, group_segments, load_tokenizer
-from splittune.model.transformer import run_back, run_blocks
+from splittune.model.scoring import NoteScorer, group_segments, load_tokenizer
+from splittune.model.transformer import _GroupedOperations, run_back, run_blocks
 
 OPTIONS = {
     "full": "",

@@ -13,7 +13,8 @@ from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.engine.engine_settings import select_gemm_dtype
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
-from splittune.model.scoring import NoteScorer, load_tokenizer, predict_segments
+from splittune.model.scoring import NoteScorer, load_tokenizer
+from splittune.model.transformer import predict_segments
 
 BATCH_COUNT, NOTES_PER_BATCH = 200, 16
 
@@ -33,4 +34,5 @@ for device_index in map(int, sys.argv[2:]):
         predictions = predict_segments(settings.architecture, weights, segments, select_gemm_dtype("auto"))
         functional.cross_entropy(*predictions).backward()
         optimizer.step()
-    print(f"{device_index=} base: {base_score} trained: {scorer.compute_score(weights)}", flush=True)
+    final_weights = {name: weight.detach() for name, weight in weights.items()}
+    print(f"{device_index=} base: {base_score} trained: {scorer.compute_score(final_weights)}", flush=True)

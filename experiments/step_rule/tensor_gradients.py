@@ -14,7 +14,8 @@ from torch.nn import functional
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
-from splittune.model.scoring import load_tokenizer, predict_segments
+from splittune.model.scoring import load_tokenizer
+from splittune.model.transformer import predict_segments
 
 DEVICE_COUNT, STEP_COUNT, NOTES_PER_STEP = 3, 60, 2
 

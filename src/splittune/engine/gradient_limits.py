@@ -2,11 +2,12 @@
 
 import numpy as np
 import numpy.typing as npt
-import torch
 
 from splittune.engine.kernels.clipping import SEGMENT_LENGTH
 from splittune.job.architecture import Architecture
-from splittune.model.transformer import TorchOperations, Weights, build_positions, run_blocks
+from splittune.model.definition import run_blocks
+from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
+from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import StepPayload
 
 # A limit is this multiple of the median size on random tokens (journal/0119).
@@ -16,7 +17,7 @@ _NOTE_LENGTH = 16
 
 
 def build_calibration_steps(
-    architecture: Architecture, cut_layer: int, weights: Weights
+    architecture: Architecture, cut_layer: int, weights: WeightSource
 ) -> list[StepPayload]:
     """Return steps of one segment each: the front's activations on a fixed sample of random tokens."""
     note_length = min(_NOTE_LENGTH, architecture.max_position_count)
@@ -24,14 +25,12 @@ def build_calibration_steps(
     shape = 2, _STEP_COUNT, int(note_lengths.sum())
     # RandomState's stream is the same in every NumPy version.
     token_ids, labels = np.random.RandomState(0).randint(architecture.vocabulary_size, size=shape)
-    # In float64, the rounded activations do not depend on PyTorch's thread count.
-    vectors = {name: weight.double() for name, weight in weights.items() if weight.ndim == 1}
-    positions = build_positions(note_lengths.tolist() * _STEP_COUNT)
-    operations = TorchOperations(architecture, {**weights, **vectors}, positions, torch.float64)
-    with torch.no_grad():
-        hidden = operations.embed_tokens(torch.tensor(token_ids.ravel())).double()
-        hidden = run_blocks(operations, hidden, range(cut_layer))
-    uploads = [rows.tobytes() for rows in np.split(hidden.numpy().astype("<f2"), _STEP_COUNT)]
+    limit_blas_threads(1)  # The rounding of a product can depend on its number of threads.
+    operations = NumpyOperations(architecture, weights, note_lengths.tolist() * _STEP_COUNT)
+    hidden = run_blocks(
+        operations, operations.embed_tokens(token_ids.ravel()).astype(np.float64), range(cut_layer)
+    )
+    uploads = [rows.tobytes() for rows in np.split(hidden.astype("<f2"), _STEP_COUNT)]
     return [
         StepPayload(
             note_lengths=note_lengths.tobytes(), labels=row.astype("<i4").tobytes(), plus=upload, minus=upload

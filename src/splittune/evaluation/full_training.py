@@ -14,7 +14,8 @@ from splittune.evaluation.options import FullTrainingSettings
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.job_weights import load_base_weights
-from splittune.model.scoring import group_segments, load_tokenizer, predict_segments
+from splittune.model.scoring import group_segments, load_tokenizer
+from splittune.model.transformer import predict_segments
 
 _MICROBATCH_TOKEN_COUNT = 2048
 _MOMENTUM = 0.9
@@ -39,7 +40,9 @@ class FullTraining:
         self._settings = settings
         self._token_budget = token_budget
         self.token_count = 0
-        self.weights = {name: weight.requires_grad_() for name, weight in load_base_weights(job).items()}
+        self.weights = load_base_weights(job)
+        # These share the memory of the weights.
+        self.parameters = {name: weight.detach().requires_grad_() for name, weight in self.weights.items()}
 
         tokenizer, max_token_count = load_tokenizer(job), self._job_settings.architecture.max_position_count
         segments = [segment for text in texts for segment in tokenizer.encode_segments(text, max_token_count)]
@@ -49,17 +52,17 @@ class FullTraining:
         key_start = architecture.head_count * architecture.head_size
         self._key_weights = [
             weight.detach().narrow(0, key_start, architecture.key_value_head_count * architecture.head_size)
-            for name, weight in self.weights.items()
+            for name, weight in self.parameters.items()
             if name.endswith("attention_input.weight")
         ]
         self._momenta = {
             name: torch.zeros_like(weight)
-            for name, weight in self.weights.items()
+            for name, weight in self.parameters.items()
             if settings.optimizer is MatrixOptimizer.MUON and name.startswith("blocks.") and weight.ndim == 2
         }
         groups = [
             {"params": [weight], "ratio": settings.head_learning_rate_ratio if name == "head.weight" else 1}
-            for name, weight in self.weights.items()
+            for name, weight in self.parameters.items()
             if name not in self._momenta
         ]
         self._adamw = torch.optim.AdamW(groups, betas=(_MOMENTUM, 0.95), weight_decay=0, fused=True)
@@ -73,13 +76,13 @@ class FullTraining:
         """Set each weight's `grad` to the gradient of loss_scale times the summed token losses."""
         architecture = self._job_settings.architecture
         for microbatch in group_segments(segments, _MICROBATCH_TOKEN_COUNT):
-            logits, labels = predict_segments(architecture, self.weights, microbatch, self._gemm_dtype)
+            logits, labels = predict_segments(architecture, self.parameters, microbatch, self._gemm_dtype)
             torch.autograd.backward(loss_scale * functional.cross_entropy(logits, labels, reduction="sum"))
 
     def _train_batch(self, batch: Sequence[TokenIds]) -> None:
         batch_token_count = sum(len(segment) - 1 for segment in batch)
         self.compute_gradients(batch, 1 / batch_token_count)
-        torch.nn.utils.clip_grad_norm_(self.weights.values(), 1.0)
+        torch.nn.utils.clip_grad_norm_(self.parameters.values(), 1.0)
 
         fraction = (self.token_count + batch_token_count / 2) / self._token_budget
         factor = max(0, min(fraction / _WARMUP_FRACTION, (1 - fraction) / (1 - _WARMUP_FRACTION)))
@@ -89,10 +92,10 @@ class FullTraining:
         previous_keys = [keys.clone() for keys in self._key_weights]
         self._adamw.step()
         for name, momentum in self._momenta.items():
-            apply_muon_step(self.weights[name], momentum, learning_rate, self._gemm_dtype)
+            apply_muon_step(self.parameters[name], momentum, learning_rate, self._gemm_dtype)
         for keys, previous in zip(self._key_weights, previous_keys, strict=True):
             keys.lerp_(previous, 1 - self._settings.key_learning_rate_ratio)
-        for weight in self.weights.values():
+        for weight in self.parameters.values():
             weight.grad = None
         self.token_count += batch_token_count
 

@@ -4,6 +4,7 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
+from splittune.common.machine import count_usable_cores
 from splittune.device.notes.packer import NoteTokenizer
 from splittune.job.bundle import TOKENIZER_FILE_NAME
 from splittune.job.settings import JobDirectory
@@ -15,7 +16,7 @@ from splittune.model.scoring import NoteScorer, NoteTotals
 
 def score_base_model(job: JobDirectory, texts: Sequence[str]) -> NoteTotals:
     """Score the job's model before training."""
-    return NoteScorer.from_job(job, texts).compute_totals(load_base_weights(job))
+    return NoteScorer.from_job(job, texts, count_usable_cores()).compute_totals(load_base_weights(job))
 
 
 def score_exported_model(model: str, texts: Sequence[str]) -> NoteTotals:
@@ -27,4 +28,4 @@ def score_exported_model(model: str, texts: Sequence[str]) -> NoteTotals:
         source.tokenizer.save(str(tokenizer_path))
         tokenizer = NoteTokenizer(tokenizer_path, source.get_special_token_id("eos_token"))
     weights = source_model.load_weights(model, original_ids=None)
-    return NoteScorer(architecture, tokenizer, texts).compute_totals(weights)
+    return NoteScorer(architecture, tokenizer, texts, count_usable_cores()).compute_totals(weights)

@@ -54,7 +54,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
 def execute_run(run: Run, thread_count: int) -> RunResult:
     """Train run's arm on its token budget, and score the result."""
     torch.set_num_threads(thread_count)
-    scorer = NoteScorer.from_job(run.job, [note.text for note in run.scored_notes])
+    scorer = NoteScorer.from_job(run.job, [note.text for note in run.scored_notes], thread_count)
     if run.arm is Arm.BASE:
         weights, curve = load_base_weights(run.job), []
     elif run.arm is Arm.FULL:

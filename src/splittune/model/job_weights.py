@@ -1,14 +1,15 @@
-"""The canonical base weights as a job directory stores them."""
+"""The canonical base weights as PyTorch tensors, and their storage in a job directory."""
 
 import numpy as np
 import torch
-from safetensors.torch import load_file, save_file
+from safetensors.torch import save_file
 from torch import Tensor
 
 from splittune.job.architecture import Architecture
 from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME
 from splittune.job.settings import JobDirectory
 from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import WeightSource, load_base_arrays, load_front_arrays
 
 
 def save_base_weights(
@@ -34,17 +35,14 @@ def save_base_weights(
         file.write(array.data)
 
 
+def convert_to_tensors(weights: WeightSource) -> dict[str, Tensor]:
+    """Return tensors that share the memory of weights."""
+    return {name: torch.as_tensor(weight) for name, weight in weights.items()}
+
+
 def load_front_weights(job: JobDirectory) -> dict[str, Tensor]:
-    """Return the float32 embeddings and the base front's blocks."""
-    weights = load_file(job.bundle_directory / WEIGHTS_FILE_NAME)
-    weights["embedding.weight"] = torch.from_numpy(
-        np.load(job.bundle_directory / EMBEDDING_FILE_NAME)
-    ).float()
-    if job.load_settings().architecture.has_learned_positions:
-        weights |= load_file(job.position_weights_path)
-    return weights
+    return convert_to_tensors(load_front_arrays(job))
 
 
 def load_base_weights(job: JobDirectory) -> dict[str, Tensor]:
-    """Return all float32 weights of the unsplit model at version 0."""
-    return load_front_weights(job) | load_file(job.back_weights_path)
+    return convert_to_tensors(load_base_arrays(job))

@@ -1,23 +1,22 @@
-"""The one definition of the transformer, over canonical weight names (see `job.architecture`).
-
-`run_blocks` and `run_back` state the data flow in terms of `Operations`. `TorchOperations` evaluates it
-in PyTorch, the front's export overrides two of its methods to perturb weights, and the fused kernels
-trace it. Values have shape [token_count, width]: notes are concatenated without padding, and
-`positions` restarts at 0 at the first token of each note.
-"""
+"""Evaluates `model.definition` in PyTorch, for automatic differentiation and for export."""
 
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property, partial
-from typing import Protocol, TypeVar
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.device.notes.packer import TokenIds
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
+from splittune.model.definition import run_back as run_back
+from splittune.model.definition import run_blocks as run_blocks
+from splittune.model.scoring import group_segments
+
+_ATTENTION_TOKEN_COUNT = 128
 
 Weights = Mapping[str, Tensor]
-Value = TypeVar("Value")
 
 _ACTIVATIONS: dict[ActivationKind, Callable[[Tensor], Tensor]] = {
     ActivationKind.GELU: functional.gelu,
@@ -25,50 +24,6 @@ _ACTIVATIONS: dict[ActivationKind, Callable[[Tensor], Tensor]] = {
     ActivationKind.RELU: functional.relu,
     ActivationKind.SILU: functional.silu,
 }
-
-
-class Operations(Protocol[Value]):
-    """The primitives of a block. A name is a canonical weight name without `.weight` or `.bias`."""
-
-    @property
-    def architecture(self) -> Architecture: ...
-
-    def apply_linear(self, name: str, inputs: Value) -> Value:
-        """Return inputs @ weight.T, plus the bias if the layer has one."""
-
-    def apply_norm(self, name: str, inputs: Value) -> Value:
-        """Normalize each token, then apply the weight, and the bias if the layer has one."""
-
-    def apply_attention(self, projections: Value) -> Value:
-        """Rotate queries and keys, then attend causally within each note."""
-
-    def apply_activation(self, inputs: Value) -> Value:
-        """Apply the MLP's nonlinearity; if gated, to the first half of inputs, times the second half."""
-
-    def add_residual(self, hidden: Value, branch: Value) -> Value:
-        """Return hidden + branch."""
-
-
-def run_blocks(operations: Operations[Value], hidden: Value, layer_indexes: range) -> Value:
-    """Return the residual stream after the blocks at layer_indexes."""
-    for layer_index in layer_indexes:
-        prefix = f"blocks.{layer_index}"
-        normalized = operations.apply_norm(f"{prefix}.attention_norm", hidden)
-        context = operations.apply_attention(operations.apply_linear(f"{prefix}.attention_input", normalized))
-        branch = operations.apply_linear(f"{prefix}.attention_output", context)
-        attended = operations.add_residual(hidden, branch)
-
-        mlp_source = hidden if operations.architecture.has_parallel_residual else attended
-        normalized = operations.apply_norm(f"{prefix}.mlp_norm", mlp_source)
-        expanded = operations.apply_activation(operations.apply_linear(f"{prefix}.mlp_input", normalized))
-        hidden = operations.add_residual(attended, operations.apply_linear(f"{prefix}.mlp_output", expanded))
-    return hidden
-
-
-def run_back(operations: Operations[Value], hidden: Value, cut_layer: int) -> Value:
-    """Return the logits, given the residual stream that enters block cut_layer."""
-    hidden = run_blocks(operations, hidden, range(cut_layer, operations.architecture.layer_count))
-    return operations.apply_linear("head", operations.apply_norm("final_norm", hidden))
 
 
 class TorchOperations:
@@ -172,3 +127,40 @@ def build_positions(note_lengths: Sequence[int] | Tensor) -> Tensor:
 def run_model(operations: TorchOperations, token_ids: Tensor) -> Tensor:
     """Return the unsplit model's logits for token_ids [token_count]."""
     return run_back(operations, operations.embed_tokens(token_ids), cut_layer=0)
+
+
+def predict_segments(
+    architecture: Architecture,
+    weights: Weights,
+    segments: Sequence[TokenIds],
+    gemm_dtype: torch.dtype = torch.float32,
+) -> tuple[Tensor, Tensor]:
+    """Return the unsplit model's logits and the labels, for results of `NoteTokenizer.encode_segments`."""
+    inputs = torch.from_numpy(np.concatenate([segment[:-1] for segment in segments])).long()
+    labels = torch.from_numpy(np.concatenate([segment[1:] for segment in segments])).long()
+    return run_model(_GroupedOperations(architecture, weights, segments, gemm_dtype), inputs), labels
+
+
+class _GroupedOperations(TorchOperations):
+    """Attends within small groups of notes, so that the cost is linear in the number of notes."""
+
+    def __init__(
+        self,
+        architecture: Architecture,
+        weights: Weights,
+        segments: Sequence[TokenIds],
+        gemm_dtype: torch.dtype,
+    ) -> None:
+        self._groups = [
+            TorchOperations(architecture, weights, build_positions([len(segment) - 1 for segment in group]))
+            for group in group_segments(segments, _ATTENTION_TOKEN_COUNT)
+        ]
+        super().__init__(
+            architecture, weights, torch.cat([group.positions for group in self._groups]), gemm_dtype
+        )
+
+    def apply_attention(self, projections: Tensor) -> Tensor:
+        parts = torch.split(projections, [len(group.positions) for group in self._groups])
+        return torch.cat(
+            [group.apply_attention(part) for group, part in zip(self._groups, parts, strict=True)]
+        )

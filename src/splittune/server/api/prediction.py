@@ -5,11 +5,12 @@ import time
 from concurrent.futures import Executor
 
 import numpy as np
-import safetensors.torch
-import torch
+import safetensors.numpy
 
 from splittune.job.settings import JobSettings
-from splittune.model.transformer import TorchOperations, Weights, run_back
+from splittune.model.definition import run_back
+from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
+from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause
 from splittune.replication.member import Member
 from splittune.server.admission.rate_limits import TokenBucket
@@ -33,6 +34,7 @@ class Predictor:
         checkpoints: CheckpointStore,
         executor: Executor,
     ) -> None:
+        limit_blas_threads(1)
         self._settings = settings
         self._member = member
         self._reader = reader
@@ -41,7 +43,7 @@ class Predictor:
         self._lock = asyncio.Lock()
         self._waiting_devices: set[int] = set()
         self._core_seconds = TokenBucket(_CORE_FRACTION, _BURST_CORE_SECONDS)
-        self._pinned: tuple[str, Weights] | None = None  # (sha256, weights)
+        self._pinned: tuple[str, WeightSource] | None = None  # (sha256, weights)
 
     async def predict_token(self, device_key: int, activations: bytes) -> Prediction:
         """Return the most likely token after validated activations. Raises RequestError."""
@@ -65,7 +67,7 @@ class Predictor:
         finally:
             self._waiting_devices.remove(device_key)
 
-    async def _select_weights(self) -> tuple[int, Weights]:
+    async def _select_weights(self) -> tuple[int, WeightSource]:
         await self._member.wait_until_current()
         pinned = self._member.ledger.control.pinned_checkpoint
         if pinned is None:
@@ -74,16 +76,15 @@ class Predictor:
             return latest.pool_version.version, latest.weights
         if self._pinned is None or self._pinned[0] != pinned.sha256:
             path = await self._checkpoints.fetch_verified_file(pinned.sha256)
-            self._pinned = pinned.sha256, await asyncio.to_thread(safetensors.torch.load_file, path)
+            self._pinned = pinned.sha256, await asyncio.to_thread(safetensors.numpy.load_file, path)
         return pinned.version, self._pinned[1]
 
-    @torch.no_grad()
-    def _compute_token(self, weights: Weights, activations: bytes) -> int:
+    @np.errstate(all="ignore")
+    def _compute_token(self, weights: WeightSource, activations: bytes) -> int:
         architecture = self._settings.architecture
         rows = np.frombuffer(activations, "<f2").reshape(-1, architecture.hidden_size)
-        hidden = torch.from_numpy(rows.astype(np.float32))
-        operations = TorchOperations(architecture, weights, torch.arange(len(hidden)))
-        logits = run_back(operations, hidden, self._settings.cut_layer)[-1]
-        if not logits.isfinite().all():
+        operations = NumpyOperations(architecture, weights, [len(rows)])
+        logits = run_back(operations, rows.astype(np.float32), self._settings.cut_layer)[-1]
+        if not np.isfinite(logits).all():
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, "activations produce non-finite logits")
         return int(logits.argmax())

@@ -12,8 +12,8 @@ import msgspec
 import numpy as np
 
 from splittune.job.settings import JobDirectory
-from splittune.model.job_weights import load_front_weights
 from splittune.model.scoring import NoteScorer
+from splittune.model.weight_arrays import WeightSource, load_front_arrays
 from splittune.protocol.status import HeldoutPoint, LossPoint
 from splittune.protocol.step_records import StepRecords
 from splittune.replication.interface import PoolUnavailableError
@@ -115,7 +115,7 @@ class HeldoutEvaluator:
     def __init__(self, job: JobDirectory, texts: Sequence[str]) -> None:
         sample = random.Random(0).sample(texts, min(len(texts), _MAX_HELDOUT_NOTE_COUNT))
         self._scorer = NoteScorer.from_job(job, sample)
-        self._front_weights = load_front_weights(job)
+        self._front_weights = load_front_arrays(job)
 
     async def extend_curve(
         self, curve: HeldoutCurve, member: Member, reader: PoolReader, executor: Executor
@@ -139,7 +139,7 @@ class HeldoutEvaluator:
 
     async def _evaluate_latest(self, reader: PoolReader, executor: Executor) -> HeldoutPoint:
         back = await reader.read_weights()
-        weights = {**self._front_weights, **back.weights}
+        weights: WeightSource = {**self._front_weights, **back.weights}
         score = await asyncio.wrap_future(executor.submit(self._scorer.compute_score, weights))
         version = back.pool_version
         return HeldoutPoint(step_number=version.step_count, version=version.version, loss=score.loss)

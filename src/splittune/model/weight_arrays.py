@@ -1,0 +1,27 @@
+"""Weights as NumPy arrays by canonical name, and the loading of a job's base weights."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import numpy.typing as npt
+from safetensors.numpy import load_file
+
+from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME
+from splittune.job.settings import JobDirectory
+
+WeightArrays = dict[str, npt.NDArray[np.float32]]
+WeightSource = Mapping[str, npt.ArrayLike]  # Arrays, or PyTorch tensors that require no gradient.
+
+
+def load_front_arrays(job: JobDirectory) -> WeightArrays:
+    """Return the float32 embeddings and the base front's blocks."""
+    weights = load_file(job.bundle_directory / WEIGHTS_FILE_NAME)
+    weights["embedding.weight"] = np.load(job.bundle_directory / EMBEDDING_FILE_NAME).astype(np.float32)
+    if job.load_settings().architecture.has_learned_positions:
+        weights |= load_file(job.position_weights_path)
+    return weights
+
+
+def load_base_arrays(job: JobDirectory) -> WeightArrays:
+    """Return all float32 weights of the unsplit model at version 0."""
+    return load_front_arrays(job) | load_file(job.back_weights_path)
