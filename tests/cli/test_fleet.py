@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from splittune.emulation.fleet.pick_notes import format_device_id
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetPaused
@@ -80,4 +81,21 @@ def test_scheduled_steps_are_acked_or_counted_as_misses(
             None,
         )
         assert stage["refusal_counts"]["paused"] > 0
+        assert not verify_run(tmp_path / "run", pool.job.path, client=client).has_violation
+
+
+@pytest.mark.parametrize("source_arguments", [[], ["--load-generator"]])
+def test_devices_of_two_shifts_come_and_go(pool, tmp_path, source_arguments):
+    arguments = [*list_fleet_arguments(pool, tmp_path / "run"), *source_arguments]
+    arguments += ["--devices", 2, "--interval-seconds", 2, "--duration-seconds", 10, "--drain-seconds", 300]
+    arguments += ["--arrival-seconds", 1, "--second-shift-devices", 2, "--second-shift-seconds", 2]
+    arguments += ["--enrolled-devices", 8, "--visit-seconds", 1, "--in-phase-fraction", 0.5]
+
+    summary = run_json_command(*arguments)
+
+    assert {row["device_id"] for row in read_ack_rows(tmp_path / "run")} > set(
+        map(format_device_id, range(4))
+    )
+    with pool.create_client() as client:
+        assert client.get_version().step_count == summary["acked_step_count"]
         assert not verify_run(tmp_path / "run", pool.job.path, client=client).has_violation

@@ -9,7 +9,13 @@ from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_duration, parse_index, parse_positive_number
 from splittune.common.errors import InvalidInputError
 from splittune.emulation.fleet.pick_notes import DEFAULT_SITE_COUNT
-from splittune.emulation.fleet.workload import LATENCY_TARGET_SECONDS, REFERENCE_INTERVAL_SECONDS, Workload
+from splittune.emulation.fleet.workload import (
+    DEFAULT_DEVICE_SIGMA,
+    LATENCY_TARGET_SECONDS,
+    REFERENCE_INTERVAL_SECONDS,
+    SecondShift,
+    Workload,
+)
 
 _CHECKPOINT_READ_INTERVAL_SECONDS = 120.0
 
@@ -53,6 +59,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_positive_number,
         help=f"of the busiest devices (default: {LATENCY_TARGET_SECONDS:g}, or the mean interval if shorter)",
     )
+
+    add = parser.add_argument_group("traffic shape").add_argument
+    add(
+        "--device-sigma", type=parse_duration, default=DEFAULT_DEVICE_SIGMA, help="skew of the devices' rates"
+    )
+    add("--arrival-seconds", type=parse_duration, help="a shift's devices start and connect within this time")
+    add("--second-shift-devices", type=parse_count, metavar="COUNT", help="further devices that start later")
+    add(
+        "--second-shift-seconds", type=parse_duration, default=30.0, help="their start, after that of the run"
+    )
+    add("--overlap-seconds", type=parse_duration, help="until the first shift leaves (default: it stays)")
+    add("--in-phase-fraction", type=float, default=0.0, help="share of devices that step with their group")
+    add("--phase-groups", type=parse_count, default=1, metavar="COUNT", help="number of those groups")
+    add("--enrolled-devices", type=parse_count, metavar="COUNT", help="devices come and go among this many")
+    add("--visit-seconds", type=parse_positive_number, default=60.0, help="mean time until one is replaced")
 
     add = parser.add_argument_group("sharding (every other option is equal on all machines)").add_argument
     add("--shard-count", type=parse_count, default=1, help="number of machines")
@@ -128,4 +149,16 @@ def _build_workload(arguments: argparse.Namespace) -> Workload:
         drain_seconds=arguments.drain_seconds,
         min_interval_seconds=arguments.min_interval_seconds
         or min(LATENCY_TARGET_SECONDS, arguments.devices / max(rates)),
+        device_sigma=arguments.device_sigma,
+        arrival_seconds=arguments.arrival_seconds,
+        second_shift=arguments.second_shift_devices
+        and SecondShift(
+            device_count=arguments.second_shift_devices,
+            start_seconds=arguments.second_shift_seconds,
+            overlap_seconds=arguments.overlap_seconds,
+        ),
+        in_phase_fraction=arguments.in_phase_fraction,
+        phase_group_count=arguments.phase_groups,
+        enrolled_device_count=arguments.enrolled_devices,
+        visit_seconds=arguments.visit_seconds,
     )

@@ -1,8 +1,13 @@
-"""The body of one emulated handheld's process: a production `Device`, driven by a schedule or a count."""
+"""The body of one emulated handheld: a production `Device`, driven by a schedule or a count."""
 
+import contextlib
+import dataclasses
+import functools
 import time
+from collections.abc import Callable, Mapping, Sequence
 
 from splittune.device import Device, DeviceOptions, FrontRuntime, StepStatus
+from splittune.device.state import DeviceState
 from splittune.emulation.fleet.settings import FleetSettings
 from splittune.emulation.fleet.worker_table import EmulatedDevice, WorkerTable
 
@@ -10,43 +15,85 @@ from splittune.emulation.fleet.worker_table import EmulatedDevice, WorkerTable
 _DEVICES_PER_DIGEST_SAMPLE = 16
 
 
+class Slot:
+    """Runs consecutive visits, with one open device at a time. Call `close` when done."""
+
+    def __init__(
+        self,
+        settings: FleetSettings,
+        runtime: FrontRuntime,
+        visits: Sequence[EmulatedDevice],
+        options: DeviceOptions,
+        states: Mapping[str, DeviceState] | None = None,
+    ) -> None:
+        """states replaces the notes, front and ack log of each device id."""
+        self._states = states
+        self._settings = settings
+        self._runtime = runtime
+        self._visits = visits
+        self._options = options
+        self.device = self._open_device(visits[0])
+
+    def connect_early(self) -> None:
+        """Connect and restore the first device's acks, unless it is to connect at its first step."""
+        if self._visits[0].is_connected_early:
+            self.device.synchronize()
+
+    def follow_schedule(self, start_time: float, record_ack: Callable[[], None]) -> None:
+        for visit in self._visits:
+            if visit is not self._visits[0]:
+                self.device.close()
+                self.device = self._open_device(visit)
+            for step in visit.steps:
+                _sleep_until(start_time + step.due_time)
+                if (elapsed_seconds := time.time() - start_time) < step.skip_time:
+                    result = self.device.run_step(
+                        start_time + step.due_time, step.abandon_time - elapsed_seconds
+                    )
+                    if result.status is StepStatus.ACKED:
+                        record_ack()
+
+    def close(self) -> None:
+        self.device.close()
+
+    def _open_device(self, visit: EmulatedDevice) -> Device:
+        settings, device_id = self._settings, visit.credential.id
+        options = dataclasses.replace(
+            self._options,
+            event_path=settings.get_event_path(device_id),
+            keep_payloads=settings.keep_payloads,
+            tcp_segment_bytes=settings.tcp_segment_bytes,
+        )
+        directory = settings.get_data_directory(device_id)
+        state = None if self._states is None else self._states[device_id]
+        notes = visit.load_notes() if state is None else ()
+        return Device(
+            visit.urls,
+            visit.credential,
+            directory,
+            notes,
+            runtime=self._runtime,
+            options=options,
+            state=state,
+        )
+
+
 def run_device_worker(
     settings: FleetSettings,
     runtime: FrontRuntime,
-    emulated: EmulatedDevice,
+    visits: Sequence[EmulatedDevice],
     table: WorkerTable,
     worker_index: int,
 ) -> None:
-    options = DeviceOptions(
-        event_path=settings.get_event_path(emulated.credential.id),
-        keep_payloads=settings.keep_payloads,
-        tcp_segment_bytes=settings.tcp_segment_bytes,
-        record_periodic_digests=worker_index % _DEVICES_PER_DIGEST_SAMPLE == 0,
-    )
-    data_directory = settings.get_data_directory(emulated.credential.id)
-    with Device(
-        emulated.urls,
-        emulated.credential,
-        data_directory,
-        emulated.load_notes(),
-        runtime=runtime,
-        options=options,
-    ) as device:
-        device.synchronize()
+    options = DeviceOptions(record_periodic_digests=worker_index % _DEVICES_PER_DIGEST_SAMPLE == 0)
+    with contextlib.closing(Slot(settings, runtime, visits, options)) as slot:
+        slot.connect_early()
         if settings.step_count is None:
-            _follow_schedule(device, emulated, table, worker_index)
+            with table.join_run(worker_index) as start_time:
+                slot.follow_schedule(start_time, functools.partial(table.record_ack, worker_index))
         else:
             shard_step_count = len(range(settings.shard_index, settings.step_count, settings.shard_count))
-            _run_closed_loop(device, shard_step_count, table, worker_index)
-
-
-def _follow_schedule(device: Device, emulated: EmulatedDevice, table: WorkerTable, worker_index: int) -> None:
-    with table.join_run(worker_index) as start_time:
-        for step in emulated.list_steps(start_time):
-            _sleep_until(step.due_time)
-            if (now := time.time()) < step.skip_time:
-                result = device.run_step(step.due_time, step.abandon_time - now)
-                table.rows["step_count"][worker_index] += result.status is StepStatus.ACKED
+            _run_closed_loop(slot.device, shard_step_count, table, worker_index)
 
 
 def _run_closed_loop(device: Device, total_step_count: int, table: WorkerTable, worker_index: int) -> None:

@@ -17,6 +17,7 @@ from splittune.protocol.events import AckEvent, Event, RefusalEvent, RejectionEv
 _Key = TypeVar("_Key")
 _BUCKETS_PER_DOUBLING = 32  # A reported percentile is at most 2.2% above the exact one.
 _MIN_LATENCY_SECONDS = 1e-4
+WINDOW_SECONDS = 10
 
 LoadSource = Literal["device_processes", "precomputed_activations"]
 
@@ -174,6 +175,7 @@ def _summarize_stage(stage: StageCounters) -> dict[str, Any]:
         "late_step_count": acked_count - on_time_count,
         "unacked_step_count": due_count - acked_count,  # Skipped or abandoned.
         "on_time_fraction": _divide(on_time_count, due_count),
+        "worst_window_on_time_fraction": _find_worst_window(stage),
         # An unacked step has infinite latency. A percentile that falls on one is None.
         **{
             f"ack_{name}_seconds": _find_quantile(latencies, value, due_count)
@@ -197,6 +199,23 @@ def _summarize_stage(stage: StageCounters) -> dict[str, Any]:
     }
 
 
+def _find_worst_window(stage: StageCounters) -> float:
+    """Return the lowest on-time fraction of any WINDOW_SECONDS consecutive seconds of the measured window."""
+    first_second = round(stage.window_start_time - stage.start_time)
+    seconds = range(first_second, max(stage.due_timeline, default=0) + 1)
+    windows = [
+        seconds[index : index + WINDOW_SECONDS] for index in range(max(1, len(seconds) - WINDOW_SECONDS + 1))
+    ]
+    counts = [
+        [
+            sum(timeline.get(second, 0) for second in window)
+            for timeline in (stage.on_time_timeline, stage.due_timeline)
+        ]
+        for window in windows
+    ]
+    return min((on_time / due for on_time, due in counts if due), default=0.0)
+
+
 def _list_timeline(stage: StageCounters) -> dict[str, Any]:
     columns = {"due": stage.due_timeline, "on_time": stage.on_time_timeline, "acked": stage.ack_timeline}
     seconds = range(max([*stage.due_timeline, *stage.ack_timeline], default=-1) + 1)
@@ -211,7 +230,8 @@ def format_stage(stage: Mapping[str, Any]) -> str:
     return (
         f"{stage['steps_per_second']:,.1f} steps/s of {stage['offered_steps_per_second']:,.1f} offered "
         f"({stage['tokens_per_second']:,.0f} tokens/s); {stage['on_time_fraction']:.2%} within "
-        f"{LATENCY_TARGET_SECONDS:g} s; p50 {median}, p99 {tail}; {stage['late_step_count']:,} late, "
+        f"{LATENCY_TARGET_SECONDS:g} s ({stage['worst_window_on_time_fraction']:.2%} in the worst "
+        f"{WINDOW_SECONDS} s); p50 {median}, p99 {tail}; {stage['late_step_count']:,} late, "
         f"{stage['unacked_step_count']:,} skipped or abandoned, "
         f"{sum(stage['refusal_counts'].values()):,} refusals"
     )

@@ -13,69 +13,21 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.errors import SplittuneError
 from splittune.common.machine import count_usable_cores
-from splittune.common.secrets import SecretsDirectory
 from splittune.device import FrontRuntime
-from splittune.device.notes.reader import read_notes
-from splittune.emulation.fleet.assignment import assign_devices
 from splittune.emulation.fleet.device_worker import run_device_worker
-from splittune.emulation.fleet.pick_notes import DEFAULT_NOTE_COUNT, PickNoteGenerator, format_device_id
+from splittune.emulation.fleet.load_generator import run_load_worker
+from splittune.emulation.fleet.planning import plan_slots
 from splittune.emulation.fleet.report import FleetIdentity, ShardReport, StageCounters
 from splittune.emulation.fleet.runner import ShardMessage
 from splittune.emulation.fleet.settings import FleetSettings
 from splittune.emulation.fleet.supervision import StallTimeouts, Worker, supervise_workers
 from splittune.emulation.fleet.worker_table import EmulatedDevice, WorkerTable
-from splittune.emulation.fleet.workload import DueStep, Schedule
-from splittune.job.device_settings import DeviceSettings
 from splittune.job.settings import JobDirectory
 from splittune.protocol.events import AckEvent, read_events
 
 _MIN_DEVICES_PER_LOAD_WORKER = 500
-_MIN_MEAN_NOTE_TOKENS = 6  # A lower bound for every generated picker.
-
-
-def plan_devices(settings: FleetSettings, device_settings: DeviceSettings) -> list[EmulatedDevice]:
-    """Return the devices of this shard, as every shard derives them from the settings of the whole fleet."""
-    generator = PickNoteGenerator(seed=settings.seed, site_count=settings.site_count)
-    assigned = []
-    if settings.notes_path is None:
-        indexes = range(settings.first_device_index, settings.first_device_index + settings.device_count)
-        identities = [(format_device_id(index), generator.get_site(index)) for index in indexes]
-    else:
-        notes = read_notes(Path(settings.notes_path), settings.notes_format)
-        assigned = assign_devices(notes, settings.device_count, settings.seed)
-        identities = [(entry.device_id, entry.site) for entry in assigned]
-    if len(identities) < settings.shard_count:
-        raise InvalidInputError(
-            f"{len(identities)} devices have notes, fewer than shard_count={settings.shard_count}"
-        )
-    sites = [site for _, site in identities]
-    schedule = settings.workload and Schedule(settings.workload, sites, settings.seed)
-
-    def list_steps(index: int, start_time: float) -> list[DueStep]:
-        return schedule.list_steps(index, start_time) if schedule else []
-
-    def load_notes(index: int) -> list[str]:
-        if assigned:
-            return assigned[index].texts
-        # The device gets enough notes to stay below the pass limit until the end of the run.
-        step_count = len(list_steps(index, 0)) + 2 * (settings.step_count or 0) / len(identities)
-        token_count = step_count * device_settings.mean_step_tokens / device_settings.max_passes_per_note
-        note_count = max(DEFAULT_NOTE_COUNT, math.ceil(token_count / _MIN_MEAN_NOTE_TOKENS))
-        return generator.generate_notes(settings.first_device_index + index, note_count)
-
-    secrets = SecretsDirectory(JobDirectory(Path(settings.job_directory)).secrets_directory)
-    urls = settings.urls
-    return [
-        EmulatedDevice(
-            credential=secrets.issue_credential(*identities[index]),
-            urls=urls[index % len(urls) :] + urls[: index % len(urls)],
-            load_notes=functools.partial(load_notes, index),
-            list_steps=functools.partial(list_steps, index),
-        )
-        for index in range(settings.shard_index, len(identities), settings.shard_count)
-    ]
 
 
 def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -> ShardReport:
@@ -85,20 +37,16 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
         replace = msgspec.structs.replace
         device_settings = replace(runtime.manifest.device, max_passes_per_note=settings.max_passes_per_note)
         runtime.manifest = replace(runtime.manifest, device=device_settings)
-    devices = plan_devices(settings, runtime.manifest.device)
+    slots = plan_slots(settings, runtime.manifest.device)
     workers: dict[str, Worker] = {}
     if settings.load_source == "device_processes":
-        for device in devices:
-            workers[device.credential.id] = functools.partial(run_device_worker, settings, runtime, device)
+        for visits in slots:
+            workers[visits[0].credential.id] = functools.partial(run_device_worker, settings, runtime, visits)
     else:
-        from splittune.emulation.fleet.load_generator import (
-            run_load_worker,  # Device processes need no aiohttp.
-        )
-
-        worker_count = min(count_usable_cores(), math.ceil(len(devices) / _MIN_DEVICES_PER_LOAD_WORKER))
+        worker_count = min(count_usable_cores(), math.ceil(len(slots) / _MIN_DEVICES_PER_LOAD_WORKER))
         for index in range(worker_count):
             workers[f"load worker {index}"] = functools.partial(
-                run_load_worker, settings, runtime, devices[index::worker_count]
+                run_load_worker, settings, runtime, slots[index::worker_count]
             )
     if (thread_count := psutil.Process().num_threads()) > 1:
         raise SplittuneError(
@@ -107,7 +55,7 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
         )
     table = WorkerTable(len(workers))
     errors = supervise_workers(settings, workers, table, report_progress, StallTimeouts())
-    stages = count_stages(settings, devices, table.start_time)
+    stages = count_stages(settings, [visit for visits in slots for visit in visits], table.start_time)
     return ShardReport(
         fleet=FleetIdentity(
             job_id=runtime.manifest.job_id,
@@ -118,7 +66,7 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
             workload=settings.workload,
         ),
         shard_index=settings.shard_index,
-        device_count=len(devices),
+        device_count=len(slots),
         stages=stages,
         cpu_seconds=float(table.rows["cpu_seconds"].sum()),
         private_bytes=int(table.rows["private_bytes"].sum()),
@@ -151,10 +99,11 @@ def count_stages(
 
     last_ack_time = start_time
     for device in devices:
-        site = device.credential.site
-        for step in device.list_steps(start_time):
-            find_stage(step.due_time).add_due_step(site, step.due_time)
-        event_path = settings.get_event_path(device.credential.id)  # Absent if the worker failed early.
+        for step in device.steps:
+            due_time = start_time + step.due_time
+            find_stage(due_time).add_due_step(device.credential.site, due_time)
+    for device_id, site in {device.credential.id: device.credential.site for device in devices}.items():
+        event_path = settings.get_event_path(device_id)  # Absent if the worker failed early.
         for event in read_events(event_path) if event_path.exists() else ():
             due_time = event.due_time if isinstance(event, AckEvent) else event.time
             if due_time < start_time:

@@ -32,10 +32,13 @@ _ROW_DTYPE = np.dtype(
 
 @dataclass(frozen=True, kw_only=True)
 class EmulatedDevice:
+    """One visit of a device. The visits of a slot follow each other in one worker."""
+
     credential: Credential
     urls: list[str]  # Rotated, so that devices start at different servers.
     load_notes: Callable[[], list[str]]
-    list_steps: Callable[[float], list[DueStep]]  # Takes the start time of the run.
+    steps: list[DueStep]  # Times are relative to the start of the run.
+    is_connected_early: bool
 
 
 class WorkerTable:
@@ -65,6 +68,9 @@ class WorkerTable:
         while not self.rows["is_done"].all():
             time.sleep(2 * POLL_SECONDS)
         row["private_bytes"] = psutil.Process().memory_full_info().uss
+
+    def record_ack(self, worker_index: int) -> None:
+        self.rows["step_count"][worker_index] += 1
 
     def claim_step(self, worker_index: int, total_step_count: int) -> bool:
         """Reserve one of total_step_count steps. Returns False once all of them are acked."""
