@@ -19,6 +19,7 @@ from types import FrameType
 from typing import Any, NoReturn
 
 from splittune.common.errors import SplittuneError
+from splittune.common.logs import configure_logging
 
 # Commands that remove their partial output when they are interrupted.
 _STAGING_COMMANDS = ("backup", "export", "prepare", "restore")
@@ -53,8 +54,7 @@ def list_commands() -> dict[str, str]:
 
 
 def _configure_logging() -> None:
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
-    logging.getLogger("splittune").setLevel(logging.INFO)
+    configure_logging()
     # The demo and the benchmark report progress to a person, so their messages have no prefix.
     progress_logger = logging.getLogger("splittune.emulation")
     progress_logger.handlers, progress_logger.propagate = [logging.StreamHandler()], False

@@ -9,6 +9,9 @@ from typing import Protocol
 
 import msgspec
 
+from splittune.common.names import normalize_name
+from splittune.common.signing import Identity
+from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause, StepPayload
 
 _MAX_MESSAGE_LENGTH = 500
@@ -37,6 +40,11 @@ class Caller(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     device_id: str
     device_key: int
     site: str
+
+
+def build_caller(identity: Identity) -> Caller:
+    site = normalize_name(identity.site)  # Release 0.1.0 issued sites as given.
+    return Caller(device_id=identity.id, device_key=derive_device_key(identity.id), site=site)
 
 
 class Upload(msgspec.Struct, frozen=True, kw_only=True, array_like=True):

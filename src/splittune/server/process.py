@@ -7,7 +7,8 @@ import logging
 import resource
 import signal
 import sys
-from collections.abc import Coroutine
+import uuid
+from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 import uvloop
@@ -21,20 +22,24 @@ from splittune.engine.workers import WorkerPool
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
 from splittune.server.api.device_api import DeviceApi
-from splittune.server.api.listener import HttpsListener
 from splittune.server.api.operator_api import OperatorApi
 from splittune.server.config import ServerConfig
+from splittune.server.frontend.link import Report, Start
+from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.curves import HeldoutEvaluator
 from splittune.server.monitoring.metrics import build_metrics_route
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings
+from splittune.server.tasks import run_until_first_exit, watch_certificate
 
 _logger = logging.getLogger(__name__)
 # Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.
 _SWITCH_INTERVAL_SECONDS = 0.0005
-# A full collection traverses every connection and takes about 100 ms; this makes it ten times rarer.
+# A full collection pauses heartbeats; this makes it ten times rarer.
 _GC_THRESHOLDS = (700, 10, 100)
+_API_BACKLOG = 4_096
+_API_SHUTDOWN_TIMEOUT_SECONDS = 0.5
 
 
 def run_server_process(config: ServerConfig) -> None:
@@ -61,14 +66,18 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
     settings = config.job.load_settings()
     secrets = SecretsDirectory(config.job.secrets_directory)
     async with contextlib.AsyncExitStack() as stack:
-        listener = HttpsListener(config.listen_address, secrets)
-        stack.push_async_callback(listener.close)
+        front_end = FrontEndSupervisor(config.listen_address)
+        stack.push_async_callback(front_end.close)
         evaluator = _load_evaluator(config)
-        services = await stack.enter_async_context(open_services(config, settings, secrets, listener))
-        stack.push_async_callback(listener.close)  # Handlers must end before the services close.
+        certificate = secrets.server_certificate_path.read_bytes()
+        services = await stack.enter_async_context(open_services(config, settings, secrets, front_end))
+        backend = await stack.enter_async_context(_open_backend(services))
+        stack.push_async_callback(front_end.close)  # Calls must end before the services close.
         coroutines: list[Coroutine[Any, Any, None]] = [
-            listener.serve_application(build_application(services)),
-            listener.watch_certificate(services.network.reload_certificate),
+            front_end.serve_calls(backend),
+            watch_certificate(
+                secrets.server_certificate_path, certificate, services.network.reload_certificate
+            ),
             _run_member(services),
             services.steps.poll_member(),
             services.checkpoints.maintain_files(),
@@ -84,15 +93,44 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
         gc.freeze()
         _logger.info("member_id=%s listens at %s", config.member_id, services.info.url)
         try:
-            await _run_until_first_exit(coroutines)
+            await run_until_first_exit(coroutines)
         finally:
             services.scheduler.is_draining = True
             services.steps.pending.refuse_steps()
 
 
-def build_application(services: Services) -> web.Application:
+@contextlib.asynccontextmanager
+async def _open_backend(services: Services) -> AsyncIterator[Backend]:
+    """Serve the requests that the front end forwards, on a Unix socket that has no file."""
+
+    def record_report(report: Report) -> None:
+        services.statistics.counters.upload_bytes += report.upload_bytes
+        for reply, site in report.failures:
+            services.statistics.record_failure(reply, site)
+
+    device_api, address = DeviceApi(services), f"\0splittune-{uuid.uuid4().hex}"
+    runner = web.AppRunner(
+        _build_application(services, device_api),
+        access_log=None,
+        auto_decompress=False,  # A compressed body could exceed its Content-Length without bound.
+        shutdown_timeout=_API_SHUTDOWN_TIMEOUT_SECONDS,
+    )
+    await runner.setup()
+    try:
+        await web.UnixSite(runner, address, backlog=_API_BACKLOG).start()
+        yield Backend(
+            start=Start(services.settings, str(services.secrets.path), address),
+            gateway=services.steps,
+            describe_job=device_api.describe_job,
+            record_report=record_report,
+        )
+    finally:
+        await runner.cleanup()
+
+
+def _build_application(services: Services, device_api: DeviceApi) -> web.Application:
     application = web.Application()
-    application.add_routes(DeviceApi(services).build_routes())
+    application.add_routes(device_api.build_routes())
     application.add_routes(OperatorApi(services).build_routes())
     application.add_routes([*build_dashboard_routes(), build_metrics_route(services)])
     application.add_routes(BackupApi(services).build_routes())
@@ -126,18 +164,6 @@ async def _drain_server(services: Services, stop: asyncio.Event) -> None:
     services.member.leave()
     await asyncio.sleep(timeout_seconds)
     _logger.warning("the member did not leave within timeout_seconds=%g; exiting", timeout_seconds)
-
-
-async def _run_until_first_exit(coroutines: list[Coroutine[Any, Any, None]]) -> None:
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
-    for task in finished:
-        task.result()
 
 
 def _is_server_error(record: logging.LogRecord) -> bool:

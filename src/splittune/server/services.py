@@ -19,12 +19,13 @@ from splittune.replication.metadata.stores import open_metadata_store
 from splittune.replication.ports import MetadataStore
 from splittune.replication.storage.disk import DirectoryDisk
 from splittune.replication.transport.network import TcpNetwork
+from splittune.replication.transport.sockets import get_advertised_address
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.steps import StepService
-from splittune.server.api.listener import HttpsListener, get_advertised_address
 from splittune.server.api.prediction import Predictor
 from splittune.server.checkpoints import CheckpointStore
 from splittune.server.config import ServerConfig
+from splittune.server.frontend.supervisor import FrontEndSupervisor
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.reports import ServerReporter
 from splittune.server.monitoring.statistics import ServerStatistics
@@ -58,7 +59,7 @@ class Services:
 
 @contextlib.asynccontextmanager
 async def open_services(
-    config: ServerConfig, settings: JobSettings, secrets: SecretsDirectory, listener: HttpsListener
+    config: ServerConfig, settings: JobSettings, secrets: SecretsDirectory, front_end: FrontEndSupervisor
 ) -> AsyncIterator[Services]:
     """Yield the components. The caller runs the member and the background tasks."""
     async with contextlib.AsyncExitStack() as stack:
@@ -87,7 +88,7 @@ async def open_services(
             peer_address=config.advertised_peer_address
             or get_advertised_address(config.peer_listen_address, network.port),
             url=normalize_url(
-                config.advertised_url or get_advertised_address(config.listen_address, listener.port)
+                config.advertised_url or get_advertised_address(config.listen_address, front_end.port)
             ),
             zone=config.zone,
         )
@@ -123,7 +124,7 @@ async def open_services(
             statistics=statistics,
             trainer=trainer,
             network=network,
-            count_connections=listener.count_connections,
+            count_connections=front_end.count_connections,
             has_pinned_checkpoint=checkpoints.has_pinned_file,
         )
         heldout_curve = HeldoutCurve(metadata)

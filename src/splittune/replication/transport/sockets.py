@@ -32,6 +32,14 @@ def parse_address(address: str) -> tuple[str, int]:
     raise InvalidInputError(f"{address=} must have the form HOST:PORT, with a port from 0 to 65535")
 
 
+def get_advertised_address(listen_address: str, bound_port: int) -> str:
+    """Return the HOST:PORT at which other machines reach a listener."""
+    host, _ = parse_address(listen_address)
+    if host in ("0.0.0.0", "::"):
+        host = socket.gethostname()
+    return f"[{host}]:{bound_port}" if ":" in host else f"{host}:{bound_port}"
+
+
 def open_connection(host: str, port: int, should_continue: Callable[[], bool]) -> socket.socket:
     """Return a connected socket. Raises OSError if every attempt fails or should_continue returns False.
 

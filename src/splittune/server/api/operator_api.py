@@ -32,17 +32,16 @@ from splittune.protocol.operator import (
 )
 from splittune.protocol.step_records import build_ack
 from splittune.server.api.progress import report_progress, send_interim_response
-from splittune.server.api.responses import REQUEST_ERRORS, convert_error, encode_response, read_body
-from splittune.server.api.sessions import authenticate_request
+from splittune.server.api.responses import authenticate_request, encode_response, read_body
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
 from splittune.server.peers import REPLICA_PATH, REPORT_PATH
+from splittune.server.replies import MAX_COMMAND_BYTES, REQUEST_ERRORS, convert_error
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)
 _Query = TypeVar("_Query")
 _MAX_INTEGER = 2**53
-_MAX_COMMAND_BYTES = 8 << 20
 _MAX_SITE_STEPS_PER_SECOND = 1e9
 _RECENT_ACK_COUNT = 20
 _MONITOR_REQUESTS = {("GET", "/status"), ("GET", "/device")}
@@ -236,7 +235,7 @@ class OperatorApi:
 
     async def _execute_command(self, request: web.Request) -> web.Response:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
-            command = decode_command(await read_body(request, _MAX_COMMAND_BYTES))
+            command = decode_command(await read_body(request, MAX_COMMAND_BYTES))
             await self._services.member.execute_command(command)
         if not is_command_in_effect(self._services.member.ledger.control, command):
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(command.after_version))
@@ -244,7 +243,7 @@ class OperatorApi:
 
     async def _shrink_pool(self, request: web.Request) -> web.Response:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
-            body = await read_body(request, _MAX_COMMAND_BYTES)
+            body = await read_body(request, MAX_COMMAND_BYTES)
             try:
                 shrink_request = msgspec.json.decode(body, type=ShrinkRequest)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

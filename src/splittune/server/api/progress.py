@@ -1,4 +1,4 @@
-"""Keeps a client from timing out while a slow request is in progress (journal/0117, journal/0161).
+"""Keeps a client from timing out while a slow operator request is in progress (journal/0117).
 
 The client's timeout limits silence, so it detects a failed server equally fast at any model size.
 """
@@ -42,32 +42,7 @@ async def report_progress(
         task.cancel()
 
 
-class Heartbeats:
-    """A context that sends an interim response once per interval, even while the pool regroups."""
-
-    def __init__(self, request: web.Request, interval_seconds: float) -> None:
-        self._request = request
-        self._interval_seconds = interval_seconds
-
-    def __enter__(self) -> None:
-        self._start_timer()
-
-    def __exit__(self, *exception: object) -> None:
-        self._timer.cancel()
-
-    def _start_timer(self) -> None:
-        self._timer = asyncio.get_running_loop().call_later(self._interval_seconds, self._send_heartbeat)
-
-    def _send_heartbeat(self) -> None:
-        _write_interim_response(self._request)
-        self._start_timer()
-
-
 async def send_interim_response(request: web.Request) -> None:
-    _write_interim_response(request)
-
-
-def _write_interim_response(request: web.Request) -> None:
     """Send `102 Processing` if the client asked for it and the final response has not started."""
     is_requested = request.headers.get("Prefer") == PROGRESS_PREFERENCE
     transport = request.transport

@@ -7,12 +7,12 @@ import socket
 import pytest
 import uvloop
 from aiohttp import web
+from splittune.server.api.listener import HttpsListener
+from splittune.server.api.uploads import UploadReader
 
 from splittune.common.credentials import create_client_context
 from splittune.common.secrets import create_secrets
-from splittune.server.api.listener import HttpsListener
 from splittune.server.api.responses import encode_response
-from splittune.server.api.uploads import UploadReader
 from splittune.server.interface import RequestError
 
 BODY_SIZE_BYTES = 100

@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.activations import encode_passes
 from splittune.protocol.messages import BeginRequest, Encoding, HistoryRequest, PredictRequest, SubmitRequest
-from splittune.server.api.device_api import decode_message
 from splittune.server.api.operator_api import decode_command
-from splittune.server.api.validation import PayloadValidator
+from splittune.server.replies import decode_message
+from splittune.server.validation import PayloadValidator
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import build_payload
 

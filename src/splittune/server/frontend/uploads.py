@@ -3,11 +3,10 @@
 import asyncio
 from dataclasses import dataclass
 
-from aiohttp import web
-
 from splittune.protocol.messages import RefusalCause
-from splittune.server.api.responses import get_body_size, read_body
+from splittune.server.frontend.http import Request
 from splittune.server.interface import build_refusal
+from splittune.server.replies import check_body_size
 
 _MAX_UPLOADS_PER_DEVICE = 2  # A retry may overlap with an attempt whose connection was silently lost.
 _SLOW_UPLOAD_FRACTION = 0.1  # Of the timeout.
@@ -31,11 +30,11 @@ class UploadReader:
         self._uploads: dict[_Upload, None] = {}  # Oldest first.
         self._device_uploads: dict[int, list[_Upload]] = {}
 
-    async def read_upload(self, request: web.Request, device_key: int, max_size_bytes: int) -> bytes:
+    async def read_upload(self, request: Request, device_key: int, max_size_bytes: int) -> bytes:
         """Return the request's body. Raises RequestError."""
-        if request.content.is_eof():
-            return await read_body(request, max_size_bytes)
-        size_bytes = get_body_size(request, max_size_bytes)
+        size_bytes = check_body_size(request.content_length, max_size_bytes)
+        if request.is_complete:
+            return await request.read_body()
         now = asyncio.get_running_loop().time()
         self._evict_uploads(device_key, size_bytes, now)
         upload = _Upload(device_key, size_bytes, now, asyncio.timeout(self._timeout_seconds))
@@ -44,7 +43,7 @@ class UploadReader:
         self.reserved_bytes += size_bytes
         try:
             async with upload.timeout:
-                return await read_body(request, max_size_bytes)
+                return await request.read_body()
         except TimeoutError:
             raise build_refusal(RefusalCause.UNAVAILABLE, 1.0) from None
         finally:

@@ -9,8 +9,9 @@ from splittune.common.signing import InvalidTicketError, Signer, Ticket
 from splittune.job.settings import JobSettings
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, BeginRequest, Grant, RejectionCause, SubmitRequest
-from splittune.server.api.validation import PayloadValidator
 from splittune.server.interface import Caller, Permit, StepGateway, Upload, build_rejection
+from splittune.server.replies import check_job
+from splittune.server.validation import PayloadValidator
 
 _MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
 _MIN_HEARTBEAT_SECONDS = 0.4
@@ -25,13 +26,6 @@ class StepRequests:
         self._settings = settings
         self._signer = signer
         self._gateway = gateway
-
-    def check_job(self, job_id: str) -> None:
-        if job_id != self._settings.job_id:
-            raise build_rejection(
-                RejectionCause.WRONG_JOB,
-                f"job_id={job_id!r:.100} differs from the pool's job_id={self._settings.job_id!r}",
-            )
 
     async def begin_step(self, caller: Caller, request: BeginRequest) -> Grant | Ack:
         self._validate_begin(caller, request)
@@ -95,7 +89,7 @@ class StepRequests:
                 RejectionCause.UNAUTHORIZED,
                 f"device_id={request.device_id!r:.100} differs from the credential's {caller.device_id!r}",
             )
-        self.check_job(request.job_id)
+        check_job(request.job_id, self._settings.job_id)
         if request.base_digest != self._settings.base_digest:
             raise build_rejection(
                 RejectionCause.WRONG_BASE,
@@ -116,7 +110,7 @@ class StepRequests:
             ticket = self._signer.verify_ticket(signed_ticket)
         except InvalidTicketError as error:
             raise build_rejection(RejectionCause.INVALID_TICKET, str(error)) from error
-        self.check_job(ticket.job_id)
+        check_job(ticket.job_id, self._settings.job_id)
         if ticket.device_key != caller.device_key:
             raise build_rejection(
                 RejectionCause.INVALID_TICKET, f"the ticket was not issued to device_id={caller.device_id!r}"

@@ -1,0 +1,76 @@
+"""The front end's life cycle. It exits when its link closes, which the kernel does if the server dies."""
+
+import asyncio
+import gc
+import signal
+import socket
+import sys
+from pathlib import Path
+
+import uvloop
+
+from splittune.common.logs import configure_logging
+from splittune.common.secrets import SecretsDirectory
+from splittune.server.frontend.gateway import RemoteGateway
+from splittune.server.frontend.link import REPORT_INTERVAL_SECONDS
+from splittune.server.frontend.listener import HttpsListener
+from splittune.server.frontend.routes import Router
+from splittune.server.tasks import run_until_first_exit, watch_certificate
+
+_FLUSH_SECONDS = 0.02
+# A full collection traverses every connection and takes about 100 ms; this makes it rare.
+_GC_THRESHOLDS = (5_000, 10, 100)
+
+
+async def run_front_end(bound_socket: socket.socket, link_socket: socket.socket) -> None:
+    gateway = RemoteGateway()
+    await asyncio.get_running_loop().connect_accepted_socket(lambda: gateway.link, link_socket)
+
+    async def wait_for_server_exit() -> None:
+        await gateway.link.is_closed.wait()
+        await asyncio.sleep(_FLUSH_SECONDS)  # The last answers reach the kernel.
+
+    await run_until_first_exit([_serve_requests(bound_socket, gateway), wait_for_server_exit()])
+
+
+async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -> None:
+    start = await gateway.start
+    secrets = SecretsDirectory(Path(start.secrets_path))
+    certificate = secrets.server_certificate_path.read_bytes()
+    listener = HttpsListener(bound_socket, secrets.create_server_context())
+    router = Router(
+        settings=start.settings,
+        signer=secrets.signer,
+        gateway=gateway,
+        api_address=start.api_address,
+        record_authentication=listener.record_authentication,
+    )
+
+    def reload_certificate() -> None:
+        listener.context = secrets.create_server_context()
+
+    async def send_reports() -> None:
+        while True:
+            report = router.take_report()
+            report.connection_count = listener.count_connections()
+            gateway.link.send_message(report)
+            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
+
+    await run_until_first_exit(
+        [
+            listener.serve_requests(router.handle_request),
+            watch_certificate(secrets.server_certificate_path, certificate, reload_certificate),
+            send_reports(),
+        ]
+    )
+
+
+def main() -> None:
+    """The arguments are the descriptors of the bound HTTPS socket and of the link."""
+    for signal_number in (signal.SIGINT, signal.SIGTERM):  # A draining server still needs its front end.
+        signal.signal(signal_number, signal.SIG_IGN)
+    configure_logging()
+    gc.freeze()
+    gc.set_threshold(*_GC_THRESHOLDS)
+    bound_socket, link_socket = (socket.socket(fileno=int(argument)) for argument in sys.argv[1:])
+    uvloop.run(run_front_end(bound_socket, link_socket))

@@ -1,0 +1,105 @@
+"""Authentication and error replies, which the front end and the server's own HTTP handlers share."""
+
+import functools
+import logging
+import math
+from typing import TypeVar
+
+import msgspec
+
+from splittune.common.credentials import Role
+from splittune.common.errors import InvalidInputError
+from splittune.common.signing import Identity, InvalidTokenError, Signer
+from splittune.protocol.messages import CONTENT_TYPE, Refusal, RefusalCause, Rejection, RejectionCause
+from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.ports import MetadataUnavailableError
+from splittune.server.interface import RequestError, build_refusal, build_rejection
+
+REQUEST_ERRORS = (RequestError, InvalidInputError, PoolUnavailableError, MetadataUnavailableError, OSError)
+MAX_COMMAND_BYTES = 8 << 20
+
+_logger = logging.getLogger(__name__)
+_Message = TypeVar("_Message")
+_REJECTION_STATUSES = {
+    RejectionCause.MALFORMED: 400,
+    RejectionCause.INVALID_PAYLOAD: 422,
+    RejectionCause.INVALID_TICKET: 400,
+    RejectionCause.UNAUTHORIZED: 401,
+    RejectionCause.REVOKED: 403,
+    RejectionCause.WRONG_JOB: 409,
+    RejectionCause.WRONG_BASE: 409,
+    RejectionCause.BEHIND: 409,
+    RejectionCause.DIVERGED: 409,
+    RejectionCause.CONFLICT: 409,
+}
+_MAX_CACHED_TOKEN_COUNT = 16_384
+# A device sends the same token with every request. Invalid tokens raise, so they are not cached.
+_verify_token = functools.lru_cache(_MAX_CACHED_TOKEN_COUNT)(Signer.verify_token)
+
+
+def authenticate_header(authorization: str, signer: Signer, *roles: Role) -> Identity:
+    """Return the identity in an Authorization header. Raises RequestError unless it has one of roles."""
+    scheme, _, token = authorization.partition(" ")
+    if scheme.lower() != "bearer":
+        raise build_rejection(RejectionCause.UNAUTHORIZED, "the Authorization header has no bearer token")
+    try:
+        identity = _verify_token(signer, token)
+    except InvalidTokenError as error:
+        raise build_rejection(RejectionCause.UNAUTHORIZED, str(error)) from error
+    if identity.role not in roles:
+        raise build_rejection(
+            RejectionCause.UNAUTHORIZED,
+            f"the credential has role={identity.role}; expected {' or '.join(roles)}",
+        )
+    return identity
+
+
+def check_body_size(size_bytes: int | None, max_size_bytes: int) -> int:
+    """Return the declared size of a body. Raises RequestError if it is missing or too large."""
+    if size_bytes is None or size_bytes > max_size_bytes:
+        raise build_rejection(
+            RejectionCause.MALFORMED,
+            f"Content-Length={size_bytes} must be present and at most {max_size_bytes} bytes",
+        )
+    return size_bytes
+
+
+def decode_message(body: bytes, message_type: type[_Message]) -> _Message:
+    """Decode an untrusted body. Raises InvalidInputError."""
+    try:
+        return msgspec.msgpack.decode(body, type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"the body is not a valid {message_type.__name__}: {error}") from error
+
+
+def check_job(job_id: str, expected_job_id: str) -> None:
+    if job_id != expected_job_id:
+        raise build_rejection(
+            RejectionCause.WRONG_JOB,
+            f"job_id={job_id!r:.100} differs from the pool's job_id={expected_job_id!r}",
+        )
+
+
+def convert_error(error: Exception) -> Refusal | Rejection:
+    """Return the reply to a request that raised one of REQUEST_ERRORS."""
+    if isinstance(error, RequestError):
+        return error.reply
+    if isinstance(error, InvalidInputError):
+        return build_rejection(RejectionCause.MALFORMED, str(error)).reply
+    if isinstance(error, OSError) and not isinstance(error, TimeoutError | ConnectionError):
+        _logger.warning("refused a request: %s", error)
+    return build_refusal(RefusalCause.UNAVAILABLE, 0.5).reply
+
+
+def encode_reply(reply: msgspec.Struct, *, is_json: bool = False) -> tuple[int, dict[str, str], bytes]:
+    """Return the status, headers and body of the response that carries reply."""
+    status = 200
+    headers = {"Content-Type": "application/json" if is_json else CONTENT_TYPE}
+    if isinstance(reply, Refusal):
+        status = 429 if reply.cause in (RefusalCause.OVERLOADED, RefusalCause.RATE_LIMITED) else 503
+        headers["Retry-After"] = str(math.ceil(reply.retry_after_seconds))
+    elif isinstance(reply, Rejection):
+        status = _REJECTION_STATUSES[reply.cause]
+        if status == 401:
+            headers["WWW-Authenticate"] = "Bearer"
+    return status, headers, msgspec.json.encode(reply) if is_json else msgspec.msgpack.encode(reply)
