@@ -24,7 +24,7 @@ from splittune.server.api.dashboard import build_dashboard_routes
 from splittune.server.api.device_api import DeviceApi
 from splittune.server.api.operator_api import OperatorApi
 from splittune.server.config import ServerConfig
-from splittune.server.frontend.link import Report, Start
+from splittune.server.frontend.link import Start
 from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.curves import HeldoutEvaluator
@@ -102,12 +102,6 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
 @contextlib.asynccontextmanager
 async def _open_backend(services: Services) -> AsyncIterator[Backend]:
     """Serve the requests that the front end forwards, on a Unix socket that has no file."""
-
-    def record_report(report: Report) -> None:
-        services.statistics.counters.upload_bytes += report.upload_bytes
-        for reply, site in report.failures:
-            services.statistics.record_failure(reply, site)
-
     device_api, address = DeviceApi(services), f"\0splittune-{uuid.uuid4().hex}"
     runner = web.AppRunner(
         _build_application(services, device_api),
@@ -122,7 +116,7 @@ async def _open_backend(services: Services) -> AsyncIterator[Backend]:
             start=Start(services.settings, str(services.secrets.path), address),
             gateway=services.steps,
             describe_job=device_api.describe_job,
-            record_report=record_report,
+            statistics=services.statistics,
         )
     finally:
         await runner.cleanup()

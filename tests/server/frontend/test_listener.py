@@ -1,4 +1,4 @@
-"""The bounds on connections and on request bodies in flight."""
+"""HTTP parsing, and the bounds on connections and on request bodies in flight."""
 
 import asyncio
 import contextlib
@@ -6,52 +6,67 @@ import socket
 
 import pytest
 import uvloop
-from aiohttp import web
-from splittune.server.api.listener import HttpsListener
-from splittune.server.api.uploads import UploadReader
 
 from splittune.common.credentials import create_client_context
 from splittune.common.secrets import create_secrets
-from splittune.server.api.responses import encode_response
+from splittune.server.frontend.listener import HttpsListener
+from splittune.server.frontend.uploads import UploadReader
 from splittune.server.interface import RequestError
+from splittune.server.replies import encode_reply
+from splittune.server.tasks import watch_certificate
 
 BODY_SIZE_BYTES = 100
 
 
-@contextlib.asynccontextmanager
-async def serve_uploads(tmp_path, uploads):
-    """Yield a function that sends all but missing_size_bytes of an upload and returns its reader."""
+def format_upload(device_key, missing_size_bytes=0, headers=""):
+    head = f"POST /{device_key} HTTP/1.1\r\nHost: a\r\n{headers}Content-Length: {BODY_SIZE_BYTES}\r\n\r\n"
+    return head.encode() + bytes(BODY_SIZE_BYTES - missing_size_bytes)
 
-    async def handle_upload(request):
+
+class UploadServer:
+    def __init__(self, tmp_path, uploads):
+        secrets = create_secrets(tmp_path / "secrets")
+        self.uploads = uploads
+        self.context = create_client_context(secrets.ca_certificate)
+        self.socket = socket.create_server(("127.0.0.1", 0))
+        self.address = self.socket.getsockname()
+        self.listener = HttpsListener(self.socket, secrets.create_server_context())
+        self.writers = []
+
+    async def handle_request(self, request):
+        self.listener.record_authentication(request.connection)
         try:
-            await uploads.read_upload(request, int(request.query["key"]), BODY_SIZE_BYTES)
+            await self.uploads.read_upload(request, int(request.target[1:]), BODY_SIZE_BYTES)
         except RequestError as error:
-            return encode_response(error.reply)
-        return web.Response()
+            request.send_response(*encode_reply(error.reply))
+        else:
+            request.send_response(200, {}, b"")
 
-    async def start_upload(device_key, missing_size_bytes):
-        reader, writer = await asyncio.open_connection("127.0.0.1", listener.port, ssl=context)
-        writers.append(writer)
-        header = f"POST /?key={device_key} HTTP/1.1\r\nHost: a\r\nContent-Length: {BODY_SIZE_BYTES}\r\n\r\n"
-        writer.write(header.encode() + bytes(BODY_SIZE_BYTES - missing_size_bytes))
+    async def send_bytes(self, content):
+        """Send content on a new connection, and return its reader."""
+        reader, writer = await asyncio.open_connection(*self.address, ssl=self.context)
+        self.writers.append(writer)
+        writer.write(content)
         return reader
 
-    secrets, writers = create_secrets(tmp_path / "secrets"), []
-    context = create_client_context(secrets.ca_certificate)
-    listener = HttpsListener("127.0.0.1:0", secrets)
-    application = web.Application()
-    application.router.add_post("/", handle_upload)
-    task = asyncio.create_task(listener.serve_application(application))
-    await asyncio.sleep(0.01)
+
+@contextlib.asynccontextmanager
+async def serve_uploads(tmp_path, uploads=None):
+    server = UploadServer(tmp_path, uploads or UploadReader(10**6, 60))
+    task = asyncio.create_task(server.listener.serve_requests(server.handle_request))
     try:
         async with asyncio.timeout(60):
-            yield start_upload
+            yield server
     finally:
-        for writer in writers:
+        for writer in server.writers:
             writer.transport.abort()
         task.cancel()
         await asyncio.wait([task])
-        await listener.close()
+        server.socket.close()
+
+
+async def read_status(reader):
+    return int((await reader.readuntil(b"\r\n\r\n")).split()[1])
 
 
 async def wait_for_reserved_bytes(uploads, size_bytes):
@@ -62,81 +77,127 @@ async def wait_for_reserved_bytes(uploads, size_bytes):
 def test_full_memory_refuses_new_uploads_until_an_old_one_is_slow(tmp_path, monkeypatch):
     async def run_test():
         uploads = UploadReader(3 * BODY_SIZE_BYTES, timeout_seconds=10_000)
-        async with serve_uploads(tmp_path, uploads) as start_upload:
+        async with serve_uploads(tmp_path, uploads) as server:
             readers = []
             for device_key in range(3):
-                readers.append(await start_upload(device_key, 1))
+                readers.append(await server.send_bytes(format_upload(device_key, 1)))
                 await wait_for_reserved_bytes(uploads, len(readers) * BODY_SIZE_BYTES)
-            assert b" 429 " in await (await start_upload(3, 1)).readline()
-            monkeypatch.setattr("splittune.server.api.uploads._SLOW_UPLOAD_FRACTION", 0)
-            await start_upload(4, 1)
-            assert b" 503 " in await readers[0].readline()
+            assert await read_status(await server.send_bytes(format_upload(3, 1))) == 429
+            monkeypatch.setattr("splittune.server.frontend.uploads._SLOW_UPLOAD_FRACTION", 0)
+            await server.send_bytes(format_upload(4, 1))
+            assert await read_status(readers[0]) == 503
             assert uploads.reserved_bytes == 3 * BODY_SIZE_BYTES
         await asyncio.wait_for(wait_for_reserved_bytes(uploads, 0), 60)
 
     uvloop.run(run_test())
 
 
-def test_idle_connections_at_the_limit_do_not_block_new_ones(tmp_path, monkeypatch):
+def test_limit_closes_the_least_recently_used_connections(tmp_path, monkeypatch):
     async def run_test():
-        async with serve_uploads(tmp_path, UploadReader(10**6, 60)) as start_upload:
+        async with serve_uploads(tmp_path) as server:
             readers = []
             for device_key in range(50):
-                readers.append(await start_upload(device_key, 0))
-                assert b" 200 " in await readers[-1].readuntil(b"\r\n\r\n")
-            assert await readers[0].read() == b""
+                readers.append(await server.send_bytes(format_upload(device_key)))
+                assert await read_status(readers[-1]) == 200
+                server.writers[0].write(format_upload(0))
+                assert await read_status(readers[0]) == 200
+            assert await readers[1].read() == b""
+            assert server.listener.count_connections() == 32
 
-    monkeypatch.setattr("splittune.server.api.listener._MAX_CONNECTION_COUNT", 32)
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_AUTHENTICATED_COUNT", 32)
     uvloop.run(run_test())
 
 
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_silent_sockets_neither_evict_clients_nor_start_handshakes(tmp_path, monkeypatch, is_closed):
-    async def start_tls(listener, connection, server, original=HttpsListener._start_tls):
-        handshake_ports.append(listener.port)
-        await original(listener, connection, server)
-
+@pytest.mark.parametrize("behavior", ["silent", "closed", "one byte", "handshake"])
+def test_stalled_sockets_neither_evict_nor_block_clients(tmp_path, monkeypatch, behavior):
     async def run_test():
-        async with serve_uploads(tmp_path, UploadReader(10**6, 60)) as start_upload:
-            readers = [await start_upload(device_key, 0) for device_key in range(20)]
+        async with serve_uploads(tmp_path) as server:
+            readers = [await server.send_bytes(format_upload(device_key)) for device_key in range(20)]
+            assert [await read_status(reader) for reader in readers] == [200] * 20
             with contextlib.ExitStack() as stack:
                 for _ in range(300):
-                    silent = stack.enter_context(socket.create_connection(("127.0.0.1", handshake_ports[0])))
-                    if is_closed:
-                        silent.close()
+                    if behavior == "handshake":
+                        await server.send_bytes(b"P")
+                        continue
+                    stalled = stack.enter_context(socket.create_connection(server.address))
+                    if behavior == "closed":
+                        stalled.close()
+                    elif behavior == "one byte":
+                        stalled.send(b"\x16")
                     await asyncio.sleep(0)
-                await asyncio.sleep(0.3)
-                readers.append(await start_upload(20, 0))
-                for reader in readers:
-                    assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
-                    assert not reader.at_eof()
-        assert len(handshake_ports) == len(readers)
+                assert await read_status(await server.send_bytes(format_upload(20))) == 200
+                for reader, writer in zip(readers, server.writers, strict=False):
+                    writer.write(format_upload(0))
+                    assert await read_status(reader) == 200
+                assert server.listener.count_connections() <= 21 + 100
 
-    handshake_ports = []
-    monkeypatch.setattr(HttpsListener, "_start_tls", start_tls)
-    monkeypatch.setattr("splittune.server.api.listener._MAX_CONNECTION_COUNT", 64)
-    monkeypatch.setattr("splittune.server.api.listener._MAX_SILENT_COUNT", 100, raising=False)
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_AUTHENTICATED_COUNT", 21)
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_COUNT", 100)
+    uvloop.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_status"),
+    [
+        (b"GET /" + b"1" * 20_000, 400),
+        (b"GET /1 HTTP/1.1\r\nName: " + b"a" * 20_000, 400),
+        (b"GET /1 HTTP/1.1\r\n" + b"Name: value\r\n" * 2_000 + b"\r\n", 400),
+        (format_upload(1, headers="Transfer-Encoding: chunked\r\n"), 400),
+        (format_upload(1, headers="Content-Length: 5\r\n"), 400),
+        (format_upload(1, headers="Connection: close\r\n"), 200),
+        (format_upload(1) * 2, 200),
+    ],
+    ids=["long target", "long header", "many headers", "two framings", "two lengths", "close", "pipelined"],
+)
+def test_connection_closes_after_one_response(tmp_path, content, expected_status):
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            reader = await server.send_bytes(content)
+            assert await read_status(reader) == expected_status
+            assert await reader.read() == b""
+
+    uvloop.run(run_test())
+
+
+def test_client_that_expects_100_continue_gets_it(tmp_path):
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            reader = await server.send_bytes(format_upload(1, BODY_SIZE_BYTES, "Expect: 100-continue\r\n"))
+            assert await read_status(reader) == 100
+            server.writers[0].write(bytes(BODY_SIZE_BYTES))
+            assert await read_status(reader) == 200
+
+    uvloop.run(run_test())
+
+
+def test_idle_connection_is_closed(tmp_path, monkeypatch):
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            reader = await server.send_bytes(format_upload(1))
+            assert await read_status(reader) == 200
+            assert await reader.read() == b""
+
+    monkeypatch.setattr("splittune.server.frontend.listener._SWEEP_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr("splittune.server.frontend.http._IDLE_TIMEOUT_SECONDS", 1.0)
     uvloop.run(run_test())
 
 
 def test_failed_certificate_reload_is_retried(tmp_path, monkeypatch):
     async def run_test():
-        def reload_peer_certificate():
+        def reload_certificate():
             outcomes.append("loaded" if outcomes else "failed")
             if len(outcomes) == 1:
                 raise OSError("Too many open files")
 
-        secrets, outcomes = create_secrets(tmp_path / "secrets"), []
-        listener = HttpsListener("127.0.0.1:0", secrets)
-        secrets.reissue_server_certificate()
-        task = asyncio.create_task(listener.watch_certificate(reload_peer_certificate))
+        path, outcomes = tmp_path / "server.pem", []
+        path.write_bytes(b"new")
+        task = asyncio.create_task(watch_certificate(path, b"old", reload_certificate))
         async with asyncio.timeout(20):
             while len(outcomes) < 2:
                 await asyncio.sleep(0.01)
         await asyncio.sleep(0.1)
         task.cancel()
-        await listener.close()
         assert outcomes == ["failed", "loaded"]
 
-    monkeypatch.setattr("splittune.server.api.listener._CERTIFICATE_POLL_SECONDS", 0.01)
+    monkeypatch.setattr("splittune.server.tasks._CERTIFICATE_POLL_SECONDS", 0.01)
     uvloop.run(run_test())

@@ -65,7 +65,9 @@ class DeviceApi:
         async def handle_request(request: web.Request) -> web.StreamResponse:
             site = None
             try:
-                caller = build_caller(authenticate_request(request, self._services.secrets.signer, Role.DEVICE))
+                caller = build_caller(
+                    authenticate_request(request, self._services.secrets.signer, Role.DEVICE)
+                )
                 site = caller.site
                 self._services.steps.check_access(caller)
                 return await handler(request, caller)
@@ -84,7 +86,9 @@ class DeviceApi:
         return web.FileResponse(self._services.job.bundle_directory / name)
 
     async def _read_history(self, request: web.Request, caller: Caller) -> web.Response:
-        message = decode_message(await read_body(request, self._validator.max_body_size_bytes), HistoryRequest)
+        message = decode_message(
+            await read_body(request, self._validator.max_body_size_bytes), HistoryRequest
+        )
         check_job(message.job_id, self._services.settings.job_id)
         if message.after_sequence < 0:
             raise InvalidInputError(f"after_sequence={message.after_sequence} must be at least 0")
@@ -102,7 +106,9 @@ class DeviceApi:
         return encode_response(page)
 
     async def _predict_token(self, request: web.Request, caller: Caller) -> web.Response:
-        message = decode_message(await read_body(request, self._validator.max_body_size_bytes), PredictRequest)
+        message = decode_message(
+            await read_body(request, self._validator.max_body_size_bytes), PredictRequest
+        )
         check_job(message.job_id, self._services.settings.job_id)
         try:
             self._validator.validate_prompt(message.activations)

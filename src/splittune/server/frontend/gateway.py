@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import socket
+from collections.abc import Callable
 
 import httptools
 import msgspec
@@ -19,6 +20,7 @@ from splittune.server.frontend.link import (
     ServerMessage,
     Start,
     SubmitCall,
+    Tick,
 )
 from splittune.server.interface import Caller, Permit, Receipt, RequestError, Upload, build_refusal
 
@@ -35,6 +37,7 @@ class RemoteGateway:
     def __init__(self) -> None:
         self.link = Link(msgspec.msgpack.Decoder(list[ServerMessage]), self._receive_message)
         self.start: asyncio.Future[Start] = asyncio.get_running_loop().create_future()
+        self.on_tick: Callable[[], None] = lambda: None
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Result]] = {}
 
@@ -65,6 +68,8 @@ class RemoteGateway:
     def _receive_message(self, message: ServerMessage) -> None:
         if isinstance(message, Start):
             self.start.set_result(message)
+        elif isinstance(message, Tick):
+            self.on_tick()
         elif isinstance(message.result, Refusal | Rejection):
             self._results.pop(message.call_id).set_exception(RequestError(message.result))
         else:

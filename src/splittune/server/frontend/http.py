@@ -47,7 +47,7 @@ class Request:
         """Return the body, leaving no copy. Raises RequestError if the connection ends first."""
         if not self.is_complete and not self.connection.transport.is_closing():
             if self.headers.get(b"expect", b"").lower() == b"100-continue":
-                self.connection.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+                self.send_interim_response(100)
             self._completion = asyncio.get_running_loop().create_future()
             await self._completion
         if not self.is_complete or self._chunks is None:
@@ -57,6 +57,12 @@ class Request:
 
     def discard_body(self) -> None:
         self._chunks = None
+
+    def send_interim_response(self, status: int) -> bool:
+        """Return whether the connection is open."""
+        if is_open := not self.connection.transport.is_closing():
+            self.connection.transport.write(f"{_STATUS_LINES[status]}\r\n".encode())
+        return is_open
 
     def send_response(self, status: int, headers: dict[str, str], body: bytes) -> None:
         if self.connection.transport.is_closing():

@@ -15,7 +15,7 @@ from splittune.job.settings import JobSettings
 from splittune.protocol.messages import Ack, JobDescription, Refusal, Rejection
 from splittune.server.interface import Caller, Permit, Receipt, Upload
 
-REPORT_INTERVAL_SECONDS = 0.25
+TICK_INTERVAL_SECONDS = 0.1
 _PREFIX = struct.Struct("<I")
 _Received = TypeVar("_Received")
 
@@ -39,14 +39,24 @@ class DescribeCall(msgspec.Struct, tag=2, array_like=True):
 
 
 class Report(msgspec.Struct, tag=3, array_like=True):
-    """What happened since the previous report. It is also the front end's heartbeat."""
+    """The response to a `Tick`."""
 
-    connection_count: int = 0
-    upload_bytes: int = 0
-    failures: list[tuple[Refusal | Rejection, str | None]] = []  # Each reply, with its device's site.
+    connection_count: int
+    upload_bytes: int  # Since the previous report.
 
 
-class Start(msgspec.Struct, tag=4, array_like=True):
+class Failure(msgspec.Struct, tag=4, array_like=True):
+    """A reply to a device, for the statistics."""
+
+    reply: Refusal | Rejection
+    site: str | None
+
+
+class Tick(msgspec.Struct, tag=5, array_like=True):
+    """The server's heartbeat. Those to devices follow it, so they stop while the server is paused."""
+
+
+class Start(msgspec.Struct, tag=6, array_like=True):
     """The server's first message. The front end refuses connections until then."""
 
     settings: JobSettings
@@ -57,14 +67,14 @@ class Start(msgspec.Struct, tag=4, array_like=True):
 Result = Permit | Ack | Receipt | JobDescription | Refusal | Rejection
 
 
-class Answer(msgspec.Struct, tag=5, array_like=True):
+class Answer(msgspec.Struct, tag=7, array_like=True):
     call_id: int
     result: Result
 
 
 Call = BeginCall | SubmitCall | DescribeCall
-FrontEndMessage = Call | Report
-ServerMessage = Start | Answer
+FrontEndMessage = Call | Report | Failure
+ServerMessage = Start | Answer | Tick
 
 
 class Link(asyncio.BufferedProtocol, Generic[_Received]):

@@ -12,7 +12,7 @@ import uvloop
 from splittune.common.logs import configure_logging
 from splittune.common.secrets import SecretsDirectory
 from splittune.server.frontend.gateway import RemoteGateway
-from splittune.server.frontend.link import REPORT_INTERVAL_SECONDS
+from splittune.server.frontend.link import Report
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
 from splittune.server.tasks import run_until_first_exit, watch_certificate
@@ -49,18 +49,16 @@ async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -
     def reload_certificate() -> None:
         listener.context = secrets.create_server_context()
 
-    async def send_reports() -> None:
-        while True:
-            report = router.take_report()
-            report.connection_count = listener.count_connections()
-            gateway.link.send_message(report)
-            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
+    def handle_tick() -> None:
+        router.send_heartbeats()
+        gateway.link.send_message(Report(listener.count_connections(), router.upload_bytes))
+        router.upload_bytes = 0
 
+    gateway.on_tick = handle_tick
     await run_until_first_exit(
         [
             listener.serve_requests(router.handle_request),
             watch_certificate(secrets.server_certificate_path, certificate, reload_certificate),
-            send_reports(),
         ]
     )
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
@@ -10,12 +11,13 @@ from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
 from splittune.common.signing import Identity, Signer
 from splittune.job.settings import JobSettings
+from splittune.protocol.connection import PROGRESS_PREFERENCE
 from splittune.protocol.messages import BeginRequest, RefusalCause, SubmitRequest
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.server.admission.rate_limits import TokenBucket
 from splittune.server.frontend.gateway import RemoteGateway, forward_request
 from splittune.server.frontend.http import HttpConnection, Request
-from splittune.server.frontend.link import Report
+from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, Failure
 from splittune.server.frontend.steps import StepRequests
 from splittune.server.frontend.uploads import UploadReader
 from splittune.server.interface import Caller, RequestError, build_caller, build_refusal
@@ -29,6 +31,7 @@ from splittune.server.replies import (
 )
 
 _OPERATOR_PREFIX = OPERATOR_PREFIX.encode()
+_PROGRESS_PREFERENCE = PROGRESS_PREFERENCE.encode()
 _MAX_SMALL_BODY_BYTES = 2_048
 _MAX_CONCURRENT_FULL_UPLOADS = 1_024
 _MAX_SESSION_COUNT = 100_000
@@ -55,6 +58,7 @@ class Router:
         record_authentication: Callable[[HttpConnection], None],
     ) -> None:
         pool = settings.pool
+        self.upload_bytes = 0
         self._signer = signer
         self._gateway = gateway
         self._api_address = api_address
@@ -71,11 +75,18 @@ class Router:
         )
         # The key is the verified identity: many spellings of a header decode to the same token.
         self._sessions: OrderedDict[Identity, _Session] = OrderedDict()
-        self._report = Report()
+        self._heartbeat_times: dict[Request, float] = {}  # When each is due; earliest first.
 
-    def take_report(self) -> Report:
-        report, self._report = self._report, Report()
-        return report
+    def send_heartbeats(self) -> None:
+        """Send `102 Processing` to each waiting `begin` and `submit` whose heartbeat is due."""
+        now = self._loop.time()
+        horizon = now + TICK_INTERVAL_SECONDS / 2
+        for request, _ in list(
+            itertools.takewhile(lambda item: item[1] <= horizon, self._heartbeat_times.items())
+        ):
+            del self._heartbeat_times[request]
+            if request.send_interim_response(102):
+                self._heartbeat_times[request] = now + self._steps.heartbeat_seconds
 
     async def handle_request(self, request: Request) -> None:
         if request.target.startswith(b"/v1/") and not request.target.startswith(_OPERATOR_PREFIX):
@@ -95,12 +106,15 @@ class Router:
             await self._route_device_request(request, caller)
         except (RequestError, InvalidInputError) as error:
             reply = convert_error(error)
-            self._report.failures.append((reply, site))
+            self._gateway.link.send_message(Failure(reply, site))
             request.send_response(*encode_reply(reply))
+        finally:
+            self._heartbeat_times.pop(request, None)
 
     async def _route_device_request(self, request: Request, caller: Caller) -> None:
         match request.method, request.target.partition(b"?")[0]:
             case b"POST", b"/v1/submit":
+                self._start_heartbeats(request)
                 # No variable keeps the payload, so it is freed before the wait.
                 ack = await self._steps.submit_step(
                     caller,
@@ -110,6 +124,7 @@ class Router:
                 )
                 request.send_response(*encode_reply(ack))
             case b"POST", b"/v1/begin":
+                self._start_heartbeats(request)
                 body = await self._read_body(request, caller, _MAX_SMALL_BODY_BYTES)
                 reply = await self._steps.begin_step(caller, decode_message(body, BeginRequest))
                 request.send_response(*encode_reply(reply))
@@ -140,6 +155,10 @@ class Router:
         except (RequestError, TimeoutError) as error:
             request.send_response(*encode_reply(convert_error(error), is_json=True))
 
+    def _start_heartbeats(self, request: Request) -> None:
+        if request.headers.get(b"prefer") == _PROGRESS_PREFERENCE:
+            self._heartbeat_times[request] = self._loop.time() + self._steps.heartbeat_seconds
+
     def _authenticate_request(self, request: Request, *roles: Role) -> Identity:
         authorization = request.headers.get(b"authorization", b"").decode("latin-1")
         identity = authenticate_header(authorization, self._signer, *roles)
@@ -158,5 +177,5 @@ class Router:
 
     async def _read_body(self, request: Request, caller: Caller, max_size_bytes: int) -> bytes:
         body = await self._uploads.read_upload(request, caller.device_key, max_size_bytes)
-        self._report.upload_bytes += len(body)
+        self.upload_bytes += len(body)
         return body

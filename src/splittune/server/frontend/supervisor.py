@@ -15,18 +15,21 @@ from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import JobDescription
 from splittune.replication.transport.sockets import parse_address
 from splittune.server.frontend.link import (
-    REPORT_INTERVAL_SECONDS,
+    TICK_INTERVAL_SECONDS,
     Answer,
     BeginCall,
     DescribeCall,
+    Failure,
     FrontEndMessage,
     Link,
     Report,
     Result,
     Start,
     SubmitCall,
+    Tick,
 )
 from splittune.server.interface import Caller, StepGateway
+from splittune.server.monitoring.statistics import ServerStatistics
 from splittune.server.replies import REQUEST_ERRORS, convert_error
 
 FRONT_END_COMMAND = (sys.executable, "-P", "-m", "splittune.server.frontend")
@@ -44,7 +47,7 @@ class Backend:
     start: Start
     gateway: StepGateway
     describe_job: Callable[[Caller], JobDescription]
-    record_report: Callable[[Report], None]
+    statistics: ServerStatistics
 
 
 class FrontEndSupervisor:
@@ -124,8 +127,9 @@ class FrontEndSupervisor:
         while not link.is_closed.is_set() and self._silent_seconds < (
             _SILENCE_TIMEOUT_SECONDS if self._has_reported else _START_TIMEOUT_SECONDS
         ):
-            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
-            self._silent_seconds += REPORT_INTERVAL_SECONDS
+            link.send_message(Tick())
+            await asyncio.sleep(TICK_INTERVAL_SECONDS)
+            self._silent_seconds += TICK_INTERVAL_SECONDS
 
     def _receive_message(
         self, backend: Backend, link: Link[FrontEndMessage], message: FrontEndMessage
@@ -138,7 +142,10 @@ class FrontEndSupervisor:
         match message:
             case Report():
                 self._has_reported, self._connection_count = True, message.connection_count
-                backend.record_report(message)
+                backend.statistics.counters.upload_bytes += message.upload_bytes
+                return
+            case Failure():
+                backend.statistics.record_failure(message.reply, message.site)
                 return
             case SubmitCall():
                 result = backend.gateway.submit_step(message.caller, message.upload)
