@@ -63,8 +63,8 @@ class ServiceTraining:
 
     @property
     def weights(self) -> Weights:
-        """The unsplit model with the base front."""
-        return {**self._base_front_weights, **self._engine.weights}
+        """The unsplit model that `export` would return, with the base front."""
+        return {**self._base_front_weights, **self._engine.copy_weights(is_averaged=True)}
 
     def get_device_weights(self, device_index: int) -> Weights:
         """Return the unsplit model with one device's own front."""

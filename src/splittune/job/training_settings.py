@@ -36,7 +36,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     schedule: Schedule = Schedule.OPEN_ENDED
     # A token's weight in the average grows with this power of its position in the job.
-    average_power: float = 4.0
+    average_power: float = 3.0
     # After this many tokens, the rate and the average's window stay constant, so the job keeps adapting.
     horizon_tokens: int = 10_000_000_000
 

@@ -17,7 +17,7 @@ _HISTORY_PAGE_SIZE = 2_048  # Building this many acks holds the event loop for a
 
 @dataclass(frozen=True)
 class BackWeights:
-    """An immutable copy of the back."""
+    """An immutable copy of the back's average, which contains every step up to pool_version."""
 
     pool_version: PoolVersion
     weights: Weights
@@ -42,7 +42,8 @@ class PoolReader:
             if self._copy is None or self._copy.pool_version.version < min_version:
                 self._copy = None
                 async with self._member.hold_version():
-                    self._copy = BackWeights(self._get_local_version(), await self._trainer.export_weights())
+                    weights = await self._trainer.export_weights(is_averaged=True)
+                    self._copy = BackWeights(self._get_local_version(), weights)
             return self._copy
 
     async def read_steps(

@@ -99,7 +99,12 @@ class Reference:
             self._engine.import_tile(index, weights)
 
     def compute_digest(self) -> str:
-        return digest_weights({name: weight.numpy() for name, weight in self._engine.weights.items()})
+        return digest_weights(self.copy_average())
+
+    def copy_average(self) -> dict[str, npt.NDArray[np.float32]]:
+        """Return what a checkpoint of the current version holds."""
+        weights = self._engine.copy_weights(is_averaged=True)
+        return {name: np.asarray(weight) for name, weight in weights.items()}
 
 
 @dataclass(frozen=True)
