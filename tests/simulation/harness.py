@@ -44,7 +44,7 @@ class StepQueue:
     async def wait_for_steps(self):
         await self.has_steps.wait()
 
-    def take_steps(self):
+    def take_steps(self, scored_version):
         steps, self.steps = self.steps, []
         self.has_steps.clear()
         return steps
@@ -150,6 +150,7 @@ class Simulation:
         self.metadata_values = {POOL_KEY: encode_record(first_record)}
         self.errors = []
         self.peak_member_count = 0
+        self.committed_version = 0  # The highest that the store has held.
         # Faults in force.
         self.cut_links = Counter()  # (sender, receiver or "metadata")
         self.crash_triggers = {}  # Crash point -> function of the name of the server that reaches it.
@@ -232,9 +233,15 @@ class Simulation:
 
         await self.wait_until(is_pool_full)
 
+    def check_committed(self, version, event):
+        """Check that version was committed before event, which depends on it."""
+        if version > self.committed_version:
+            self.errors.append(AssertionError(f"{event} precedes the commit of {version=}"))
+
     def check_record_change(self):
         """Check, at the moment of each compare-and-swap, that every holder has synced the committed log."""
         record = self.record
+        self.committed_version = max(self.committed_version, record.version)
         self.peak_member_count = max(self.peak_member_count, len(record.members))
         if self.peak_member_count >= 5 and len(record.members) < 3:
             self.errors.append(AssertionError(f"a large pool formed an epoch of {len(record.members)}"))
@@ -315,6 +322,8 @@ class Simulation:
                 assert not isinstance(answer, Rejection) or answer.cause == RejectionCause.INVALID_PAYLOAD, (
                     answer
                 )
+            if isinstance(answer, Ack):
+                self.check_committed(answer.scored_version + 1, "an ack")
             if isinstance(answer, Ack) and rng.random() > 0.1:  # Otherwise the ack is lost.
                 acks.append(answer)
                 chain_hash = extend_chain_hash(chain_hash, answer.seed, answer.scalar)
@@ -354,6 +363,7 @@ class Simulation:
             try:
                 await process.member.wait_until_current()
                 async with process.member.hold_version() as version:
+                    self.check_committed(version, "a read")
                     await process.sleep(0.02)
                     self.checkpoints.append((version, list(process.trainer.weights)))
             except PoolUnavailableError:

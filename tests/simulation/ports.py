@@ -10,6 +10,7 @@ import msgspec
 from splittune.engine.interface import NonFiniteStepsError, StepScore
 from splittune.replication.peer_messages import Envelope, RoundMessage, Topic
 from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.waiting import ChangeSignal
 
 TILE_COUNT = 4
 NON_FINITE_ACTIVATIONS = b"nan"
@@ -17,6 +18,7 @@ CRASH_POINTS = [
     *(f"send {topic.name}" for topic in Topic),
     *(f"{operation} {kind}" for operation in ("write", "sync") for kind in ("round", "snapshot", "history")),
     *("delete round", "delete snapshot", "read round", "before swap", "after swap", "apply", "import"),
+    *("stage", "overlapped compute", "discard"),
 ]
 _PAIR = struct.Struct("<qq")
 _decoder = msgspec.msgpack.Decoder(Envelope)
@@ -28,6 +30,10 @@ def compute_gradient(activations, tile_index):
 
 def compute_scalar(activations, weights):
     return float(zlib.crc32(activations + repr(weights).encode()) % (1 << 20))
+
+
+def add_update(tile, update):
+    return tuple(map(sum, zip(tile, _PAIR.unpack(update), strict=True))) if update else tile
 
 
 class SimulatedTrainer:
@@ -43,29 +49,57 @@ class SimulatedTrainer:
         self.process = process
         self.weights = [(0, 0)] * TILE_COUNT
         self.version, self.staged_updates = 0, {}
+        self._old_weights = None  # Set while a commit changes the weights.
+        self._signal = ChangeSignal()
+        self._computed_versions = []  # Of the running calls of compute_steps.
 
     def stage_update(self, version, tile_index, update):
-        self.staged_updates.setdefault(version, {})[tile_index] = update
+        assert version == self.version + 1 and tile_index not in self.staged_updates
+        self.staged_updates[tile_index] = update
+        self._signal.notify()
+        self.process.reach_point("stage")
 
     async def commit_version(self, version):
-        updates = self.staged_updates.pop(version)
-        assert version == self.version + 1 and len(updates) == TILE_COUNT
-        await self.apply_updates({index: update for index, update in updates.items() if update})
-        self.version = version
+        assert version == self.version + 1 and len(self.staged_updates) == TILE_COUNT
+        assert all(computed_version == version for computed_version in self._computed_versions)
+        self.process.simulation.check_committed(version, "a commit of the weights")
+        self._old_weights = list(self.weights)
+        await self._add_updates({index: update for index, update in self.staged_updates.items() if update})
+        self.version, self.staged_updates, self._old_weights = version, {}, None
 
     async def discard_staged(self, version):
+        assert not self._computed_versions
+        if self.staged_updates:
+            self.process.reach_point("discard")
+            await self.process.sleep(0.005)
         self.version, self.staged_updates = version, {}
 
-    async def compute_steps(self, version, payloads, emit_gradient, report=None):
-        assert version == self.version
-        for tile_index in range(TILE_COUNT):
-            if tile_index % 2 == 0:
-                await self.process.sleep(0.03)
-            gradient = sum(compute_gradient(payload.plus, tile_index) for payload in payloads)
-            emit_gradient(tile_index, gradient.to_bytes(8, "little"))
-            if indexes := [i for i, payload in enumerate(payloads) if payload.plus == NON_FINITE_ACTIVATIONS]:
-                raise NonFiniteStepsError(indexes)
-        return [StepScore(compute_scalar(payload.plus, self.weights), 1.0) for payload in payloads]
+    async def compute_steps(self, version, payloads, emit_gradient, report):
+        assert version in (self.version, self.version + 1)
+        self._computed_versions.append(version)
+        try:
+            if version > self.process.simulation.committed_version:
+                self.process.simulation.fault_counts["overlapped computations"] += 1
+                self.process.reach_point("overlapped compute")
+            weights = [await self._read_tile(version, index) for index in reversed(range(TILE_COUNT))][::-1]
+            for tile_index in range(TILE_COUNT):
+                if tile_index % 2 == 0:
+                    await self.process.sleep(0.03)
+                gradient = sum(compute_gradient(payload.plus, tile_index) for payload in payloads)
+                emit_gradient(tile_index, gradient.to_bytes(8, "little"))
+                if indexes := [i for i, p in enumerate(payloads) if p.plus == NON_FINITE_ACTIVATIONS]:
+                    raise NonFiniteStepsError(indexes)
+            report.is_draining.set()
+            await self.process.sleep(0.02)  # The minus passes.
+            return [StepScore(compute_scalar(payload.plus, weights), 1.0) for payload in payloads]
+        finally:
+            self._computed_versions.remove(version)
+
+    async def _read_tile(self, version, tile_index):
+        await self._signal.wait_until(lambda: version == self.version or tile_index in self.staged_updates)
+        if version == self.version:
+            return self.weights[tile_index]
+        return add_update((self._old_weights or self.weights)[tile_index], self.staged_updates[tile_index])
 
     async def reduce_tile(self, tile_index, gradients, optimizer_state, progress):
         await self.process.sleep(0.01)
@@ -74,10 +108,12 @@ class SimulatedTrainer:
         return _PAIR.pack(gradient, state), state.to_bytes(8, "little")
 
     async def apply_updates(self, updates):
+        assert not self._computed_versions
+        await self._add_updates(updates)
+
+    async def _add_updates(self, updates):
         for count, (tile_index, update) in enumerate(updates.items()):
-            self.weights[tile_index] = tuple(
-                map(sum, zip(self.weights[tile_index], _PAIR.unpack(update), strict=True))
-            )
+            self.weights[tile_index] = add_update(self.weights[tile_index], update)
             if count == 0:  # A cancellation or a read during this sleep sees torn weights.
                 self.process.reach_point("apply")
                 await self.process.sleep(0.01)
@@ -127,6 +163,8 @@ class SimulatedDisk:
         self.process.check_alive()
         if self.image.is_full:
             raise OSError(errno.ENOSPC, "No space left on device")
+        if name.startswith(("round-", "snapshot-")):
+            self.process.simulation.check_committed(int(name.rpartition("-")[2]) - 1, f"a write of {name}")
         old, data = self.image.files.get(name, b""), b"".join(buffers)
         self.image.files[name] = old[:offset].ljust(offset, b"\0") + data + old[offset + len(data) :]
         self._reach_point("write", name)
@@ -169,7 +207,8 @@ class SimulatedNetwork:
 
     def send(self, address, header, body=b""):
         simulation, rng = self.simulation, self.process.rng
-        if simulation.crash_triggers and isinstance(message := _decoder.decode(header).message, RoundMessage):
+        if isinstance(message := _decoder.decode(header).message, RoundMessage):
+            simulation.check_committed(message.version - 1, "a message of the next round")
             self.process.reach_point(f"send {message.topic.name}")
         is_lost = (self.process.name, address) in simulation.cut_links or rng.random() < simulation.loss_rate
         if self.process.is_alive and not is_lost:

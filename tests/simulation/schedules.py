@@ -148,6 +148,7 @@ def run_schedule(seed):
         seed,
         server_count=(3, 4, 3, 5, 2, 3, 6, 4, 1, 7)[seed % 10],
         zone_count=1 + seed % 3,
+        min_round_seconds=0.2 if seed % 11 < 5 else 0.02,  # With the shorter period, most rounds overlap.
         min_round_count=1 if seed % 7 else 2 * 10**8,  # Some schedules limit a round to five tokens.
     )
 

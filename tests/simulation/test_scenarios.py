@@ -50,7 +50,8 @@ async def measure_commit_gap(simulation, duration_seconds):
 @pytest.mark.parametrize("is_pool_wide", [False, True])
 @pytest.mark.parametrize("point", CRASH_POINTS)
 def test_power_loss_at_each_protocol_point(point, is_pool_wide):
-    simulation = Simulation(1, server_count=4)
+    period = {"min_round_seconds": 0.02} if point in ("overlapped compute", "discard") else {}
+    simulation = Simulation(1, server_count=4, **period)
 
     @run_after_warm_up(simulation)
     async def cut_power():
@@ -59,11 +60,19 @@ def test_power_loss_at_each_protocol_point(point, is_pool_wide):
             for other in simulation.names:
                 simulation.schedule_action(0.5, simulation.start_server, other)
 
+        def restart_server(name):
+            simulation.cut_power([name])
+            simulation.schedule_action(0.5, simulation.start_server, name)
+
         simulation.crash_triggers[point] = restart_servers
         while simulation.crash_triggers:
             if point in ("read round", "import"):  # Only recovery reaches these.
                 restart_pool(simulation)
+            if point == "discard":  # Only an aborted round reaches it.
+                simulation.crash_triggers["send DURABLE"] = restart_server
             await simulation.wait_for_acks()
+            if point == "discard":
+                simulation.crash_triggers.pop("send DURABLE", None)
 
     assert simulation.fault_counts[f"crash at {point}"] == 1
 
@@ -125,7 +134,9 @@ def test_pool_names_the_members_that_hold_unreachable_data():
 
     @run_after_warm_up(simulation)
     async def restart_without_one_triple():
-        simulation.cut_power(simulation.names)
+        # With a logged but uncommitted round, the servers would first wait for votes on it.
+        simulation.crash_triggers["after swap"] = lambda _: simulation.cut_power(simulation.names)
+        await simulation.wait_until(lambda: not simulation.crash_triggers)
         version = simulation.record.version
         for name in ("s1", "s3", "s5"):
             simulation.start_server(name)

@@ -139,7 +139,7 @@ class SchedulingSimulation:
         self._schedule_call(0.15, self._exchange_heartbeats)
 
     def _start_round(self) -> None:
-        batches = {url: scheduler.take_steps() for url, scheduler in self.schedulers.items()}
+        batches = {url: scheduler.take_steps(0) for url, scheduler in self.schedulers.items()}
         token_counts = {url: sum(step.payload.token_count for step in batches[url]) for url in batches}
         seconds = {url: token_counts[url] / MEAN_STEP_TOKENS / self._speeds[url] for url in batches}
         round_seconds = self._fixed_round_seconds + max(seconds.values())
@@ -152,6 +152,7 @@ class SchedulingSimulation:
                 local_step_count=len(steps),
                 local_token_count=token_counts[url],
                 is_size_limited=False,
+                compute_seconds=seconds[url],
                 phase_seconds={"compute": seconds[url], "reduce": round_seconds - seconds[url]},
             )
             self._schedule_call(round_seconds, self._finish_round, self.schedulers[url], report, steps)

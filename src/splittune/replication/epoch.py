@@ -1,20 +1,27 @@
-"""Runs the rounds of an epoch on one member, and answers the steps and commands in them."""
+"""Runs the rounds of an epoch on one member, and answers the steps and commands in them.
+
+Rounds overlap only in memory: while a round exchanges its tiles, persists and commits, the next one's
+computation runs on the staged weights. Nothing of it leaves the member before that commit (journal/0145).
+"""
 
 import asyncio
 import logging
 from collections.abc import Sequence
+from functools import partial
 
 from splittune.common.buffers import Buffer
 from splittune.protocol.control import Command
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
+from splittune.protocol.step_records import StepRecords
 from splittune.replication.catch_up import StateTransfer
+from splittune.replication.computation import Computation
 from splittune.replication.context import MemberContext
 from splittune.replication.interface import PendingStep, RoundReport
 from splittune.replication.placement import place_tiles
-from splittune.replication.planning import Verdict
+from splittune.replication.planning import RoundPlan, Verdict
 from splittune.replication.records import PoolRecord
 from splittune.replication.transaction import RoundAttempt
-from splittune.replication.waiting import get_time, run_until_first
+from splittune.replication.waiting import cancel_tasks, get_time, run_until_first
 
 RETRY_INTERVAL_SECONDS = 0.2
 _VERDICT_OUTCOMES: dict[int, RefusalCause | Rejection] = {
@@ -35,6 +42,8 @@ class EpochRunner:
         self._transfer = transfer
         self._is_suspended = False
         self._attempt: RoundAttempt | None = None  # Kept until its outcome is known.
+        self._next_computation: Computation | None = None  # Its round has not started.
+        self._earliest_take_time = 0.0
         self._optimizer_states: dict[int, Buffer] = {}
         self._optimizer_version = 0
         self._optimizer_wait_seconds = 0.0  # For the states of _optimizer_version, over all epochs.
@@ -67,8 +76,11 @@ class EpochRunner:
 
     def refuse_pending_work(self) -> None:
         """Tell waiting clients to retry on another member. Proposed work may still commit."""
-        proposed_steps = self._attempt.steps if self._attempt else []
-        for step in (*proposed_steps, *self._context.step_source.take_steps()):
+        context = self._context
+        taken_steps = [
+            step for work in (self._attempt, self._next_computation) if work for step in work.steps
+        ]
+        for step in (*taken_steps, *context.step_source.take_steps(context.replica.ledger.version)):
             step.set_outcome(RefusalCause.UNAVAILABLE)
         for future in self._get_pending_commands():
             future.set_result(None)
@@ -82,39 +94,76 @@ class EpochRunner:
         epoch = record.epoch
         try:
             await self._load_state(record, placement)
-            next_start_time = get_time()
+            self._earliest_take_time = get_time()
             while record.epoch == epoch:
                 self.is_between_rounds = True
                 context.signal.notify()
-                await self._wait_for_round(record, next_start_time)
+                await self._wait_for_round(record)
                 self.is_between_rounds = False
                 context.activity.record_progress()
-                next_start_time = get_time() + context.settings.min_round_seconds
-                self._proposed_commands = self._get_pending_commands()
-                commands = [
-                    command for future in self._proposed_commands for command in self._commands[future]
-                ]
-                steps = context.step_source.take_steps()
-                self._attempt = RoundAttempt(context, record, placement, steps, commands)
-                await self._attempt.run(self._optimizer_states)
-                record = context.view.record
-                await self.resolve_attempt(record)
+                record = await self._run_round(record, placement)
         finally:
             self.is_between_rounds = True
+            await self._discard_next_computation()
 
     async def resolve_attempt(self, record: PoolRecord) -> None:
         """Apply the last attempt if record commits it, and discard it if record fences it."""
-        attempt = self._attempt
+        context, attempt = self._context, self._attempt
         if attempt is None:
             return
         if attempt.manifest_hash == record.manifest_hash:
-            await self._context.activity.track_operation(self._apply_attempt(attempt))
+            answer_steps = partial(self._answer_steps, attempt)
+            commit = context.replica.commit_round(attempt.version, attempt.updates, answer_steps)
+            await context.activity.track_operation(commit)
         elif record.epoch > attempt.epoch:
             # If it was committed and later rounds followed, catching up applies it, and the session
             # table answers its steps.
+            await self._discard_next_computation()
+            await context.replica.discard_staged()
             self._attempt = None
             self.aborted_round_count += 1
             self._return_unanswered_steps(attempt.steps)
+
+    async def _run_round(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> PoolRecord:
+        """Run and apply the round after record, and return the latest record."""
+        computation = self._next_computation or self._start_computation(record.version, None)
+        self._proposed_commands = self._get_pending_commands()
+        commands = [command for future in self._proposed_commands for command in self._commands[future]]
+        attempt = RoundAttempt(self._context, record, placement, computation, commands)
+        self._attempt, self._next_computation = attempt, None
+        overlap = asyncio.create_task(self._overlap_next_round(attempt))
+        try:
+            await attempt.run(self._optimizer_states)
+            record = self._context.view.record
+            if record.epoch != attempt.epoch:
+                overlap.cancel()
+            await self.resolve_attempt(record)
+            if overlap.done() and not overlap.cancelled():
+                overlap.result()
+        finally:
+            await cancel_tasks([overlap])
+        return record
+
+    async def _overlap_next_round(self, attempt: RoundAttempt) -> None:
+        """Start the next computation on the weights that attempt stages."""
+        if (plan := await attempt.wait_until_draining()) is None:
+            return
+        await self._wait_for_take_time()
+        await self._context.step_source.wait_for_steps()
+        if not self._is_suspended:
+            is_open = self._context.replica.ledger.version < attempt.version
+            self._start_computation(attempt.version, plan if is_open else None)
+
+    def _start_computation(self, scored_version: int, open_plan: RoundPlan | None) -> Computation:
+        self._earliest_take_time = get_time() + self._context.settings.min_round_seconds
+        self._next_computation = Computation(self._context, scored_version, open_plan)
+        return self._next_computation
+
+    async def _discard_next_computation(self) -> None:
+        computation, self._next_computation = self._next_computation, None
+        if computation:
+            self._return_unanswered_steps(computation.steps)
+            await computation.cancel()
 
     async def _load_state(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> None:
         """Wait until the replica and the owned tiles' optimizer states are at record.version.
@@ -148,24 +197,27 @@ class EpochRunner:
     def _set_optimizer_states(self, states: dict[int, Buffer], version: int) -> None:
         self._optimizer_states, self._optimizer_version, self._optimizer_wait_seconds = states, version, 0.0
 
-    async def _wait_for_round(self, record: PoolRecord, earliest_start_time: float) -> None:
+    async def _wait_for_take_time(self) -> None:
+        if self._earliest_take_time > get_time():
+            await asyncio.sleep(self._earliest_take_time - get_time())
+
+    async def _wait_for_round(self, record: PoolRecord) -> None:
         context = self._context
         context.peers.discard_mailboxes_before(record.epoch, record.version + 1)
         mailbox = context.peers.get_mailbox(record.epoch, record.version + 1)
-        if earliest_start_time > get_time():
-            await asyncio.sleep(earliest_start_time - get_time())
-        # An epoch's first round restores the copy count, so it does not wait for steps.
-        if record.commit_epoch == record.epoch and not mailbox:
-            await run_until_first(
-                context.step_source.wait_for_steps(),
-                context.signal.wait_until(lambda: mailbox or self._get_pending_commands()),
-            )
+        if not self._next_computation:
+            await self._wait_for_take_time()
+            # An epoch's first round restores the copy count, so it does not wait for steps.
+            if record.commit_epoch == record.epoch and not mailbox:
+                await run_until_first(
+                    context.step_source.wait_for_steps(),
+                    context.signal.wait_until(lambda: mailbox or self._get_pending_commands()),
+                )
         await context.signal.wait_until(lambda: not self._is_suspended)
 
-    async def _apply_attempt(self, attempt: RoundAttempt) -> None:
+    def _answer_steps(self, attempt: RoundAttempt, records: StepRecords) -> None:
+        """Finish a committed attempt that the ledger has applied."""
         replica = self._context.replica
-        async with replica.lock:
-            records = await replica.apply_round(attempt.version, attempt.updates)
         self._attempt = None
         self._set_optimizer_states(attempt.optimizer_states, attempt.version)
         self.logged_epoch = attempt.epoch
@@ -194,6 +246,7 @@ class EpochRunner:
                 local_step_count=len(attempt.admitted_steps),
                 local_token_count=sum(step.payload.token_count for step in attempt.admitted_steps),
                 is_size_limited=attempt.is_size_limited and not replica.ledger.is_finished,
+                compute_seconds=attempt.computation.report.busy_seconds,
                 phase_seconds=attempt.phase_seconds,
             )
         )

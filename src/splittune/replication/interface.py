@@ -81,7 +81,10 @@ class RoundReport:
     local_step_count: int
     local_token_count: int
     is_size_limited: bool  # Steps were deferred because of min_round_count.
-    phase_seconds: dict[str, float]  # Consecutive: propose, compute, reduce, persist, commit, apply.
+    compute_seconds: float  # Time that each compute thread worked on this member's steps.
+    # Consecutive from `take_steps` to the acks: propose, compute, reduce, persist, commit, apply. Rounds
+    # overlap, so the sum can exceed their period.
+    phase_seconds: dict[str, float]
 
 
 class StepSource(Protocol):
@@ -90,8 +93,11 @@ class StepSource(Protocol):
     async def wait_for_steps(self) -> None:
         """Return once the queue holds steps that justify starting a round."""
 
-    def take_steps(self) -> list[PendingStep]:
-        """Remove and return as many steps as this member can compute in one round; possibly none."""
+    def take_steps(self, scored_version: int) -> list[PendingStep]:
+        """Remove and return as many steps as this member can compute in one round; possibly none.
+
+        The round that produces scored_version may still be open, so this can precede its `record_round`.
+        """
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
         """Put steps of an aborted or full round back at the head of the queue."""

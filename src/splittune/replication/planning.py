@@ -72,12 +72,35 @@ def encode_identities(steps: Sequence[PendingStep]) -> bytes:
     return np.array(rows, _IDENTITY_DTYPE).tobytes()
 
 
-def plan_round(proposals: Sequence[bytes], ledger: Ledger, settings: MemberSettings) -> RoundPlan:
-    """Decide on every proposed step. proposals holds each rank's encode_identities result."""
+def predict_verdicts(
+    identities: bytes, open_plan: RoundPlan | None, ledger: Ledger, settings: MemberSettings
+) -> list[int]:
+    """Return the likely verdicts on one member's steps, in the round after ledger and open_plan.
+
+    Other members' proposals change them only through a duplicate or a full round (journal/0006).
+    """
+    [verdicts] = plan_round([identities], ledger, settings, open_round_count=open_plan is not None).verdicts
+    if open_plan is not None:  # A device has no ack of its step in the open round, so this is a retry.
+        device_keys = np.frombuffer(identities, _IDENTITY_DTYPE)["device_key"]
+        verdicts[np.isin(device_keys, open_plan.admitted["device_key"])] = Verdict.OUT_OF_ORDER
+    return list(verdicts.tolist())
+
+
+def select_admitted(steps: Sequence[PendingStep], verdicts: Sequence[int]) -> list[PendingStep]:
+    return [step for step, verdict in zip(steps, verdicts, strict=True) if verdict == Verdict.ADMITTED]
+
+
+def plan_round(
+    proposals: Sequence[bytes], ledger: Ledger, settings: MemberSettings, *, open_round_count: int = 0
+) -> RoundPlan:
+    """Decide on every proposed step. proposals holds each rank's encode_identities result.
+
+    open_round_count rounds that ledger lacks precede this one. Only a prediction has any.
+    """
     steps = np.frombuffer(b"".join(proposals), _IDENTITY_DTYPE)
     step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals]
     sessions = ledger.get_sessions(steps["device_key"])
-    staleness = ledger.version - steps["ticket_version"]
+    staleness = ledger.version + open_round_count - steps["ticket_version"]
 
     # Later assignments take precedence.
     verdicts = np.full(len(steps), Verdict.ADMITTED, np.uint8)

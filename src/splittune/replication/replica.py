@@ -1,7 +1,7 @@
-"""A member's in-memory copy of the committed state. Nothing uncommitted is ever written to it."""
+"""A member's in-memory copy of the committed state. Staged updates are visible only to a computation."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from splittune.common.buffers import Buffer
 from splittune.engine.interface import Trainer
@@ -49,21 +49,27 @@ class Replica:
     async def export_part(self, part: int) -> Buffer:
         return self.ledger.export_state() if part == LEDGER_PART else await self.trainer.export_tile(part)
 
-    async def apply_round(self, version: int, updates: Mapping[int, Buffer]) -> StepRecords:
-        """Apply every part's update of a committed round. The caller holds `lock`."""
-        if self.version != version - 1:
-            raise AssertionError(f"cannot apply version={version} to a replica at version={self.version}")
-        for part, update in updates.items():
-            if part != LEDGER_PART:
-                self.trainer.stage_update(version, part, update)
-        await self.trainer.commit_version(version)
-        records = self.ledger.apply_update(updates[LEDGER_PART])
-        self.part_versions = dict.fromkeys(self.part_versions, version)
-        self._recent_updates[version] = updates
-        if len(self._recent_updates) > _RECENT_ROUND_COUNT:
-            del self._recent_updates[min(self._recent_updates)]
-        self._signal.notify()
-        return records
+    async def commit_round(
+        self, version: int, updates: Mapping[int, Buffer], answer_steps: Callable[[StepRecords], None]
+    ) -> None:
+        """Apply a committed round whose tiles are staged. Calls answer_steps once the ledger has it."""
+        async with self.lock:
+            if self.version != version - 1:
+                raise AssertionError(f"cannot apply version={version} to a replica at version={self.version}")
+            # Acks need only the ledger: a reader of the weights waits for the lock.
+            answer_steps(self.ledger.apply_update(updates[LEDGER_PART]))
+            await self.trainer.commit_version(version)
+            self.part_versions = dict.fromkeys(self.part_versions, version)
+            self._recent_updates[version] = updates
+            if len(self._recent_updates) > _RECENT_ROUND_COUNT:
+                del self._recent_updates[min(self._recent_updates)]
+            self._signal.notify()
+
+    async def discard_staged(self) -> None:
+        """Drop the staged updates of an aborted round. No computation may be running."""
+        async with self.lock:
+            if self.version is not None:  # Otherwise catching up does it.
+                await self.trainer.discard_staged(self.version)
 
     async def read_delta(self, part: int, held_version: int | None) -> PartDelta | None:
         """Return what takes a copy of part from held_version to this replica's version, if it is later."""

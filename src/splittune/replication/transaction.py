@@ -1,9 +1,10 @@
 """One attempt at a round on one member: propose, compute, reduce, persist and commit.
 
-An attempt only reads the replica. It stages its results, and `EpochRunner` applies them once the
-pool record holds the attempt's manifest hash.
+An attempt starts once its parent is committed and applied; only its `Computation` may be older. It stages
+its results, and `EpochRunner` applies them once the pool record holds the attempt's manifest hash.
 """
 
+import asyncio
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
@@ -24,9 +25,9 @@ from splittune.replication.planning import (
     RoundPlan,
     Verdict,
     build_sessions,
-    encode_identities,
     encode_scores,
     plan_round,
+    select_admitted,
 )
 from splittune.replication.records import (
     LEDGER_PART,
@@ -39,7 +40,7 @@ from splittune.replication.records import (
 )
 from splittune.replication.storage.blob_file import compute_checksum
 from splittune.replication.storage.round_log import EntryKind, LogEntry
-from splittune.replication.waiting import cancel_tasks, get_time, run_all, run_until_first
+from splittune.replication.waiting import get_time, run_all, run_until_first
 
 _COORDINATOR_RANK = 0
 
@@ -58,12 +59,13 @@ class RoundAttempt:
         context: MemberContext,
         record: PoolRecord,
         placement: Sequence[tuple[int, ...]],
-        steps: list[PendingStep],
+        computation: Computation,
         commands: list[Command],
     ) -> None:
         self.epoch = record.epoch
         self.version = record.version + 1
-        self.steps = steps
+        self.computation = computation
+        self.steps = computation.steps
         self.verdicts: list[int] = []
         self.admitted_steps: list[PendingStep] = []
         self.is_size_limited = False
@@ -81,8 +83,10 @@ class RoundAttempt:
         self._owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == self._rank]
         self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
         self._mailbox = context.peers.get_mailbox(self.epoch, self.version)
-        self._tile_checksums: list[bytes] = []
-        self._phase_start_time = get_time()
+        self._tile_checksums: dict[int, bytes] = {}
+        self._phase_start_time = computation.take_time
+        self._predictable_plan: RoundPlan | None = None
+        self._has_update = asyncio.Event()
         # A new epoch has new holders, so its first commit must restore every copy.
         self._has_snapshot = (
             record.commit_epoch != record.epoch
@@ -91,45 +95,46 @@ class RoundAttempt:
 
     async def run(self, optimizer_states: Mapping[int, Buffer]) -> None:
         """Return once the round is committed. Resets this member's tiles that optimizer_states lacks."""
-        context = self._context
-        digest = await context.activity.track_operation(context.replica.compute_digest())
-        identities = encode_identities(self.steps)
-        reset_tiles = [index for index in self._owned_tiles if index not in optimizer_states]
-        proposal = Proposal(digest, identities, self._commands, reset_tiles)
-        self._send(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
-        # Other proposals change this member's verdicts only through a duplicate or a full round, so
-        # computing starts without them (journal/0006).
-        ledger = context.replica.ledger
-        [own_verdicts] = plan_round([identities], ledger, context.settings).verdicts
-        computation = Computation(context, self._select_admitted_steps(own_verdicts.tolist()))
-        self.end_phase("propose")
         try:
-            plan, commands = await self._receive_proposals(digest)
-            if computation.steps != self.admitted_steps:
-                await cancel_tasks([computation.task])
-                computation = Computation(context, self.admitted_steps)
-                self.end_phase("propose")
-            await self._stage_round(plan, commands, computation, optimizer_states)
+            manifest = await self._stage_round(optimizer_states)
         finally:
-            await cancel_tasks([computation.task])
+            await self.computation.cancel()
         self.end_phase("reduce")
-        manifest = self._build_manifest(digest, ledger.step_count + len(plan.admitted))
         await self._persist_round(manifest)
         self.end_phase("persist")
         await self._commit_round(manifest)
         self.end_phase("commit")
 
-    def end_phase(self, name: str) -> None:
-        now = get_time()
-        self.phase_seconds[name] = self.phase_seconds.get(name, 0.0) + now - self._phase_start_time
-        self._phase_start_time = now
+    async def wait_until_draining(self) -> RoundPlan | None:
+        """Return once the compute threads are about to be idle, and the next version has its first tile.
 
-    async def _stage_round(
-        self,
-        plan: RoundPlan,
-        commands: list[Command],
-        computation: Computation,
-        optimizer_states: Mapping[int, Buffer],
+        Returns the round's plan, or None if the next round's verdicts cannot be predicted before the commit.
+        """
+        await self._has_update.wait()
+        await self.computation.report.is_draining.wait()
+        return self._predictable_plan
+
+    def end_phase(self, name: str, end_time: float | None = None) -> None:
+        end_time = get_time() if end_time is None else end_time
+        self.phase_seconds[name] = end_time - self._phase_start_time
+        self._phase_start_time = end_time
+
+    async def _stage_round(self, optimizer_states: Mapping[int, Buffer]) -> Manifest:
+        context = self._context
+        digest = await context.activity.track_operation(context.replica.compute_digest())
+        reset_tiles = [index for index in self._owned_tiles if index not in optimizer_states]
+        proposal = Proposal(digest, self.computation.identities, self._commands, reset_tiles)
+        self._send(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
+        plan, commands = await self._receive_proposals(digest)
+        await self.computation.confirm_steps(self.admitted_steps)
+        self.end_phase("propose", self.computation.start_time)
+        if not commands and not self.is_size_limited:
+            self._predictable_plan = plan
+        await self._exchange_results(plan, commands, optimizer_states)
+        return self._build_manifest(digest, context.replica.ledger.step_count + len(plan.admitted))
+
+    async def _exchange_results(
+        self, plan: RoundPlan, commands: list[Command], optimizer_states: Mapping[int, Buffer]
     ) -> None:
         computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
         ledger = self._context.replica.ledger
@@ -149,10 +154,10 @@ class RoundAttempt:
         ]
         await run_all(
             [
-                self._finish_computation(computation),
+                self._finish_computation(),
                 self._persist_parent_state(),
                 *reductions,
-                self._collect_tiles(),
+                *map(self._stage_tile, range(len(self._placement))),
                 self._collect_scores(plan, computing_ranks, commands),
             ]
         )
@@ -168,22 +173,17 @@ class RoundAttempt:
         identities = [proposal.identities for proposal in proposals]
         plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
         self.verdicts = plan.verdicts[self._rank].tolist()
-        self.admitted_steps = self._select_admitted_steps(self.verdicts)
+        self.admitted_steps = select_admitted(self.steps, self.verdicts)
         self.is_size_limited = bool(plan.get_ranks_with(Verdict.DEFERRED))
         return plan, [command for proposal in proposals for command in proposal.commands]
 
-    def _select_admitted_steps(self, verdicts: list[int]) -> list[PendingStep]:
-        return [
-            step for step, verdict in zip(self.steps, verdicts, strict=True) if verdict == Verdict.ADMITTED
-        ]
-
-    async def _finish_computation(self, computation: Computation) -> None:
+    async def _finish_computation(self) -> None:
         def send_gradient(tile_index: int, gradient: Buffer) -> None:
             self._send(self._placement[tile_index][:1], Topic.GRADIENT, tile_index, body=gradient)
 
         if steps := self.admitted_steps:
             try:
-                scores = await computation.finish(send_gradient)
+                scores = await self.computation.finish(send_gradient)
             except NonFiniteStepsError as error:
                 message = "the activations give a non-finite loss or gradient"
                 for index in error.step_indexes:
@@ -210,14 +210,16 @@ class RoundAttempt:
         self._send(ranks, Topic.UPDATE, tile_index, value=compute_checksum(state), body=update)
         self._send(self._placement[tile_index], Topic.OPTIMIZER_STATE, tile_index, body=state)
 
-    async def _collect_tiles(self) -> None:
-        for index, holders in enumerate(self._placement):
-            state_checksum, self.updates[index] = await self._mailbox[Topic.UPDATE, holders[0], index]
-            self._tile_checksums += [compute_checksum(self.updates[index]), state_checksum]
-            if self._rank in holders:
-                _, self.optimizer_states[index] = await self._mailbox[
-                    Topic.OPTIMIZER_STATE, holders[0], index
-                ]
+    async def _stage_tile(self, tile_index: int) -> None:
+        holders = self._placement[tile_index]
+        state_checksum, update = await self._mailbox[Topic.UPDATE, holders[0], tile_index]
+        self._context.replica.trainer.stage_update(self.version, tile_index, update)
+        self._has_update.set()
+        self.updates[tile_index] = update
+        self._tile_checksums[tile_index] = compute_checksum(update) + state_checksum
+        if self._rank in holders:
+            _, state = await self._mailbox[Topic.OPTIMIZER_STATE, holders[0], tile_index]
+            self.optimizer_states[tile_index] = state
 
     async def _collect_scores(
         self, plan: RoundPlan, computing_ranks: list[int], commands: list[Command]
@@ -255,7 +257,9 @@ class RoundAttempt:
             parent_state_digest=parent_state_digest,
             holders=tuple(Holder(member.member_id, member.zone) for member in self._record.members),
             ledger_checksum=compute_checksum(self.updates[LEDGER_PART]),
-            tiles_checksum=compute_checksum(b"".join(self._tile_checksums)),
+            tiles_checksum=compute_checksum(
+                b"".join(value for _, value in sorted(self._tile_checksums.items()))
+            ),
             peak_member_count=max(self._record.get_peak_member_count(), len(self._ranks)),
         )
 

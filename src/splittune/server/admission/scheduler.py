@@ -93,7 +93,7 @@ class StepScheduler:
         while self._should_linger():
             await self.queue.wait_for_arrival(self._linger_deadline)
 
-    def take_steps(self) -> list[PendingStep]:
+    def take_steps(self, scored_version: int) -> list[PendingStep]:
         now = self._get_time()
         capacity = self.capacity
         self.admission.start_interval(now)
