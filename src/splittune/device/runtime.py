@@ -17,6 +17,8 @@ from splittune.protocol.activations import encode_passes
 from splittune.protocol.messages import Encoding, StepPayload
 
 _SEED_COUNT = 2**53
+# Buffers stay allocated between steps up to this length, which saves their page faults (journal/0162).
+_MAX_RETAINED_TOKEN_COUNT = 64
 
 
 class FrontRuntime:
@@ -40,7 +42,8 @@ class FrontRuntime:
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = thread_count
         options.enable_mem_pattern = False  # It would cache one allocation plan per token count.
-        options.enable_cpu_mem_arena = False  # It would retain the longest step's memory (journal/0036).
+        self._long_run_options = onnxruntime.RunOptions()
+        self._long_run_options.add_run_config_entry("memory.enable_memory_arena_shrinkage", "cpu:0")
         self._session = onnxruntime.InferenceSession(
             directory / bundle.GRAPH_FILE_NAME, options, providers=["CPUExecutionProvider"]
         )
@@ -90,7 +93,8 @@ class FrontRuntime:
             bundle.EPSILON_INPUT_NAME: np.array([epsilon], np.float32),
             **weights,
         }
-        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs)
+        run_options = self._long_run_options if len(input_ids) > _MAX_RETAINED_TOKEN_COUNT else None
+        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs, run_options)
         return np.asarray(passes)  # [2, token_count, hidden_size]
 
 
