@@ -26,7 +26,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress
 from splittune.job.settings import JobDirectory
-from splittune.model.job_weights import load_base_weights
+from splittune.model.job_weights import convert_to_tensors, load_base_weights
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_model
 
 _ROUND_STEP_COUNT = 8
@@ -80,7 +80,7 @@ def train_back(settings: EngineSettings, weights: Weights, sample: StepSample) -
             )
             engine.train_round(payloads, states, progress)
             trained_token_count += progress.round_token_count
-        return {**weights, **engine.weights}
+        return {**weights, **convert_to_tensors(engine.weights)}
 
 
 def main() -> None:

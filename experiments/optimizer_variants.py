@@ -214,7 +214,7 @@ if options.full:
     training.train_until(options.budget)
     final_weights = training.weights
 else:
-    final_weights = train_back(train_texts)
+    final_weights = {name: weight.detach() for name, weight in train_back(train_texts).items()}
 score = NoteScorer.from_job(job, validation_texts).compute_score(final_weights)
 print(
     directory.name,

@@ -52,7 +52,7 @@ def main() -> None:
             reference.apply_gradients(reference.score_batches(arms[name]), progress)
         if round_index in (0, 10, 30, FAULTY_ROUND_INDEX - 1, FAULTY_ROUND_INDEX, 110, ROUND_COUNT - 1):
             weights = {
-                name: torch.cat([w.flatten() for w in engine.weights.values()])
+                name: torch.cat([torch.from_numpy(w).flatten() for w in engine.weights.values()])
                 for name, engine in engines.items()
             }
             distances = {name: round(float((weights[name] - weights["pool"]).norm()), 4) for name in arms}

@@ -32,7 +32,7 @@ def train_back(job: JobDirectory, texts: list[list[str]], path: Path, thread_cou
         training.train_until(settings.training.token_budget)
     result = JobDirectory(Path(shutil.copytree(job.back_weights_path.parent, path)))
     names = settings.architecture.get_back_shapes(settings.cut_layer)
-    save_file({name: training.weights[name].clone() for name in names}, result.back_weights_path)
+    save_file({name: torch.tensor(training.weights[name]) for name in names}, result.back_weights_path)
     return result
 
 

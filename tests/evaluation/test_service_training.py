@@ -34,7 +34,7 @@ def test_cached_and_uncached_fronts_equal_their_replay(
         weights = training.get_device_weights(index)
         assert len(steps) > 1
         for name, expected in replay_front(job.bundle_directory, steps).weights.items():
-            assert np.array_equal(weights[name].numpy(), expected)
+            assert np.array_equal(weights[name], expected)
 
 
 def test_rounds_are_limited_when_the_budget_is_small(tmp_path: Path) -> None:

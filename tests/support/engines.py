@@ -20,6 +20,7 @@ from splittune.engine.kernels.matrices import view_array
 from splittune.engine.tiles import TiledTensors
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding
+from splittune.model.job_weights import convert_to_tensors
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_back
 from splittune.protocol.messages import StepPayload
 
@@ -116,7 +117,7 @@ def compute_round(engine: Engine, payloads: Sequence[StepPayload]) -> tuple[list
     for tile_index, gradient in emitted:
         tile = engine.tiles[tile_index]
         gradients.get_tile(tile)[:] = decode_values(gradient, tile.shape)
-    return scores, gradients.by_name
+    return scores, convert_to_tensors(gradients.by_name)
 
 
 def compute_reference(
@@ -124,7 +125,7 @@ def compute_reference(
 ) -> tuple[list[StepScore], Weights]:
     """Return the same as compute_round, from autograd in float64 on one step at a time."""
     names = settings.architecture.get_back_shapes(settings.cut_layer)
-    leaves, scores = {name: weights[name].double().requires_grad_() for name in names}, []
+    leaves, scores = {name: torch.as_tensor(weights[name]).double().requires_grad_() for name in names}, []
     for payload in payloads:
         positions = build_positions(np.frombuffer(payload.note_lengths, "<u2").tolist())
         operations = TorchOperations(settings.architecture, leaves, positions, torch.float64)

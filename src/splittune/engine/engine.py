@@ -23,7 +23,7 @@ from splittune.engine.scheduler import RoundControl, RoundScheduler
 from splittune.engine.tiles import build_tiles
 from splittune.engine.weight_store import WeightStore
 from splittune.engine.workers import WorkerPool
-from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import WeightArrays, WeightSource
 from splittune.protocol.messages import StepPayload
 
 _MAX_SCALAR = float(np.finfo(np.float32).max)
@@ -35,7 +35,7 @@ class Engine:
     `weights` is the whole base model: its front serves to calibrate the gradient limits.
     """
 
-    def __init__(self, settings: EngineSettings, weights: Weights) -> None:
+    def __init__(self, settings: EngineSettings, weights: WeightSource) -> None:
         self.settings = settings
         self.tiles = build_tiles(settings.architecture, settings.cut_layer)
         self.workers = WorkerPool(settings.thread_count)
@@ -47,11 +47,11 @@ class Engine:
         self._calibrate_limits(weights)
 
     @property
-    def weights(self) -> Weights:
+    def weights(self) -> WeightArrays:
         """The live float32 weights by canonical name. Callers must not write to them."""
         return self.store.weights
 
-    def copy_weights(self, *, is_averaged: bool = False) -> Weights:
+    def copy_weights(self, *, is_averaged: bool = False) -> WeightArrays:
         """Return a copy of the committed weights or of their running average, by canonical name."""
         return self.store.copy_weights(is_averaged=is_averaged)
 
@@ -124,7 +124,7 @@ class Engine:
     def compute_digest(self) -> bytes:
         return self.store.compute_digest()
 
-    def _calibrate_limits(self, weights: Weights) -> None:
+    def _calibrate_limits(self, weights: WeightSource) -> None:
         """Set the gradient limits. This calls every kernel once, so no round waits for the compiler."""
         payloads = build_calibration_steps(self.settings.architecture, self.settings.cut_layer, weights)
         tokens = self._scheduler.run_round(payloads, lambda tile_index, gradient: None, RoundControl())

@@ -45,6 +45,8 @@ def measure_gemm_rate(dtype: torch.dtype, thread_count: int, duration_seconds: f
     """
 
     def measure_thread(_: int) -> float:
+        torch.get_num_threads()  # Runs the thread's lazy initialization, which would undo the next line.
+        torch.set_num_threads(1)
         left, right = (
             torch.rand(_ROW_COUNT, _DEPTH, dtype=dtype),
             torch.rand(_COLUMN_COUNT, _DEPTH, dtype=dtype),

@@ -5,13 +5,12 @@ from dataclasses import dataclass
 
 import numpy as np
 import numpy.typing as npt
-import torch
 
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.products import DEPTH_BLOCK_SIZE
 from splittune.engine.optimizer import TileKind
 from splittune.job.architecture import Architecture, WeightShapes
-from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import WeightSource
 
 TILE_SIDE = DEPTH_BLOCK_SIZE  # An update repacks exactly its tile.
 VECTORS_NAME = "vectors"  # A one-row matrix that concatenates all biases and norm weights.
@@ -71,22 +70,19 @@ class TiledTensors:
         vector_sizes = {name: shape[0] for name, shape in shapes.items() if len(shape) == 1}
         matrix_shapes = {name: shape for name, shape in shapes.items() if len(shape) == 2}
         matrix_shapes[VECTORS_NAME] = (1, sum(vector_sizes.values()))
-        # Compute threads use the NumPy arrays: every PyTorch call releases the GIL and then waits for it.
         self.matrices = {name: np.zeros(shape, np.float32) for name, shape in matrix_shapes.items()}
-        tensors = {name: torch.from_numpy(matrix) for name, matrix in self.matrices.items()}
-        tensors.update(
-            zip(vector_sizes, torch.split(tensors[VECTORS_NAME][0], list(vector_sizes.values())), strict=True)
-        )
+        vectors = np.split(self.matrices[VECTORS_NAME][0], np.cumsum(list(vector_sizes.values()))[:-1])
+        tensors = self.matrices | dict(zip(vector_sizes, vectors, strict=True))
         self.by_name = {name: tensors[name] for name in shapes}
 
     def get_tile(self, tile: Tile) -> npt.NDArray[np.float32]:
         """Return a writable view with the tile's shape."""
         return self.matrices[tile.matrix_name][tile.rows, tile.columns]
 
-    def load_tensors(self, source: Weights) -> None:
+    def load_tensors(self, source: WeightSource) -> None:
         """Copy each tensor from source, which may contain further tensors."""
         for name, tensor in self.by_name.items():
-            shape = tuple(source[name].shape) if name in source else None
-            if shape != tuple(tensor.shape):
-                raise InvalidInputError(f"weight {name} has shape={shape}, expected {tuple(tensor.shape)}")
-            tensor.copy_(source[name].detach())
+            shape = tuple(np.shape(source[name])) if name in source else None
+            if shape != tensor.shape:
+                raise InvalidInputError(f"weight {name} has shape={shape}, expected {tensor.shape}")
+            tensor[:] = np.asarray(source[name])

@@ -15,8 +15,7 @@ from splittune.engine.interface import ComputeReport, RoundProgress, StepScore
 from splittune.engine.kernels.task_graph import WAITING
 from splittune.engine.scheduler import RoundControl
 from splittune.job.settings import JobDirectory
-from splittune.model.job_weights import load_base_weights
-from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import WeightArrays, load_base_arrays
 from splittune.protocol.messages import StepPayload
 
 Result = TypeVar("Result")
@@ -119,7 +118,7 @@ class EngineTrainer:
             return self.engine.compute_digest()  # It takes less time than a switch to another thread.
         return await self._run_call(self.engine.compute_digest)
 
-    async def export_weights(self, *, is_averaged: bool = False) -> Weights:
+    async def export_weights(self, *, is_averaged: bool = False) -> WeightArrays:
         """See `Engine.copy_weights`."""
         return await self._run_call(partial(self.engine.copy_weights, is_averaged=is_averaged))
 
@@ -159,4 +158,4 @@ class EngineTrainer:
 def load_engine(job: JobDirectory, thread_count: int) -> Engine:
     """Return an engine that holds the job's base weights."""
     settings = EngineSettings.from_job(job.load_settings(), thread_count)
-    return Engine(settings, load_base_weights(job))
+    return Engine(settings, load_base_arrays(job))

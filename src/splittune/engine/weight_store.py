@@ -22,7 +22,7 @@ from splittune.engine.kernels.weight_tiles import NO_VERSION, WeightTiles
 from splittune.engine.optimizer import TileKind
 from splittune.engine.tiles import Tile, TiledTensors
 from splittune.engine.workers import WorkerPool
-from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import WeightArrays, WeightSource
 
 
 class WeightStore:
@@ -32,7 +32,7 @@ class WeightStore:
     """
 
     def __init__(
-        self, tiles: Sequence[Tile], packed_weights: PackedWeights, weights: Weights, workers: WorkerPool
+        self, tiles: Sequence[Tile], packed_weights: PackedWeights, weights: WeightSource, workers: WorkerPool
     ) -> None:
         self.version = 0  # The committed one.
         self.events = EventCount()  # Wakes the compute threads.
@@ -61,11 +61,11 @@ class WeightStore:
         self.apply_updates(dict.fromkeys(range(len(tiles)), b""))
 
     @property
-    def weights(self) -> Weights:
+    def weights(self) -> WeightArrays:
         """The live committed weights by canonical name. Callers must not write to them."""
         return self._weights.by_name
 
-    def copy_weights(self, *, is_averaged: bool = False) -> Weights:
+    def copy_weights(self, *, is_averaged: bool = False) -> WeightArrays:
         """Return a copy of the committed weights or of their average, by canonical name."""
         copy = TiledTensors(self._packed_weights.shapes)
         for tile, has_average in zip(self._tiles, self.table.has_average, strict=True):

@@ -3,8 +3,6 @@
 import random
 from collections.abc import Sequence
 
-import torch
-
 from splittune.common.buffers import Buffer
 from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.replay.front import Front
@@ -13,8 +11,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.job.settings import JobDirectory, JobSettings
-from splittune.model.job_weights import load_base_weights, load_front_weights
-from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import WeightArrays, load_base_arrays, load_front_arrays
 from splittune.protocol.identifiers import derive_seed
 from splittune.protocol.messages import StepPayload
 
@@ -48,9 +45,9 @@ class ServiceTraining:
             NotePacker(self._runtime.tokenizer, settings.device, texts) for texts in device_texts
         ]
         self._base_front = Front(self._manifest, self._runtime.base_weights_path)
-        self._base_front_weights = load_front_weights(job)
+        self._base_front_weights = load_front_arrays(job)
         self._cached_fronts: dict[int, Front] = {}
-        self._engine = Engine(EngineSettings.from_job(settings, thread_count), load_base_weights(job))
+        self._engine = Engine(EngineSettings.from_job(settings, thread_count), load_base_arrays(job))
         self._optimizer_states: dict[int, Buffer] = {}
         self.acked_steps: list[list[tuple[int, float]]] = [[] for _ in device_texts]  # (seed, scalar)
         self._last_step_numbers: dict[int, int] = {}
@@ -62,14 +59,13 @@ class ServiceTraining:
         return self.totals.token_count
 
     @property
-    def weights(self) -> Weights:
+    def weights(self) -> WeightArrays:
         """The unsplit model that `export` would return, with the base front."""
         return {**self._base_front_weights, **self._engine.copy_weights(is_averaged=True)}
 
-    def get_device_weights(self, device_index: int) -> Weights:
+    def get_device_weights(self, device_index: int) -> WeightArrays:
         """Return the unsplit model with one device's own front."""
-        arrays = self._get_front(device_index).weights
-        return {**self.weights, **{name: torch.from_numpy(array) for name, array in arrays.items()}}
+        return {**self.weights, **self._get_front(device_index).weights}
 
     def train_until(self, token_count: int) -> None:
         """Run rounds until at least token_count tokens are trained on, or every device is idle."""

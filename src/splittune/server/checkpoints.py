@@ -14,7 +14,7 @@ import uuid
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
-import safetensors.torch
+import safetensors.numpy
 
 from splittune.common.durability import commit_file, hash_file, sync_path
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
@@ -130,7 +130,7 @@ class CheckpointStore:
             back = await self._reader.read_weights()
             metadata = encode_checkpoint_metadata(back.pool_version)
             try:
-                await asyncio.to_thread(safetensors.torch.save_file, dict(back.weights), path, metadata)
+                await asyncio.to_thread(safetensors.numpy.save_file, back.weights, path, metadata)
             except safetensors.SafetensorError as error:
                 raise OSError(f"cannot write {path}: {error}") from error
             return back.pool_version

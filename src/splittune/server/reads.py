@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from splittune.engine.trainer import EngineTrainer
-from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import WeightArrays
 from splittune.protocol.messages import HistoryPage
 from splittune.protocol.operator import PoolVersion
 from splittune.protocol.step_records import StepRecords, build_ack
@@ -20,7 +20,7 @@ class BackWeights:
     """An immutable copy of the back's average, which contains every step up to pool_version."""
 
     pool_version: PoolVersion
-    weights: Weights
+    weights: WeightArrays
 
 
 class PoolReader:

@@ -4,7 +4,6 @@ import itertools
 from functools import partial
 
 import numpy as np
-import torch
 
 from splittune.engine.kernels.interpreter import Region
 from splittune.engine.kernels.matrices import (
@@ -17,7 +16,7 @@ from splittune.engine.kernels.products import (
 )
 from splittune.engine.kernels.program import ABSENT, Operand
 from splittune.job.architecture import Architecture
-from splittune.model.transformer import compute_rotation
+from splittune.model.numpy_operations import compute_rotation
 
 
 class PackedWeights:
@@ -47,7 +46,7 @@ class PackedWeights:
         self._matrix_addresses = dict(zip(matrix_sizes, addresses, strict=False))
 
         self.max_note_length = min(architecture.max_position_count, np.iinfo(np.uint16).max)
-        self._rotation = compute_rotation(architecture, torch.arange(self.max_note_length))
+        self._rotation = compute_rotation(architecture, np.arange(self.max_note_length))
 
     def locate_block(self, name: str, rows: slice, columns: slice) -> tuple[int, int]:
         """Return the addresses of the copies of a matrix's 512 x 512 block, which is smaller at an edge."""
@@ -80,6 +79,6 @@ class PackedWeights:
         """Return the rotary cosines and sines, with one row for each position."""
         width = len(self.architecture.rotary_frequencies)
         return [
-            Operand(width, region=Region.ABSOLUTE, offset=table.data_ptr(), row_stride=width * FLOAT32_BYTES)
+            Operand(width, region=Region.ABSOLUTE, offset=table.ctypes.data, row_stride=width * FLOAT32_BYTES)
             for table in self._rotation
         ]

@@ -1,4 +1,4 @@
-"""Derives the kernels' forward and backward instructions from the definition in `model.transformer`."""
+"""Derives the kernels' forward and backward instructions from the definition in `model.definition`."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,7 +9,7 @@ from splittune.engine.kernels.interpreter import OPERAND_DTYPE, Code, Opcode, Re
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.program import ABSENT, Instruction, Operand, assign_memory, encode_operands
 from splittune.engine.kernels.rowwise import ACTIVATION_CODES
-from splittune.model.transformer import run_back
+from splittune.model.definition import run_back
 
 _ADDEND_INDEX = 3  # Among the operands of MULTIPLY.
 # A stage ends between two residual branches, after this many weights. Stages cannot be interrupted, and a

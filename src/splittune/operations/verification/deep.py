@@ -103,8 +103,7 @@ class Reference:
 
     def copy_average(self) -> dict[str, npt.NDArray[np.float32]]:
         """Return what a checkpoint of the current version holds."""
-        weights = self._engine.copy_weights(is_averaged=True)
-        return {name: np.asarray(weight) for name, weight in weights.items()}
+        return self._engine.copy_weights(is_averaged=True)
 
 
 @dataclass(frozen=True)
