@@ -50,6 +50,7 @@ class ComputeReport:
     is_draining: asyncio.Event = field(default_factory=asyncio.Event)
     busy_seconds: float = 0.0  # Spent in this call's tasks. Both times are valid once it has ended.
     wait_seconds: float = 0.0  # Spent waiting for staged tiles or for other threads, with nothing to do.
+    thread_seconds: dict[str, float] = field(default_factory=dict)  # By activity, summed over the threads.
 
 
 class Trainer(Protocol):

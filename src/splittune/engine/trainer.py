@@ -21,6 +21,7 @@ from splittune.protocol.messages import StepPayload
 Result = TypeVar("Result")
 
 _MAX_CONCURRENT_CALL_COUNT = 4
+_ACTIVITY_NAMES = "repacking", "stages", "gradients", "waiting"  # Of `task_graph.Progress.nanoseconds`.
 
 
 class _Access(Flag):
@@ -96,6 +97,9 @@ class EngineTrainer:
             seconds = control.nanoseconds / (1e9 * self.engine.settings.thread_count)
             report.wait_seconds = float(seconds[WAITING])
             report.busy_seconds = float(seconds.sum() - seconds[WAITING])
+            report.thread_seconds = dict(
+                zip(_ACTIVITY_NAMES, (control.nanoseconds / 1e9).tolist(), strict=True)
+            )
             report.is_draining.set()
 
     async def reduce_tile(
