@@ -4,13 +4,14 @@ import asyncio
 import sys
 from types import SimpleNamespace
 
+import aiohttp
 import pytest
 
 from splittune.cli.main import main
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.protocol.events import SubmitEvent
-from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
+from splittune.server.peers import REPLICA_PATH, PeerClient
 from tests.support.jobs import copy_tiny_job
 
 # A peer hashes its copy twice, which takes longer than the request timeout between servers.
@@ -68,14 +69,17 @@ def test_pin_outlasts_the_timeouts_of_the_client_and_the_peers(pool):
 
 def test_failed_copy_is_not_confirmed(pool):
     async def request_copy():
-        peers = PeerClient(pool.secrets)
+        peers = PeerClient(pool.secrets, lambda: pool.secrets.create_peer_contexts()[0])
         try:
             async with peers.send_request(
-                "PUT", SimpleNamespace(url=pool.urls[0]), f"{REPLICA_PATH}/{'0' * 64}", 60
+                "PUT",
+                SimpleNamespace(peer_address=pool.servers[0].peer_address),
+                f"{REPLICA_PATH}/{'0' * 64}",
+                60,
             ):
                 pass
         finally:
             await peers.close()
 
-    with pytest.raises(PEER_ERRORS):
+    with pytest.raises(aiohttp.ClientPayloadError):
         asyncio.run(request_copy())

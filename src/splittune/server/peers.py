@@ -1,11 +1,15 @@
-"""Requests to the operator API of other servers, for status reports and pinned checkpoints."""
+"""Requests to the operator API of other servers, for status reports and pinned checkpoints.
+
+They go through the peer port, since a server's advertised URL may belong to a load balancer.
+"""
 
 import contextlib
-from collections.abc import AsyncIterator
+import ssl
+from collections.abc import AsyncIterator, Callable
 
 import aiohttp
 
-from splittune.common.credentials import Role, create_client_context
+from splittune.common.credentials import Role
 from splittune.common.secrets import SecretsDirectory
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.replication.interface import MemberInfo
@@ -17,10 +21,10 @@ _CONNECT_TIMEOUT_SECONDS = 3.0
 
 
 class PeerClient:
-    def __init__(self, secrets: SecretsDirectory) -> None:
+    def __init__(self, secrets: SecretsDirectory, get_context: Callable[[], ssl.SSLContext]) -> None:
+        self._get_context = get_context
         credential = secrets.issue_credential("server", role=Role.OPERATOR)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_client_context(secrets.ca_certificate)),
             headers={"Authorization": credential.authorization},
             raise_for_status=True,
         )
@@ -39,8 +43,13 @@ class PeerClient:
         timeout = aiohttp.ClientTimeout(
             connect=min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS), sock_read=timeout_seconds
         )
-        url = peer.url + OPERATOR_PREFIX + path
-        async with self._session.request(method, url, timeout=timeout) as response:
+        async with self._session.request(
+            method,
+            f"https://{peer.peer_address}{OPERATOR_PREFIX}{path}",
+            proxy=f"http://{peer.peer_address}",
+            ssl=self._get_context(),
+            timeout=timeout,
+        ) as response:
             if method != "GET":
                 await response.read()
             yield response

@@ -101,7 +101,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
 
 @contextlib.asynccontextmanager
 async def _open_backend(services: Services) -> AsyncIterator[Backend]:
-    """Serve the requests that the front end forwards, on a Unix socket that has no file."""
+    """Serve the requests that the front end forwards, on a Unix socket that has no file, and the peers'."""
     device_api, address = DeviceApi(services), f"\0splittune-{uuid.uuid4().hex}"
     runner = web.AppRunner(
         _build_application(services, device_api),
@@ -112,6 +112,8 @@ async def _open_backend(services: Services) -> AsyncIterator[Backend]:
     await runner.setup()
     try:
         await web.UnixSite(runner, address, backlog=_API_BACKLOG).start()
+        assert runner.server is not None
+        services.network.serve_tunnels(runner.server)
         yield Backend(
             start=Start(services.settings, str(services.secrets.path), address),
             gateway=services.steps,

@@ -78,7 +78,7 @@ async def open_services(
         await network.start()
         trainer = EngineTrainer(await asyncio.to_thread(load_engine, config.job, config.thread_count))
         stack.callback(trainer.close)
-        peers = PeerClient(secrets)
+        peers = PeerClient(secrets, network.get_client_context)
         stack.push_async_callback(peers.close)
         executor = stack.enter_context(WorkerPool(1, "predict"))
 

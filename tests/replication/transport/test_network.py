@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import hashlib
 import random
 import socket
 import ssl
@@ -102,11 +103,11 @@ def test_first_messages_to_a_restarted_peer_arrive(secrets):
             async with RecordingNetwork(secrets) as source:
                 for _ in range(3):
                     source.send(f"localhost:{port}", b"control")
-                    source.send(f"localhost:{port}", b"bulk", b"body")
+                    source.send(f"localhost:{port}", b"bulk", bytes(100_000))
                     await asyncio.sleep(0.05)
                     async with RecordingNetwork(secrets, port=port) as target:
                         await wait_until(lambda target=target: len(target.messages) == 2)
-                    assert sorted(target.messages) == [(b"bulk", b"body"), (b"control", b"")]
+                    assert sorted(target.messages) == [(b"bulk", bytes(100_000)), (b"control", b"")]
 
     asyncio.run(run_scenario())
 
@@ -119,8 +120,10 @@ def test_header_passes_a_blocked_body_which_moves_to_a_new_connection_after_a_co
                 source.send(peer.address, b"bulk", body)
                 _, blocked_reader = await peer.accept_connection()
                 source.send(peer.address, b"heartbeat")
+                source.send(peer.address, b"proposal", bytes(30_000))
                 control_connection, control_reader = await peer.accept_connection()
                 assert await read_frame(control_reader) == (b"heartbeat", b"")
+                assert await read_frame(control_reader) == (b"proposal", bytes(30_000))
                 assert source.sent_bytes < len(body)
 
                 control_connection.close()
@@ -209,6 +212,92 @@ def test_server_of_another_pool_delivers_nothing(secrets, tmp_path, difference, 
             assert target.messages == []
             assert foreign.sent_bytes == 0
             assert f"cannot connect to peer {target.address}" in caplog.text
+
+    asyncio.run(run_scenario())
+
+
+def test_exit_of_a_peer_is_reported_without_a_further_message(secrets):
+    async def run_scenario():
+        failures = []
+        async with RecordingNetwork(secrets) as source:
+            source.set_failure_handler(failures.append)
+            async with RecordingNetwork(secrets) as target:
+                source.send(target.address, b"heartbeat")
+                await wait_until(lambda: target.messages)
+            await wait_until(lambda: failures)
+            assert failures == [target.address]
+
+    asyncio.run(run_scenario())
+
+
+def test_closed_connection_to_a_live_peer_is_replaced_and_not_reported(secrets):
+    async def run_scenario():
+        failures = []
+        async with RecordingNetwork(secrets) as source:
+            source.set_failure_handler(failures.append)
+            with ManualPeer(secrets) as peer:
+                source.send(peer.address, b"first")
+                connection, reader = await peer.accept_connection()
+                await read_frame(reader)
+                connection.close()
+                _, reader = await peer.accept_connection()
+                source.send(peer.address, b"second")
+                assert await read_frame(reader) == (b"second", b"")
+                assert failures == []
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_released_side_accepting", [False, True])
+def test_refusal_of_release_0_1_0_names_both_releases(secrets, caplog, is_released_side_accepting):
+    client_context, server_context = secrets.create_peer_contexts()
+    job_hash = hashlib.sha256(b"1/job").digest()
+
+    def accept_as_released(server_socket):
+        with server_context.wrap_socket(server_socket.accept()[0], server_side=True) as session:
+            session.recv(len(job_hash))
+            session.sendall(job_hash)
+
+    def connect_as_released(port):
+        with client_context.wrap_socket(socket.create_connection(("127.0.0.1", port), 60)) as session:
+            session.sendall(job_hash)
+            assert session.recv(len(job_hash)) not in (job_hash, b"")
+
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as network:
+            if is_released_side_accepting:
+                with socket.create_server(("127.0.0.1", 0)) as server_socket:
+                    network.send(f"127.0.0.1:{server_socket.getsockname()[1]}", b"header")
+                    await asyncio.to_thread(accept_as_released, server_socket)
+            else:
+                await asyncio.to_thread(connect_as_released, network.port)
+            expected = "the peer runs release 0.1.0 (peer protocol 1) and this server runs release"
+            await wait_until(lambda: expected in caplog.text)
+
+    asyncio.run(run_scenario())
+
+
+def test_tunnel_requires_the_server_certificate(secrets):
+    class Greeter(asyncio.Protocol):
+        def connection_made(self, transport):
+            transport.write(b"hello")
+            transport.close()
+
+    def read_greeting(port, context):
+        with socket.create_connection(("127.0.0.1", port), 60) as connection:
+            connection.sendall(b"CONNECT peer:1 HTTP/1.1\r\n\r\n")
+            assert connection.recv(100).startswith(b"HTTP/1.1 200")
+            with context.wrap_socket(connection) as session, contextlib.suppress(OSError):
+                return session.recv(100)
+
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as target:
+            target.serve_tunnels(Greeter)
+            assert (
+                await asyncio.to_thread(read_greeting, target.port, target.get_client_context()) == b"hello"
+            )
+            device_context = create_client_context(secrets.ca_certificate)
+            assert not await asyncio.to_thread(read_greeting, target.port, device_context)
 
     asyncio.run(run_scenario())
 

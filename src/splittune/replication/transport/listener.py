@@ -6,7 +6,7 @@ import logging
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from splittune.common.buffers import Buffer
@@ -15,6 +15,7 @@ from splittune.replication.transport.frames import RECORD_SIZE_BYTES, FrameReade
 from splittune.replication.transport.handshake import Authenticator
 from splittune.replication.transport.sockets import (
     RETRY_INTERVAL_SECONDS,
+    ReadabilityWatcher,
     configure_connection,
     parse_address,
     run_in_thread,
@@ -43,6 +44,7 @@ class Listener:
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
         self.rejected_connection_count = 0
+        self.serve_tunnel: Callable[[socket.socket], Awaitable[object]] | None = None
         self._authenticator = authenticator
         self._deliver_message = deliver_message
         self._is_closed = False
@@ -83,8 +85,11 @@ class Listener:
         try:
             configure_connection(connection, _DEAD_PEER_TIMEOUT_SECONDS)
             key = await run_in_thread(partial(self._authenticator.authenticate_inbound, connection))
-            self._pending_handshakes.pop(connection, None)
-            await self._read_messages(connection, key)
+            if key is not None:
+                self._pending_handshakes.pop(connection, None)
+                await self._read_messages(connection, key)
+            elif self.serve_tunnel is not None:
+                await self.serve_tunnel(connection.dup())
         except (OSError, InvalidFrameError) as error:
             self.rejected_connection_count += 1
             if not self._is_closed and not isinstance(error, _DISCONNECT_ERRORS):
@@ -95,22 +100,27 @@ class Listener:
             connection.close()
 
     async def _read_messages(self, connection: socket.socket, key: bytes) -> None:
-        bytes_since_wait = 0
+        readability = ReadabilityWatcher(connection)
+        is_drained, bytes_since_wait = True, 0
 
         async def receive_into(buffer: memoryview) -> int:
-            nonlocal bytes_since_wait
+            nonlocal is_drained, bytes_since_wait
             while True:
                 # A fast peer must not keep the event loop from other work.
-                if bytes_since_wait < RECORD_SIZE_BYTES:
-                    with contextlib.suppress(BlockingIOError):
-                        received_bytes = connection.recv_into(buffer)
-                        bytes_since_wait += received_bytes
-                        return received_bytes
-                await wait_until_ready(connection, for_write=False, timeout_seconds=None)
-                bytes_since_wait = 0
+                if is_drained or bytes_since_wait >= RECORD_SIZE_BYTES:
+                    await readability.wait_until_readable()
+                    bytes_since_wait = 0
+                try:
+                    received_bytes = connection.recv_into(buffer)
+                except BlockingIOError:
+                    is_drained = True
+                    continue
+                is_drained = received_bytes < len(buffer)
+                bytes_since_wait += received_bytes
+                return received_bytes
 
         reader = FrameReader(key, receive_into)
-        with contextlib.suppress(OSError, EOFError):
+        with contextlib.closing(readability), contextlib.suppress(OSError, EOFError):
             while not self._is_closed:
                 self._deliver_message(*await reader.read_frame())
 

@@ -1,19 +1,21 @@
 """Messages between the servers of one job.
 
-Each peer gets two outbound connections, opened on first use: a control connection for messages without
-a body and a bulk connection for the rest. The event loop does all socket I/O and encryption, at most a
-few records at a time; only handshakes use threads (journal/0006).
+Each peer gets two outbound connections, opened on first use: a control connection for messages with a
+small body or none, and a bulk connection for the rest. The event loop does all socket I/O and encryption,
+at most a few records at a time; only handshakes use threads (journal/0006, journal/0151).
 """
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple, Self
 
 from splittune.common.buffers import Buffer
 from splittune.common.secrets import SecretsDirectory
 from splittune.replication.transport.frames import MAX_BODY_SIZE_BYTES, MAX_HEADER_SIZE_BYTES
-from splittune.replication.transport.handshake import Authenticator
+from splittune.replication.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Authenticator
 from splittune.replication.transport.listener import Listener
 from splittune.replication.transport.sender import Sender
 from splittune.replication.transport.sockets import parse_address
@@ -21,6 +23,7 @@ from splittune.replication.transport.sockets import parse_address
 __all__ = ["TcpNetwork", "parse_address"]
 
 _FLUSH_TIMEOUT_SECONDS = 0.1
+_MIN_BULK_BODY_BYTES = 1 << 16
 
 
 class _PeerSenders(NamedTuple):
@@ -52,6 +55,7 @@ class TcpNetwork:
         self._peers: dict[str, _PeerSenders] = {}
         self._listener: Listener | None = None
         self._receive: Callable[[bytes, Buffer], None] | None = None
+        self._handle_failure: Callable[[str], None] = lambda address: None
         self._is_closed = False
 
     async def __aenter__(self) -> Self:
@@ -107,6 +111,30 @@ class TcpNetwork:
     def set_receiver(self, receive: Callable[[bytes, Buffer], None]) -> None:
         self._receive = receive
 
+    def set_failure_handler(self, handle_failure: Callable[[str], None]) -> None:
+        """Register handle_failure(address), which is called on the event loop for each refused connection.
+
+        A closed connection is replaced at once, so a killed peer is reported within about two round trips.
+        """
+        self._handle_failure = handle_failure
+
+    def serve_tunnels(self, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+        """Serve HTTPS to peers that use this port as their proxy, with `get_client_context`."""
+
+        def start_tls(connection: socket.socket) -> Awaitable[object]:
+            return asyncio.get_running_loop().connect_accepted_socket(
+                create_protocol,
+                connection,
+                ssl=self._authenticator.server_context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+            )
+
+        assert self._listener is not None, "start() must be called first"
+        self._listener.serve_tunnel = start_tls
+
+    def get_client_context(self) -> ssl.SSLContext:
+        return self._authenticator.client_context
+
     def send(self, address: str, header: bytes, body: Buffer = b"") -> None:
         if isinstance(body, memoryview):
             body = body.cast("B") if body.nbytes else b""
@@ -120,7 +148,7 @@ class TcpNetwork:
         if address not in self._peers:
             self._peers[address] = self._create_senders(address)
         senders = self._peers[address]
-        (senders.bulk if body else senders.control).queue_message(header, body)
+        (senders.bulk if len(body) >= _MIN_BULK_BODY_BYTES else senders.control).queue_message(header, body)
 
     def _create_senders(self, address: str) -> _PeerSenders:
         bulk = Sender(
@@ -137,6 +165,7 @@ class TcpNetwork:
             user_timeout_seconds=self._link_timeout_seconds,
             stall_timeout_seconds=self._stall_timeout_seconds,
             on_connection_lost=bulk.request_reconnect,
+            on_connection_refused=lambda: self._handle_failure(address),
         )
         return _PeerSenders(control, bulk)
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from splittune.common.buffers import Buffer
 from splittune.replication.transport.frames import FrameWriter
-from splittune.replication.transport.handshake import Authenticator, ForeignPeerError
+from splittune.replication.transport.handshake import Authenticator, IncompatiblePeerError
 from splittune.replication.transport.sockets import (
     RETRY_INTERVAL_SECONDS,
     configure_connection,
@@ -26,6 +26,9 @@ from splittune.replication.transport.sockets import (
 _IDLE_TIMEOUT_SECONDS = 120.0
 # The security margin of AES-GCM shrinks with the data under one key; a new connection has a new key.
 _MAX_BYTES_PER_KEY = 1 << 37
+# A dying process may still accept a connection after it has closed the previous one.
+_PROBE_COUNT = 3
+_MAX_BYTES_PER_ITERATION = 1 << 18  # A fast peer must not keep the event loop from other work.
 _logger = logging.getLogger(__name__)
 
 
@@ -50,7 +53,10 @@ class Sender:
         user_timeout_seconds: float,
         stall_timeout_seconds: float,
         on_connection_lost: Callable[[], None] = lambda: None,
+        on_connection_refused: Callable[[], None] | None = None,
     ) -> None:
+        """With on_connection_refused, a lost connection is replaced at once, even if nothing is queued."""
+        self._on_connection_refused = on_connection_refused
         self.sent_bytes = 0
         self.dropped_message_count = 0
         self._address = address
@@ -90,22 +96,28 @@ class Sender:
         return bool(self._messages)
 
     async def _run_connections(self) -> None:
-        while self._drop_expired_messages():
+        probe_count = 0  # Remaining attempts that need no queued message and no delay.
+        while self._drop_expired_messages() or (probe_count and not self._is_closed):
+            queued_at_seconds = self._messages[0].queued_at_seconds if self._messages else time.monotonic()
             try:
-                connection, key = await run_in_thread(
-                    partial(self._connect, self._messages[0].queued_at_seconds)
-                )
+                connection, key = await run_in_thread(partial(self._connect, queued_at_seconds))
             except OSError as error:
                 self._log_connect_failure(error)
-                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+                probe_count = max(probe_count - 1, 0)
+                if isinstance(error, ConnectionRefusedError) and self._on_connection_refused is not None:
+                    probe_count = 0
+                    self._on_connection_refused()
+                if not probe_count:
+                    await asyncio.sleep(RETRY_INTERVAL_SECONDS)
                 continue
-            self._logged_failure = ""
+            self._logged_failure, probe_count = "", 0
             with connection:
                 try:
                     await self._write_messages(connection, key)
                 except OSError as error:
                     _logger.debug("lost the connection to peer %s: %s", self._address, error)
                     self._on_connection_lost()
+                    probe_count = _PROBE_COUNT if self._on_connection_refused else 0
 
     def _connect(self, queued_at_seconds: float) -> tuple[socket.socket, bytes]:
         """Block until a connection is authenticated, or the message queued at that time expires."""
@@ -120,7 +132,18 @@ class Sender:
     async def _write_messages(self, connection: socket.socket, key: bytes) -> None:
         """Return once the connection is idle or its key is used up."""
 
+        loop, descriptor = asyncio.get_running_loop(), connection.fileno()
+        poller = select.poll()
+        poller.register(connection, select.POLLIN)
+        bytes_since_yield = 0
+
+        def wake_on_close() -> None:
+            loop.remove_reader(descriptor)
+            self._has_changed.set()
+
         async def send_all(content: memoryview) -> None:
+            nonlocal bytes_since_yield
+            bytes_since_yield += len(content)
             while content:
                 if self._should_reconnect or self._is_expired(self._messages[0].queued_at_seconds):
                     raise ConnectionAbortedError("the connection was abandoned")
@@ -132,26 +155,31 @@ class Sender:
                 self.sent_bytes += sent_bytes
                 self._progress_at_seconds = time.monotonic()
                 content = content[sent_bytes:]
-            await asyncio.sleep(0)  # A fast peer must not keep the event loop from other work.
+            if bytes_since_yield >= _MAX_BYTES_PER_ITERATION:
+                bytes_since_yield = 0
+                await asyncio.sleep(0)
 
         writer = FrameWriter(key, send_all)
-        poller = select.poll()
-        poller.register(connection, select.POLLIN)
         max_sent_bytes = self.sent_bytes + _MAX_BYTES_PER_KEY
-        while self.sent_bytes < max_sent_bytes:
-            if not self._messages:
-                self._has_changed.clear()
-                timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_SECONDS, self._has_changed.set)
-                await self._has_changed.wait()
-                timer.cancel()
+        loop.add_reader(descriptor, wake_on_close)
+        try:
+            while self.sent_bytes < max_sent_bytes:
+                if not self._messages and not poller.poll(0):
+                    self._has_changed.clear()
+                    timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._has_changed.set)
+                    await self._has_changed.wait()
+                    timer.cancel()
+                    bytes_since_yield = 0
+                # The peer never writes, so any event means that it is gone. One more send would still
+                # succeed, and lose the first message to a restarted peer.
+                if poller.poll(0):
+                    raise ConnectionResetError("the peer closed the connection")
                 if not self._messages:
                     return
-            # The peer never writes, so any event means that it is gone. One more send would still
-            # succeed, and lose the first message to a restarted peer.
-            if poller.poll(0):
-                raise ConnectionResetError("the peer closed the connection")
-            await writer.write_frame(self._messages[0].header, self._messages[0].body)
-            self._messages.popleft()
+                await writer.write_frame(self._messages[0].header, self._messages[0].body)
+                self._messages.popleft()
+        finally:
+            loop.remove_reader(descriptor)
 
     def _is_expired(self, queued_at_seconds: float) -> bool:
         stalled_seconds = time.monotonic() - max(queued_at_seconds, self._progress_at_seconds)
@@ -167,7 +195,7 @@ class Sender:
     def _log_connect_failure(self, error: OSError) -> None:
         # Heartbeats already report a peer that is down; only a misconfiguration needs a warning here.
         is_misconfigured = isinstance(
-            error, ssl.SSLCertVerificationError | ForeignPeerError | socket.gaierror
+            error, ssl.SSLCertVerificationError | IncompatiblePeerError | socket.gaierror
         )
         if str(error) != self._logged_failure:
             self._logged_failure = str(error)
