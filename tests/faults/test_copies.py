@@ -67,8 +67,9 @@ def test_all_disks_of_a_tile_are_lost(create_deployment, tmp_path) -> None:
         deployment.wait_for_members(range(5))
         status = client.get_status()
     [reset] = status.optimizer_resets
-    assert (reset.version, reset.tile_indexes) == (backup.version, backup.reset_tiles)
+    assert reset.version == backup.version
+    assert set(reset.tile_indexes) > set(backup.reset_tiles) > set()
     assert status.copy_count == 3
     assert WarningKind.OPTIMIZER_RESET in [warning.kind for warning in status.warnings]
-    assert "no disk had the optimizer state" in pool.servers[3].log_path.read_text()
+    assert "no server had the optimizer state" in pool.servers[3].log_path.read_text()
     deployment.assert_promises_hold()

@@ -10,6 +10,7 @@ from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayl
 from splittune.protocol.step_records import build_ack
 from splittune.replication.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
 from splittune.replication.member import Member
+from splittune.replication.placement import place_tiles
 from splittune.replication.records import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
@@ -150,6 +151,7 @@ class Simulation:
         self.metadata_values = {POOL_KEY: encode_record(first_record)}
         self.errors = []
         self.peak_member_count = 0
+        self.round_members = {}  # The members of each committed round, by version.
         self.committed_version = 0  # The highest that the store has held.
         # Faults in force.
         self.cut_links = Counter()  # (sender, receiver or "metadata")
@@ -242,6 +244,8 @@ class Simulation:
         """Check, at the moment of each compare-and-swap, that every holder has synced the committed log."""
         record = self.record
         self.committed_version = max(self.committed_version, record.version)
+        if record.commit_epoch == record.epoch:
+            self.round_members[record.version] = record.members
         self.peak_member_count = max(self.peak_member_count, len(record.members))
         if self.peak_member_count >= 5 and len(record.members) < 3:
             self.errors.append(AssertionError(f"a large pool formed an epoch of {len(record.members)}"))
@@ -258,7 +262,7 @@ class Simulation:
                         AssertionError(f"committed {entry.file_name} is not durable on {name}")
                     )
 
-    async def check_promises(self, expects_reset=False):
+    async def check_promises(self, expects_reset=None):
         """Check progress, stop the clients, and compare every member with a reference."""
         await self.wait_for_full_pool()
         await self.wait_for_acks()
@@ -283,10 +287,19 @@ class Simulation:
             )
             assert committed[: len(acks)] == acks, "P1: an acked step is lost or changed"
         resets = processes[0].member.ledger.optimizer_resets
-        assert bool(resets) == expects_reset, f"optimizer_resets={resets}"
+        assert expects_reset in (None, bool(resets)), f"optimizer_resets={resets}"
+        self._check_resets(resets)
         expected_weights = self._replay_records(records, version, resets)
         assert all(weights == expected_weights[version] for weights in final_weights), "P1: wrong weights"
         assert all(weights == expected_weights[v] for v, weights in self.checkpoints), "P4: torn checkpoint"
+
+    def _check_resets(self, resets):
+        """Check that an optimizer state was reset only if none of the processes that held it remained."""
+        for reset in resets:
+            members, next_members = (self.round_members[reset.version + offset] for offset in (0, 1))
+            placement = place_tiles(SimulatedTrainer.tile_sizes, [member.zone for member in members])
+            holders = {members[rank] for index in reset.tile_indexes for rank in placement[index]}
+            assert holders.isdisjoint(next_members), f"needless {reset}"
 
     def _replay_records(self, records, final_version, resets):
         """Return the expected weights of every version, checking each scalar on the way."""

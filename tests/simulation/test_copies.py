@@ -1,12 +1,16 @@
 """The minimum copy count of a large pool, and the loss of every disk that holds a tile."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.operator import ShrinkRequest
+from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.placement import place_tiles
 from tests.simulation.harness import Simulation
+from tests.simulation.ports import SimulatedTrainer
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
 
 
@@ -88,7 +92,9 @@ def test_shrunk_pool_acks_with_two_copies_until_it_grows_again():
     ("server_count", "lost_names", "is_replaced"),
     [(5, ["s0", "s1", "s2"], True), (6, ["s0", "s2", "s4"], False), (6, ["s1", "s3", "s5"], True)],
 )
-def test_pool_resets_the_optimizer_state_of_tiles_without_a_disk(server_count, lost_names, is_replaced, seed):
+def test_pool_resets_the_optimizer_state_of_tiles_without_a_holder(
+    server_count, lost_names, is_replaced, seed
+):
     simulation = Simulation(seed, server_count=server_count)
 
     async def lose_disks():
@@ -96,20 +102,28 @@ def test_pool_resets_the_optimizer_state_of_tiles_without_a_disk(server_count, l
         await simulation.wait_for_acks(4)
         for name in lost_names:
             simulation.replace_disk(name)
-            if is_replaced:
-                simulation.start_server(name)
-        await assert_no_commit(simulation, 8)
+        await assert_no_commit(simulation, 0.5)
         assert get_copy_counts(simulation) == {0}
         version = simulation.record.version
         survivor = simulation.processes[min(set(simulation.names) - set(lost_names))].member
-        state = await survivor.export_state()
-        assert state.header.version == version
+        holders = simulation.record.holders
+        placement = place_tiles(SimulatedTrainer.tile_sizes, [holder.zone for holder in holders])
+        lost_tiles = [
+            index
+            for index, ranks in enumerate(placement)
+            if all(holders[rank].member_id in lost_names for rank in ranks)
+        ]
+        if server_count == 5:  # The two survivors cannot commit.
+            header = (await survivor.export_state()).header
+            assert (header.version, header.reset_tiles) == (version, lost_tiles)
+        for name in lost_names if is_replaced else ():
+            simulation.start_server(name)
 
-        await simulation.wait_until(lambda: simulation.record.version > version, 20)
+        await simulation.wait_until(lambda: simulation.record.version > version, 5)
         await simulation.wait_for_acks()
         [reset] = survivor.ledger.optimizer_resets
-        assert (reset.version, reset.tile_indexes) == (version, state.header.reset_tiles)
-        assert 0 < len(reset.tile_indexes) < state.header.tile_count
+        assert (reset.version, reset.tile_indexes) == (version, lost_tiles)
+        assert 0 < len(reset.tile_indexes) < len(placement)
         assert get_copy_counts(simulation) == {3}
         restart_pool(simulation)
         await simulation.check_promises(expects_reset=True)
@@ -117,15 +131,58 @@ def test_pool_resets_the_optimizer_state_of_tiles_without_a_disk(server_count, l
     simulation.run(lose_disks)
 
 
-def test_optimizer_state_is_kept_if_a_holder_returns_within_the_timeout():
+def test_optimizer_state_is_kept_while_a_holder_is_live_but_silent():
     simulation = Simulation(23, server_count=6)
 
-    @run_after_warm_up(simulation)
-    async def restart_holder_late():
-        simulation.cut_power(["s0", "s2", "s4"])
+    async def isolate_holders():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        simulation.cut_links.update(("s2", name) for name in simulation.names)
+        simulation.cut_power(["s0", "s4"])
         await assert_no_commit(simulation, 15)
         assert get_member_ids(simulation) == ["s1", "s3", "s5"]
-        simulation.start_server("s2")
+        simulation.cut_links.clear()
+        await simulation.check_promises(expects_reset=False)
+
+    simulation.run(isolate_holders)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("server_count", [1, 3, 7])
+@pytest.mark.parametrize("is_planned", [False, True])
+def test_optimizer_state_survives_only_a_planned_stop_of_the_pool(is_planned, server_count, seed):
+    simulation = Simulation(seed, server_count=server_count)
+
+    async def restart_servers():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        if is_planned:
+            for process in simulation.processes.values():
+                process.member.leave()
+            await simulation.wait_until(lambda: not any(p.is_alive for p in simulation.processes.values()))
+        version = simulation.record.version
+        restart_pool(simulation)
+        await simulation.wait_until(lambda: simulation.record.version > version + 1, 6)
+        await simulation.check_promises(expects_reset=not is_planned)
+
+    simulation.run(restart_servers)
+
+
+def test_state_export_outlasts_commits():
+    simulation = Simulation(25, server_count=7, min_round_seconds=0.02)
+
+    @run_after_warm_up(simulation)
+    async def export_states():
+        states = []
+        for _ in range(20):
+            with suppress(PoolUnavailableError):
+                states.append(await simulation.processes["s3"].member.export_state())
+            await asyncio.sleep(0.1)
+        assert len(states) >= 10
+        for state in states:
+            assert not state.header.reset_tiles
+            # A simulated tile starts with the sum of its gradients, which is also its optimizer state.
+            assert all(state.parts[index][:8] == value for index, value in state.optimizer_states.items())
 
 
 def test_copy_count_includes_restarted_holders_only_if_their_disks_have_the_round():

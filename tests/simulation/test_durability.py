@@ -149,7 +149,8 @@ def test_round_that_lacks_copies_is_neither_acked_nor_read():
         await restore_store_one_commit_back(simulation)
         simulation.start_server("s0")  # It holds every tile, but cannot commit alone.
         member = simulation.processes["s0"].member
-        await simulation.wait_until(lambda: member.ledger.version == simulation.acked_version, 40)
+        await simulation.wait_until(lambda: member.get_status().state == "joining", 40)
+        assert member.ledger.version == simulation.acked_version
         assert simulation.record.lacks_copies
         record = member.ledger.last_records[0]
         device_key, sequence = int(record["device_key"]), int(record["sequence"])

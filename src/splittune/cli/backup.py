@@ -28,6 +28,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         "It contains the job's secrets."
     )
     if manifest.reset_tiles:
-        text += f" No disk had the optimizer state of {len(manifest.reset_tiles)} tiles; a restore resets it."
+        text += (
+            f" No server had the optimizer state of {len(manifest.reset_tiles)} tiles; a restore resets it."
+        )
     print_result(arguments, manifest, text + manifest.describe_missing_data())
     return 0

@@ -127,8 +127,8 @@ def check_metadata_store(settings: EtcdSettings | Path) -> Finding:
 
 
 def check_disk_space(data_directory: Path, job: JobDirectory) -> Finding:
-    # In a pool of up to 3, each server logs every tile: two snapshots, and for each round an update and an
-    # optimizer state, which together are smaller than the weights with the default encodings.
+    # In a pool of up to 3, each server logs every tile: two snapshots, and for each round an update,
+    # which is at most as large as the weights.
     round_count = job.load_settings().pool.snapshot_interval_versions
     log_bytes = (2 + round_count) * job.back_weights_path.stat().st_size
     free_bytes = psutil.disk_usage(str(_find_existing_directory(data_directory))).free

@@ -18,6 +18,7 @@ from splittune.replication.placement import place_tiles
 from splittune.replication.records import LEDGER_PART, PoolRecord
 from splittune.replication.waiting import run_all
 
+RETRY_INTERVAL_SECONDS = 0.2
 _CONCURRENT_FETCH_COUNT = 8
 _logger = logging.getLogger(__name__)
 
@@ -48,16 +49,26 @@ class StateTransfer:
     async def fetch_optimizer_states(
         self, record: PoolRecord, tile_indexes: Iterable[int], states: dict[int, Buffer]
     ) -> bool:
-        """Try once to add the missing tiles' states at record.version, and return whether all are there."""
+        """Try once to add the missing tiles' states at record.version.
+
+        Returns whether each is there or lost: every holder has answered that it has none, or has stopped.
+        """
+        context = self._context
 
         async def fetch_state(tile_index: int, holder_ids: list[str]) -> bool:
+            if not record.version:
+                states[tile_index] = b""
+                return True
             query = FetchOptimizerState(tile_index, record.commit_epoch, record.version)
+            answered_ids = set()
             for source in self._order_sources(tile_index, holder_ids, None):
-                state = await self._query_member(source, query) if record.version else b""
-                if state is not None:
-                    states[tile_index] = state
-                    return True
-            return False
+                if source.member_id in holder_ids and (answer := await self._query_member(source, query)):
+                    if (state := msgspec.msgpack.decode(answer, type=bytes | None)) is not None:
+                        states[tile_index] = state
+                        return True
+                    answered_ids.add(source.member_id)
+            live_ids = {member.member_id for member in record.members} | context.view.get_live_member_ids()
+            return answered_ids >= live_ids.intersection(holder_ids)
 
         return await self._fetch_all(record, [i for i in tile_indexes if i not in states], fetch_state)
 
@@ -68,7 +79,7 @@ class StateTransfer:
             case FetchHistory(first_step_number, count):
                 return (await context.history.read_local_steps(first_step_number, count)).tobytes()
             case FetchOptimizerState():
-                return await self._committed_log.read_optimizer_state(query)
+                return msgspec.msgpack.encode(await context.optimizer_states.read_state(query))
             case FetchPart(part, held_version, target_version):
                 delta = None
                 if not context.replica.has_part(part, target_version):

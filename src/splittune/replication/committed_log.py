@@ -5,12 +5,11 @@ import logging
 
 import msgspec
 
-from splittune.replication.peer_messages import FetchOptimizerState, PartDelta
+from splittune.replication.peer_messages import PartDelta
 from splittune.replication.records import (
     MANIFEST_BLOB,
     Manifest,
     PoolRecord,
-    get_optimizer_blob_name,
     get_part_blob_name,
 )
 from splittune.replication.storage.blob_file import BlobFile
@@ -57,11 +56,6 @@ class CommittedLog:
         except OSError:
             return False
         return len(chain) == record.version - record.snapshot_version + 2 and chain.keys() <= set(entries)
-
-    async def read_optimizer_state(self, query: FetchOptimizerState) -> bytes | None:
-        entry = LogEntry(EntryKind.ROUND, query.epoch, query.version)
-        file = self._chain.get(entry) or await self._log.open_entry(entry)
-        return await file.read_blob(get_optimizer_blob_name(query.tile_index))
 
     async def delete_obsolete_entries(self, record: PoolRecord) -> None:
         try:

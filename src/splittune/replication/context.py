@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from splittune.replication.activity import ActivityMonitor
 from splittune.replication.history import StepHistory
 from splittune.replication.interface import MemberInfo, MemberSettings, StepSource
+from splittune.replication.optimizer_states import OptimizerStates
 from splittune.replication.peers import Peers
 from splittune.replication.pool_view import PoolView
 from splittune.replication.replica import Replica
@@ -23,6 +24,7 @@ class MemberContext:
     view: PoolView
     peers: Peers
     replica: Replica
+    optimizer_states: OptimizerStates
     log: RoundLog
     spilled_tiles: SpilledTiles
     history: StepHistory

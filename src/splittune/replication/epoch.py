@@ -9,11 +9,10 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from splittune.common.buffers import Buffer
 from splittune.protocol.control import Command
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
 from splittune.protocol.step_records import StepRecords
-from splittune.replication.catch_up import StateTransfer
+from splittune.replication.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.computation import Computation
 from splittune.replication.context import MemberContext
 from splittune.replication.interface import PendingStep, RoundReport
@@ -23,7 +22,6 @@ from splittune.replication.records import PoolRecord
 from splittune.replication.transaction import RoundAttempt
 from splittune.replication.waiting import cancel_tasks, get_time, run_until_first
 
-RETRY_INTERVAL_SECONDS = 0.2
 _VERDICT_OUTCOMES: dict[int, RefusalCause | Rejection] = {
     Verdict.PAUSED: RefusalCause.PAUSED,
     Verdict.FINISHED: RefusalCause.FINISHED,
@@ -44,9 +42,7 @@ class EpochRunner:
         self._attempt: RoundAttempt | None = None  # Kept until its outcome is known.
         self._next_computation: Computation | None = None  # Its round has not started.
         self._earliest_take_time = 0.0
-        self._optimizer_states: dict[int, Buffer] = {}
-        self._optimizer_version = 0
-        self._optimizer_wait_seconds = 0.0  # For the states of _optimizer_version, over all epochs.
+        self._optimizer_wait_seconds = 0.0  # Since this member last applied a round, over all epochs.
         # A command's future receives the version that contains it, or None if the outcome is unknown.
         self._commands: dict[asyncio.Future[int | None], list[Command]] = {}
         self._proposed_commands: list[asyncio.Future[int | None]] = []
@@ -133,7 +129,7 @@ class EpochRunner:
         self._attempt, self._next_computation = attempt, None
         overlap = asyncio.create_task(self._overlap_next_round(attempt))
         try:
-            await attempt.run(self._optimizer_states)
+            await attempt.run(self._context.optimizer_states.get_states(record.commit_epoch, record.version))
             record = self._context.view.record
             if record.epoch != attempt.epoch:
                 overlap.cancel()
@@ -168,22 +164,21 @@ class EpochRunner:
     async def _load_state(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> None:
         """Wait until the replica and the owned tiles' optimizer states are at record.version.
 
-        Weights are awaited without limit. An optimizer state is replaceable, so after a timeout it is left
-        out, and the next round resets it.
+        Weights are awaited without limit. An optimizer state is replaceable, so one that is lost, or that
+        does not arrive in time, is left out, and the next round resets it.
         """
         context, transfer = self._context, self._transfer
         rank = record.members.index(context.info)
         owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == rank]
-        if self._optimizer_version != record.version:
-            self._set_optimizer_states({}, record.version)
         self.is_between_rounds = False
         context.activity.record_progress()
         # A later version means that the epoch has ended, and this task is about to be cancelled.
         while context.replica.version != record.version:
             if not await transfer.catch_up(record) or context.replica.version != record.version:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        states = context.optimizer_states.get_states(record.commit_epoch, record.version)
         start_time = get_time()
-        while not await transfer.fetch_optimizer_states(record, owned_tiles, self._optimizer_states):
+        while not await transfer.fetch_optimizer_states(record, owned_tiles, states):
             if self._optimizer_wait_seconds >= context.settings.optimizer_state_timeout_seconds:
                 transfer.missing_data = ""
                 return
@@ -193,9 +188,6 @@ class EpochRunner:
                 elapsed_seconds = get_time() - start_time
                 self._optimizer_wait_seconds += min(elapsed_seconds, context.settings.lag_timeout_seconds)
             start_time = get_time()
-
-    def _set_optimizer_states(self, states: dict[int, Buffer], version: int) -> None:
-        self._optimizer_states, self._optimizer_version, self._optimizer_wait_seconds = states, version, 0.0
 
     async def _wait_for_take_time(self) -> None:
         if self._earliest_take_time > get_time():
@@ -219,12 +211,12 @@ class EpochRunner:
         """Finish a committed attempt that the ledger has applied."""
         replica = self._context.replica
         self._attempt = None
-        self._set_optimizer_states(attempt.optimizer_states, attempt.version)
+        self._optimizer_wait_seconds = 0.0
         self.logged_epoch = attempt.epoch
         if attempt.reset_tiles:
             _logger.warning(
-                "no disk had the optimizer state of version=%d for tiles %s; they continue with a fresh one, "
-                "and no acked step is lost",
+                "no server had the optimizer state of version=%d for tiles %s; they continue with a fresh "
+                "one, and no acked step is lost",
                 attempt.version - 1,
                 attempt.reset_tiles,
             )

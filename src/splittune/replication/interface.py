@@ -47,7 +47,7 @@ class MemberSettings:
 
     @property
     def optimizer_state_timeout_seconds(self) -> float:
-        """How long a tile's owner asks for its optimizer state before it resets it (journal/0113)."""
+        """How long a tile's owner asks a live but silent holder for the optimizer state (journal/0146)."""
         return 5 * self.lag_timeout_seconds
 
 

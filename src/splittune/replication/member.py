@@ -12,11 +12,12 @@ from splittune.protocol.control import Command
 from splittune.protocol.messages import Ack, Rejection
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.activity import ActivityMonitor
-from splittune.replication.catch_up import StateTransfer
+from splittune.replication.backup_state import collect_state
+from splittune.replication.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.committed_log import CommittedLog
 from splittune.replication.context import MemberContext
 from splittune.replication.copies import count_tile_copies, shrink_pool
-from splittune.replication.epoch import RETRY_INTERVAL_SECONDS, EpochRunner
+from splittune.replication.epoch import EpochRunner
 from splittune.replication.history import StepHistory
 from splittune.replication.interface import (
     MemberInfo,
@@ -28,6 +29,7 @@ from splittune.replication.interface import (
     StepSource,
 )
 from splittune.replication.ledger import Ledger
+from splittune.replication.optimizer_states import OptimizerStates
 from splittune.replication.peers import Peers
 from splittune.replication.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
@@ -36,13 +38,13 @@ from splittune.replication.replica import Replica
 from splittune.replication.roll_forward import roll_record_forward
 from splittune.replication.spill import spill_tiles_forever
 from splittune.replication.startup import check_member_id_unused, open_pool
-from splittune.replication.state_export import ExportedState, StateHeader
+from splittune.replication.state_export import ExportedState
 from splittune.replication.storage.history_files import HistoryFiles
 from splittune.replication.storage.round_log import RoundLog
 from splittune.replication.storage.spilled_tiles import SpilledTiles
 from splittune.replication.supervisor import Supervisor
 from splittune.replication.transaction import RoundAbortedError, StateDigestError
-from splittune.replication.waiting import ChangeSignal, cancel_tasks, get_time, run_all, run_until_first
+from splittune.replication.waiting import ChangeSignal, cancel_tasks, get_time, run_until_first
 
 _logger = logging.getLogger(__name__)
 
@@ -67,6 +69,7 @@ class Member:
         peers = Peers(
             network=network, info=info, settings=settings, view=view, activity=activity, signal=signal
         )
+        log = RoundLog(disk)
         self._history_files = HistoryFiles(disk)
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
         self.history = StepHistory(self._history_files, self.ledger, peers)
@@ -79,7 +82,8 @@ class Member:
             view=view,
             peers=peers,
             replica=Replica(trainer, self.ledger, signal),
-            log=RoundLog(disk),
+            optimizer_states=OptimizerStates(log, settings.lag_timeout_seconds),
+            log=log,
             spilled_tiles=SpilledTiles(disk),
             history=self.history,
         )
@@ -99,6 +103,7 @@ class Member:
         """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
         try:
             await run_until_first(self._run_tasks(), self._wait_until_released())
+            await self._context.optimizer_states.save_states(self._context.view.record)
             if not self._is_holder():
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
@@ -180,42 +185,11 @@ class Member:
             yield version
 
     async def export_state(self) -> ExportedState:
-        """Return one version that includes every step acked before the call.
-
-        Rounds wait only while the weights are copied in memory. Raises PoolUnavailableError, also if a
-        commit or a log truncation coincides with the call; a retry then selects a later version.
-        Optimizer states that no disk has within the lag timeout are replaced with the initial one.
-        """
-        replica = self._context.replica
-        tile_count = len(replica.trainer.tile_sizes)
+        """See `backup_state.collect_state`. The result includes every step acked before the call."""
         await self.wait_until_current()
-        async with self.hold_version() as version:
-            record = self._context.view.record
-            if record.version != version:
-                raise PoolUnavailableError(f"this server has not applied version={record.version}")
-            header = StateHeader(
-                job_id=record.job_id,
-                base_digest=record.base_digest,
-                version=version,
-                step_count=record.step_count,
-                state_digest=await replica.compute_digest(),
-                tile_count=tile_count,
-                pinned_checkpoint=self.ledger.control.pinned_checkpoint,
-            )
-            contents = await run_all(map(replica.export_part, replica.part_versions))
-            state = ExportedState(header, dict(zip(replica.part_versions, contents, strict=True)), {})
         # A separate transfer, because a failure of the member's own would make it refuse steps.
         transfer = StateTransfer(self._context, self._committed_log)
-        deadline = get_time() + self._context.settings.lag_timeout_seconds
-        while not await transfer.fetch_optimizer_states(record, range(tile_count), state.optimizer_states):
-            if (await self._context.view.read_record()).version != version:
-                raise PoolUnavailableError(f"cannot read the optimizer state of version={version}")
-            if get_time() >= deadline:
-                state = state.reset_missing_optimizer_states()
-                _logger.warning("the backup lacks the optimizer state of tiles %s", state.header.reset_tiles)
-                break
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-        return state
+        return await collect_state(self._context, transfer, self.hold_version())
 
     async def shrink_pool(self, request: ShrinkRequest) -> PoolSize:
         """See `copies.shrink_pool`."""
@@ -338,6 +312,7 @@ class Member:
         truncated_at = None
         while True:
             record = self._context.view.record
+            self._context.optimizer_states.discard_obsolete_states(record)
             if truncated_at != (record.epoch, record.snapshot_version):
                 truncated_at = (record.epoch, record.snapshot_version)
                 await self._committed_log.delete_obsolete_entries(record)

@@ -28,7 +28,7 @@ class Topic(IntEnum):
     PROPOSAL = 0  # To all; value: Proposal.
     GRADIENT = 1  # To the tile's owner; body: the gradient.
     SCORES = 2  # To all; value: (encode_scores, encode_observations).
-    UPDATE = 3  # From the owner to all; value: checksum of the optimizer state; body: the update.
+    UPDATE = 3  # From the owner to all; body: the update.
     OPTIMIZER_STATE = 4  # From the owner to the other holders; body: the state.
     DURABLE = 5  # To the coordinator; value: the manifest hash.
     COMMITTED = 6  # From the coordinator to all; value: the manifest hash.
@@ -67,6 +67,8 @@ class PartDelta(msgspec.Struct, frozen=True, array_like=True):
 
 
 class FetchOptimizerState(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    """Asks for a tile's state after a round. The answer is a MessagePack nil if the member has none."""
+
     tile_index: int
     epoch: int
     version: int

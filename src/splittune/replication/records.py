@@ -46,7 +46,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     parent_state_digest: bytes
     holders: tuple[Holder, ...]  # In rank order; determines the placement.
     ledger_checksum: bytes
-    tiles_checksum: bytes  # Covers every tile's update and optimizer state.
+    tiles_checksum: bytes  # Covers every tile's update.
     # Release 0.1.0 wrote no such field. UNSET is not encoded, so its manifests keep their hashes.
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
 

@@ -35,7 +35,6 @@ from splittune.replication.records import (
     Holder,
     Manifest,
     PoolRecord,
-    get_optimizer_blob_name,
     get_part_blob_name,
 )
 from splittune.replication.storage.blob_file import compute_checksum
@@ -71,7 +70,7 @@ class RoundAttempt:
         self.is_size_limited = False
         self.reset_tiles: list[int] = []  # Of all members.
         self.updates: dict[int, Buffer] = {}  # By part.
-        self.optimizer_states: dict[int, Buffer] = {}  # Of the tiles that this member holds.
+        self.optimizer_states = context.optimizer_states.get_states(self.epoch, self.version)
         self.manifest_hash: bytes | None = None
         self.phase_seconds: dict[str, float] = {}
         self._context = context
@@ -207,16 +206,16 @@ class RoundAttempt:
             update, state = await self._context.activity.track_operation(reduction)
         # Starting after the own rank keeps all owners from sending to the same member at once.
         ranks = [*self._ranks[self._rank :], *self._ranks[: self._rank]]
-        self._send(ranks, Topic.UPDATE, tile_index, value=compute_checksum(state), body=update)
+        self._send(ranks, Topic.UPDATE, tile_index, body=update)
         self._send(self._placement[tile_index], Topic.OPTIMIZER_STATE, tile_index, body=state)
 
     async def _stage_tile(self, tile_index: int) -> None:
         holders = self._placement[tile_index]
-        state_checksum, update = await self._mailbox[Topic.UPDATE, holders[0], tile_index]
+        _, update = await self._mailbox[Topic.UPDATE, holders[0], tile_index]
         self._context.replica.trainer.stage_update(self.version, tile_index, update)
         self._has_update.set()
         self.updates[tile_index] = update
-        self._tile_checksums[tile_index] = compute_checksum(update) + state_checksum
+        self._tile_checksums[tile_index] = compute_checksum(update)
         if self._rank in holders:
             _, state = await self._mailbox[Topic.OPTIMIZER_STATE, holders[0], tile_index]
             self.optimizer_states[tile_index] = state
@@ -266,7 +265,6 @@ class RoundAttempt:
     async def _persist_round(self, manifest: Manifest) -> None:
         blobs: dict[str, Buffer] = {MANIFEST_BLOB: msgspec.msgpack.encode(manifest)}
         blobs |= {get_part_blob_name(part): self.updates[part] for part in (LEDGER_PART, *self._held_tiles)}
-        blobs |= {get_optimizer_blob_name(index): state for index, state in self.optimizer_states.items()}
         entry = LogEntry(EntryKind.ROUND, self.epoch, self.version)
         await self._context.activity.track_operation(self._context.log.write_entry(entry, blobs))
 

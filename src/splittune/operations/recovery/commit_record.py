@@ -19,7 +19,6 @@ from splittune.replication.records import (
     PoolRecord,
     decode_record,
     encode_record,
-    get_optimizer_blob_name,
     get_part_blob_name,
 )
 from splittune.replication.storage.round_log import EntryKind, LogEntry
@@ -156,11 +155,9 @@ def _find_missing_blobs(
     placement = place_tiles(tile_sizes, [holder.zone for holder in manifest.holders])
     part_ranks = {get_part_blob_name(index): ranks for index, ranks in enumerate(placement)}
     part_ranks[get_part_blob_name(LEDGER_PART)] = tuple(range(len(manifest.holders)))
-    optimizer_ranks = {get_optimizer_blob_name(index): ranks for index, ranks in enumerate(placement)}
     required_blobs = {LogEntry(EntryKind.SNAPSHOT, manifest.epoch, manifest.snapshot_version): part_ranks}
-    for version in range(manifest.snapshot_version, manifest.version):
+    for version in range(manifest.snapshot_version, manifest.version + 1):
         required_blobs[LogEntry(EntryKind.ROUND, manifest.epoch, version)] = part_ranks
-    required_blobs[_get_round_entry(manifest)] = part_ranks | optimizer_ranks
     for entry, ranks_by_name in required_blobs.items():
         for name in sorted(ranks_by_name.keys() - intact_names.get(entry, set())):
             yield entry, name, {manifest.holders[rank].member_id for rank in ranks_by_name[name]}

@@ -13,7 +13,6 @@ from splittune.replication.records import (
     LEDGER_PART,
     MANIFEST_BLOB,
     Manifest,
-    get_optimizer_blob_name,
     get_part_blob_name,
 )
 from splittune.replication.storage.history_files import HistoryFiles
@@ -23,7 +22,7 @@ from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLo
 class EntryReport(msgspec.Struct, frozen=True):
     entry: LogEntry
     manifest: Manifest | None  # None for a snapshot, and for a torn or damaged manifest.
-    blob_names: frozenset[str]  # Of the intact parts and optimizer states.
+    blob_names: frozenset[str]  # Of the intact parts.
 
 
 class LogReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,7 +43,6 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
             "name it with `splittune recover-metadata --lost-member`"
         )
     names = [get_part_blob_name(part) for part in range(LEDGER_PART, tile_count)]
-    names += [get_optimizer_blob_name(index) for index in range(tile_count)]
     entries = []
     ledger = Ledger(job_id, token_budget=1)
     for entry in await log.list_entries():

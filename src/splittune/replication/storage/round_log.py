@@ -21,6 +21,7 @@ _PROBE_SIZE_BYTES = 1 << 16
 class EntryKind(StrEnum):
     ROUND = "round"
     SNAPSHOT = "snapshot"
+    OPTIMIZER = "optimizer"  # The states after a committed round, written at a planned stop.
 
 
 class LogEntry(NamedTuple):
@@ -53,7 +54,7 @@ class RoundLog:
     async def list_entries(self) -> list[LogEntry]:
         """Return all entries, including uncommitted and torn ones."""
         names = sorted(await self._disk.list_sizes())
-        matches = (re.fullmatch(r"(round|snapshot)-(\d+)-(\d+)", name) for name in names)
+        matches = (re.fullmatch(r"(round|snapshot|optimizer)-(\d+)-(\d+)", name) for name in names)
         return [LogEntry(EntryKind(match[1]), int(match[2]), int(match[3])) for match in matches if match]
 
     async def read_pool_id(self) -> str | None:
