@@ -1,52 +1,96 @@
-"""Simulates 24 servers with each scheduling policy disabled in turn (journal/0051).
+"""Simulates 24 servers in each scenario, with each admission mechanism changed in turn (journal/0155).
 
-Run from the repository root: python -m experiments.scheduling_policies
+Run from the repository root: python -m experiments.scheduling_policies [SCENARIO_PATTERN [VARIANT_PATTERN]]
 """
 
-import math
+import itertools
+import re
+import sys
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 from unittest.mock import patch
 
 import numpy as np
 
-from splittune.server.admission.controller import AdmissionController
-from splittune.server.admission.load import CapacityEstimator
-from splittune.server.admission.routing import Router
-from tests.support.scheduling import SchedulingSimulation
+from splittune.server.admission import controller, load, pacing, routing
+from tests.support.scheduling import Conditions, SchedulingSimulation
 
-DURATION_SECONDS = 40
-admit_step = AdmissionController.admit_step
+SPEEDS = np.linspace(353, 564, 24).tolist()  # The sum is 11,000 steps/s.
+INTERVAL_SECONDS = 2.6
 VARIANTS = {
     "default": nullcontext,
-    "no routing": lambda: patch.object(Router, "select_peer", lambda *_, **__: None),
-    "no balanced take": lambda: patch.object(
-        CapacityEstimator, "get_balanced_token_count", lambda *_: math.inf
-    ),
-    "no priority": lambda: patch.object(
-        AdmissionController, "admit_step", lambda self, _, now: admit_step(self, 0, now)
-    ),
+    "no routing": partial(patch.object, routing.Router, "select_peer", lambda *_, **__: None),
+    "no persistence": partial(patch.object, routing, "_EXCESS_ROUNDS", 0),
+    "no correction": partial(patch.object, controller, "_CORRECTION_ROUNDS", 1e9),
+    "all reserved": partial(patch.object, controller, "_RESERVED_FRACTION", 1.0),
+    "no fixed cost": partial(patch.object, load, "_FIXED_COST_TOKENS", 0),
+    "no batching": partial(patch.object, pacing, "_BATCH_STEP_COUNT", 1),
+    **{f"compute {x}": partial(patch.object, load, "_COMPUTE_FRACTION", x) for x in (0.6, 0.7, 0.9)},
+    **{f"margin {x}": partial(patch.object, routing, "_MARGIN_STANDARD_DEVIATIONS", x) for x in (0.3, 1.5)},
 }
 
 
-def run_case(case: tuple[str, int]) -> str:
-    variant, offered = case
+def start_pool(rate, speeds=SPEEDS, warm_up_seconds=10, conditions=None, **options):
+    simulation = SchedulingSimulation(speeds, conditions)
+    simulation.add_devices(rate * INTERVAL_SECONDS, **options)
+    simulation.run_for(warm_up_seconds)
+    return simulation
+
+
+def run_steady(rate, duration_seconds=60, **options):
+    return start_pool(rate, **options).run_for(duration_seconds)
+
+
+def run_second_shift():
+    simulation = start_pool(3_000)
+    simulation.add_devices(4_000, start_seconds=10)
+    simulation.add_devices(4_000, start_seconds=10, is_in_phase=True)
+    return simulation.run_for(20)
+
+
+def run_failure(server_count):
+    simulation = start_pool(3_000)
+    simulation.remove_servers(list(simulation.servers)[-server_count:])
+    return simulation.run_for(10)
+
+
+SCENARIOS = {
+    **{f"steady {rate}": partial(run_steady, rate) for rate in (28, 3_000, 8_800, 9_350, 9_900)},
+    "released devices 9350": partial(run_steady, 9_350, uses_next_grant=False),
+    "no pauses 9900": partial(run_steady, 9_900, conditions=Conditions(pause_interval_seconds=1e9)),
+    "cold 8000": partial(run_steady, 8_000, 10, warm_up_seconds=0),
+    "one entry URL 3000": partial(run_steady, 3_000, 30, warm_up_seconds=0, start_seconds=20, urls=["0"]),
+    "eight servers 3000": partial(run_steady, 3_000, speeds=np.linspace(353, 564, 8).tolist()),
+    "in phase 3000": partial(run_steady, 3_000, 30, is_in_phase=True),
+    "second shift": run_second_shift,
+    "one server fails": partial(run_failure, 1),
+    "eight servers fail": partial(run_failure, 8),
+    **{f"overload {rate}": partial(run_steady, rate, 30) for rate in (12_000, 22_000)},
+}
+
+
+def run_case(case):
+    scenario, variant = case
     with VARIANTS[variant]():
-        simulation = SchedulingSimulation(
-            np.linspace(260, 390, 24).tolist(), offered, fixed_round_seconds=0.25
-        )
-        simulation.run_for(20)
-        result = simulation.run_for(DURATION_SECONDS)
+        result = SCENARIOS[scenario]()
     count = len(result.latencies)
     return (
-        f"{offered:6} {variant:17} acked/s {count / DURATION_SECONDS:5.0f}  "
-        f"p99 {np.quantile(result.latencies, 0.99):5.2f} s  max {max(result.latencies):5.2f} s  "
-        f"round {np.mean(result.round_seconds):.2f} s  refusals/ack {result.refusal_count / count:.4f}  "
-        f"redirects/ack {result.redirect_count / count:.4f}"
+        f"{scenario:21} {variant:14} acked/s {result.steps_per_second:5.0f}  "
+        f"on time {result.on_time_fraction:7.2%}  p99 {np.quantile(result.latencies, 0.99):5.2f} s  "
+        f"upload p99 {np.quantile(result.upload_latencies, 0.99):4.2f} s  "
+        f"period {result.duration_seconds / len(result.round_step_counts):.2f} s  "
+        f"refusals {result.refusal_counts.total() / count:7.2%}  "
+        f"redirects {result.redirect_count / count:.2%}"
     )
 
 
 if __name__ == "__main__":
-    cases = [(variant, offered) for offered in (3000, 4500, 5000, 5400, 11000) for variant in VARIANTS]
+    scenario_pattern, variant_pattern, *_ = *sys.argv[1:], *("", "default")[len(sys.argv) - 1 :]
+    cases = itertools.product(
+        filter(partial(re.search, scenario_pattern), SCENARIOS),
+        filter(partial(re.search, variant_pattern), VARIANTS),
+    )
     with ProcessPoolExecutor(6) as executor:
-        print("\n".join(executor.map(run_case, cases)))
+        for line in executor.map(run_case, cases):
+            print(line, flush=True)

@@ -1,4 +1,7 @@
-"""A discrete-event simulation of production schedulers, with modelled devices and round durations."""
+"""A discrete-event model of a pool with pipelined rounds, which drives the production `StepScheduler`.
+
+It models only what surrounds admission: devices, links, TLS handshakes, heartbeats and round durations.
+"""
 
 import heapq
 import itertools
@@ -9,162 +12,341 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause, StepPayload
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.replication.interface import MemberInfo, RoundReport
+from splittune.server.admission.device_states import DeviceState
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
+from splittune.server.interface import RequestError
 
 MEAN_STEP_TOKENS = 32
+PAYLOADS = [
+    StepPayload(note_lengths=b"", labels=bytes(4 * count), plus=b"", minus=b"") for count in range(257)
+]
+NO_RECORDS = np.empty(0, STEP_RECORD_DTYPE)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Conditions:
+    round_trip_seconds: float = 0.04
+    device_seconds: tuple[float, float] = (0.1, 0.4)  # Range of the forward passes and the upload.
+    handshake_seconds: float = 0.002  # A server makes one at a time; each also takes two round trips.
+    heartbeat_seconds: float = 0.16
+    fixed_cost_tokens: int = 100  # Of computing a round.
+    stall_seconds: float = 0.03  # From the end of the slowest compute to the start of the next.
+    commit_seconds: float = 0.18  # From the end of the slowest compute to the acks.
+    speed_jitter: float = 0.02  # Standard deviation in each round.
+    speed_drift: float = 0.08  # Amplitude, with periods of 30 to 90 s.
+    pause_interval_seconds: float = 15.0  # Mean time between two pauses of 0.1 to 0.3 s in the pool.
+    regroup_seconds: float = 1.0
 
 
 @dataclass
 class Measurements:
-    start_time: float = 0.0
-    latencies: list[float] = field(default_factory=list)
-    ack_counts: Counter[int] = field(default_factory=Counter)  # By device index.
+    duration_seconds: float = 0.0
+    latencies: list[float] = field(default_factory=list)  # From the due time.
+    upload_latencies: list[float] = field(default_factory=list)
+    ack_counts: Counter[int] = field(default_factory=Counter)  # By device key.
     busy_seconds: Counter[str] = field(default_factory=Counter)  # By server URL.
-    round_seconds: list[float] = field(default_factory=list)
-    refusal_count: int = 0
+    handshake_counts: Counter[str] = field(default_factory=Counter)  # By server URL.
+    refusal_counts: Counter[str] = field(default_factory=Counter)  # By cause.
+    round_step_counts: list[int] = field(default_factory=list)
     refused_upload_count: int = 0
     redirect_count: int = 0
+    begin_count: int = 0
+
+    @property
+    def steps_per_second(self):
+        return len(self.latencies) / self.duration_seconds
+
+    @property
+    def on_time_fraction(self):
+        return np.mean(np.array(self.latencies) <= 2)
+
+
+class Server:
+    def __init__(self, url, steps_per_second, scheduler, rng):
+        self.info = MemberInfo(member_id=url, incarnation="", peer_address="", url=url)
+        self.url, self.steps_per_second, self.scheduler = url, steps_per_second, scheduler
+        self.drift_frequency, self.drift_phase = math.tau / rng.uniform(30, 90), rng.uniform(0, math.tau)
+        self.report = scheduler.get_load_report()
+        self.handshake_end_time = 0.0
+        self.states = {}
+
+    def get_state(self, device):
+        if device.key not in self.states:
+            self.states[device.key] = DeviceState(device_id="", device_key=device.key, site="")
+        return self.states[device.key]
+
+
+@dataclass(slots=True, eq=False)
+class Device:
+    """Its next step is due one interval after the last was due, or at the ack if that is later."""
+
+    key: int
+    url: str
+    due_time: float
+    interval_seconds: float
+    interval_jitter: float
+    uses_next_grant: bool
+    is_flooding: bool  # Ignores retry-after, and asks another server each time.
+    is_active: bool = True
+    connected_url: str | None = None
+    sequence: int = 1
+    ticket_version: int = 0
+    step_numbers: tuple[float, float] = (-math.inf, -math.inf)  # Of its last two steps.
+
+
+class Outcome:
+    """Stands in for a step's future, through which the scheduler refuses a queued step."""
+
+    def __init__(self, simulation, device):
+        self.simulation, self.device = simulation, device
+
+    def done(self):
+        return False
+
+    def set_result(self, cause):
+        self.simulation.retry_step(self.device, cause, 0.1)
 
 
 class SchedulingSimulation:
-    """A device's next step is due interval_seconds (+-30%) after the last was due, or at its ack if later."""
-
-    def __init__(
-        self,
-        server_steps_per_second: list[float],
-        offered_steps_per_second: float,
-        *,
-        interval_seconds: float = 2.6,
-        upload_seconds: float = 0.2,
-        fixed_round_seconds: float = 0.3,
-        target_round_seconds: float = 0.7,
-        entry_server_count: int | None = None,
-        seed: int = 0,
-    ) -> None:
+    def __init__(self, server_steps_per_second, conditions=None, settings=None, seed=0):
         self.now = 0.0
         self.measurements = Measurements()
-        self.unreachable_urls: set[str] = set()
+        self.unreachable_urls = set()
+        self.servers = {}
+        self._conditions = conditions or Conditions()
+        self._settings = settings or PoolSettings()
         self._rng = random.Random(seed)
-        self._speeds = {str(index): speed for index, speed in enumerate(server_steps_per_second)}
-        self.schedulers = {
-            url: StepScheduler(target_round_seconds, MEAN_STEP_TOKENS, self._rng, lambda: self.now)
-            for url in self._speeds
-        }
-        self._interval_seconds = interval_seconds
-        self._upload_seconds = upload_seconds
-        self._fixed_round_seconds = fixed_round_seconds
-        self._events = []
-        self._event_numbers = itertools.count()
-        self._step_count = 0
-        device_count = round(offered_steps_per_second * interval_seconds)
-        self._urls = self._rng.choices(list(self._speeds)[:entry_server_count], k=device_count)
-        self._last_step_numbers = [0] * device_count
-        self._due_times = [self._rng.uniform(0, interval_seconds) for _ in range(device_count)]
-        for device_index, due_time in enumerate(self._due_times):
-            self._schedule_call(due_time, self._begin_step, device_index)
-        self._exchange_heartbeats()
-        self._start_round()
+        self._events, self._event_numbers = [], itertools.count()
+        self._device_keys, self._server_numbers = itertools.count(), itertools.count()
+        self._version = self._step_count = self._epoch = 0
+        self._open_rounds = []
+        self._is_waiting = True  # For steps that justify the next round.
+        self._start_time = self._commit_time = self._stall_end_time = 0.0
+        self._next_pause_time = self._rng.expovariate(1) * self._conditions.pause_interval_seconds
+        for steps_per_second in server_steps_per_second:
+            self.add_server(steps_per_second)
+        self._poll_servers()
 
-    def run_for(self, duration_seconds: float) -> Measurements:
-        self.measurements = Measurements(self.now)
-        while self._events[0][0] < self.measurements.start_time + duration_seconds:
+    def run_for(self, duration_seconds):
+        self.measurements, end_time = Measurements(duration_seconds), self.now + duration_seconds
+        while self._events[0][0] < end_time:
             self.now, _, function, arguments = heapq.heappop(self._events)
             function(*arguments)
+        self.now = end_time
         return self.measurements
 
-    def remove_server(self, url: str) -> None:
-        for step in self.schedulers.pop(url).queue.pop_steps(math.inf, math.inf, 0):
-            self._begin_step(step.device_key)
-
-    def _schedule_call(self, delay_seconds, function, *arguments) -> None:
-        heapq.heappush(
-            self._events, (self.now + delay_seconds, next(self._event_numbers), function, arguments)
+    def add_server(self, steps_per_second):
+        url = str(next(self._server_numbers))
+        scheduler = StepScheduler(self._settings, MEAN_STEP_TOKENS, self._rng, lambda: self.now)
+        server = self.servers[url] = Server(url, steps_per_second, scheduler, self._rng)
+        self._schedule_call(
+            self._rng.random() * self._conditions.heartbeat_seconds, self._send_report, server
         )
 
-    def _get_scheduler(self, device_index: int) -> StepScheduler:
-        if self._urls[device_index] not in self.schedulers:
-            self._urls[device_index] = self._rng.choice(list(self.schedulers))
-        return self.schedulers[self._urls[device_index]]
+    def add_devices(
+        self,
+        count,
+        *,
+        interval_seconds=2.6,
+        start_seconds=None,
+        is_in_phase=False,
+        uses_next_grant=True,
+        is_flooding=False,
+        urls=None,
+    ):
+        """Start devices within start_seconds. Devices in phase are due at multiples of interval_seconds."""
+        devices, urls = [], urls or list(self.servers)
+        for _ in range(round(count)):
+            due_time = self.now + self._rng.uniform(0, start_seconds or interval_seconds)
+            if is_in_phase:
+                due_time = math.ceil(due_time / interval_seconds) * interval_seconds
+            device = Device(
+                key=next(self._device_keys),
+                url=self._rng.choice(urls),
+                due_time=due_time,
+                interval_seconds=interval_seconds,
+                interval_jitter=0 if is_in_phase else 0.3,
+                uses_next_grant=uses_next_grant,
+                is_flooding=is_flooding,
+            )
+            devices.append(device)
+            self._schedule_call(due_time - self.now, self._send_request, device, self._handle_begin)
+        return devices
 
-    def _retry_step(self, device_index: int) -> None:
-        self.measurements.refusal_count += 1
-        priority = self._step_count - self._last_step_numbers[device_index]
-        retry_seconds = self._get_scheduler(device_index).admission.schedule_retry(priority, self.now)
-        self._schedule_call(retry_seconds * self._rng.uniform(0.5, 1.5), self._begin_step, device_index)
+    def remove_servers(self, urls):
+        """Kill servers. The open rounds abort, and the others regroup."""
+        self._epoch += 1
+        while self._open_rounds:
+            for server, steps in self._open_rounds.pop().items():
+                server.scheduler.return_steps(steps)
+        for url in urls:
+            queue = self.servers.pop(url).scheduler.queue
+            for step in queue.pop_steps(math.inf):
+                self._fail_over(step.outcome.device, self._handle_submit)
+        self._is_waiting = False
+        self._schedule_call(self._conditions.regroup_seconds, self._finish_compute, self._epoch)
 
-    def _begin_step(self, device_index: int) -> None:
-        priority = self._step_count - self._last_step_numbers[device_index]
-        route = self._get_scheduler(device_index).route_step(priority)
-        if isinstance(route, RefusalCause):
-            self._retry_step(device_index)
+    def retry_step(self, device, cause, retry_seconds):
+        self.measurements.refusal_counts[cause] += 1
+        if device.is_flooding or cause is RefusalCause.UNAVAILABLE:
+            device.url = self._rng.choice(list(self.servers))
+        delay_seconds = 0 if device.is_flooding else retry_seconds * self._rng.uniform(1, 1.1)
+        self._schedule_call(delay_seconds, self._send_request, device, self._handle_begin)
+
+    def _schedule_call(self, delay_seconds, function, *arguments):
+        event = (self.now + delay_seconds, next(self._event_numbers), function, arguments)
+        heapq.heappush(self._events, event)
+
+    def _fail_over(self, device, handle_request):
+        device.url = self._rng.choice(list(self.servers))
+        self._schedule_call(self._rng.uniform(0, 0.1), self._send_request, device, handle_request)
+
+    def _send_request(self, device, handle_request):
+        """A request's whole round trip is charged before the server handles it."""
+        if not device.is_active:
             return
-        self.measurements.redirect_count += route is not None
-        is_local = route is None or route in self.unreachable_urls
-        if not is_local:
-            self._urls[device_index] = route
-        delay_seconds = self._upload_seconds * self._rng.uniform(0.5, 1.5)
-        self._schedule_call(delay_seconds, self._submit_step, device_index, is_local)
-
-    def _submit_step(self, device_index: int, is_admitted_here: bool) -> None:
-        scheduler = self._get_scheduler(device_index)
-        if scheduler.admission.is_queue_full:
-            self.measurements.refused_upload_count += 1
-            self._retry_step(device_index)
+        if (server := self.servers.get(device.url)) is None:
+            self._fail_over(device, handle_request)
             return
+        delay_seconds = self._conditions.round_trip_seconds
+        if device.connected_url != device.url:
+            device.connected_url = device.url
+            self.measurements.handshake_counts[device.url] += 1
+            server.handshake_end_time = (
+                max(server.handshake_end_time, self.now) + self._conditions.handshake_seconds
+            )
+            delay_seconds = 3 * delay_seconds + server.handshake_end_time - self.now
+        self._schedule_call(delay_seconds, self._receive_request, device, handle_request)
+
+    def _receive_request(self, device, handle_request):
+        if (server := self.servers.get(device.url)) is None:
+            self._fail_over(device, handle_request)
+            return
+        try:
+            handle_request(device, server)
+        except RequestError as error:
+            self.measurements.refused_upload_count += handle_request == self._handle_submit
+            self.retry_step(device, error.reply.cause, error.reply.retry_after_seconds)
+
+    def _handle_begin(self, device, server):
+        self.measurements.begin_count += 1
+        recent_step_count = self._step_count - device.step_numbers[0]
+        url = server.scheduler.admit_step(server.get_state(device), device.sequence, recent_step_count)
+        self._use_grant(device, url, 0)
+
+    def _use_grant(self, device, url, delay_seconds):
+        device.ticket_version = self._version
+        self.measurements.redirect_count += url is not None
+        if url is not None and url not in self.unreachable_urls:
+            device.url = url
+        delay_seconds += self._rng.uniform(*self._conditions.device_seconds)
+        self._schedule_call(delay_seconds, self._send_request, device, self._handle_submit)
+
+    def _handle_submit(self, device, server):
+        state = server.get_state(device)
         token_count = min(256, max(1, round(MEAN_STEP_TOKENS * self._rng.lognormvariate(-0.18, 0.6))))
         step = QueuedStep(
-            device_key=device_index,
-            sequence=1,
+            device_key=device.key,
+            sequence=device.sequence,
             chain_hash=b"",
-            ticket_version=0,
-            payload=StepPayload(note_lengths=b"", labels=bytes(4 * token_count), plus=b"", minus=b""),
+            ticket_version=device.ticket_version,
+            payload=PAYLOADS[token_count],
             payload_hash=b"",
-            outcome=None,
-            site="",
+            outcome=Outcome(self, device),
             times=StepTimes(granted=self.now, received=self.now),
+            turnaround_seconds=self.now - state.last_ack_time,
         )
-        scheduler.enqueue_step(step, is_admitted_here=is_admitted_here)
+        server.scheduler.enqueue_step(state, step)
+        self._start_round_if_due([server])
 
-    def _exchange_heartbeats(self) -> None:
-        reports = [
-            (MemberInfo(member_id=url, incarnation="", peer_address="", url=url), scheduler.get_load_report())
-            for url, scheduler in self.schedulers.items()
-        ]
-        for url, scheduler in self.schedulers.items():
-            scheduler.update_peers([report for report in reports if report[0].url != url])
-        self._schedule_call(0.15, self._exchange_heartbeats)
+    def _send_report(self, server):
+        server.report = server.scheduler.get_load_report()
+        self._schedule_call(self._conditions.heartbeat_seconds, self._send_report, server)
 
-    def _start_round(self) -> None:
-        batches = {url: scheduler.take_steps(0) for url, scheduler in self.schedulers.items()}
-        token_counts = {url: sum(step.payload.token_count for step in batches[url]) for url in batches}
-        seconds = {url: token_counts[url] / MEAN_STEP_TOKENS / self._speeds[url] for url in batches}
-        round_seconds = self._fixed_round_seconds + max(seconds.values())
-        self.measurements.round_seconds.append(round_seconds)
-        self.measurements.busy_seconds.update(seconds)
-        for url, steps in batches.items():
-            report = RoundReport(
-                version=0,
-                records=np.empty(0, STEP_RECORD_DTYPE),
+    def _poll_servers(self):
+        reports = [(server.info, server.report) for server in self.servers.values()]
+        for index, server in enumerate(self.servers.values()):
+            server.scheduler.update_peers(reports[:index] + reports[index + 1 :])
+        self._start_round_if_due(self.servers.values())
+        self._schedule_call(0.05, self._poll_servers)
+
+    def _start_round_if_due(self, servers):
+        if (
+            self._is_waiting
+            and len(self._open_rounds) < 2
+            and self.now >= self._start_time + self._settings.get_min_round_seconds()
+            and any(server.scheduler.get_start_time() <= self.now for server in servers)
+        ):
+            self._start_round()
+
+    def _start_round(self):
+        conditions, scored_version = self._conditions, self._version + len(self._open_rounds)
+        batches = {server: server.scheduler.take_steps(scored_version) for server in self.servers.values()}
+        token_counts, compute_seconds = {}, {}
+        for server, steps in batches.items():
+            token_counts[server] = sum(step.payload.token_count for step in steps)
+            drift = conditions.speed_drift * math.sin(server.drift_frequency * self.now + server.drift_phase)
+            speed = server.steps_per_second * self._rng.gauss(1 + drift, conditions.speed_jitter)
+            cost_tokens = token_counts[server] + conditions.fixed_cost_tokens * bool(steps)
+            compute_seconds[server] = cost_tokens / MEAN_STEP_TOKENS / speed
+        if self.now > self._next_pause_time:
+            self._next_pause_time += self._rng.expovariate(1) * conditions.pause_interval_seconds
+            compute_seconds[self._rng.choice(list(batches))] += self._rng.uniform(0.1, 0.3)
+        end_time = max(self.now, self._stall_end_time) + max(compute_seconds.values())
+        self._stall_end_time = end_time + conditions.stall_seconds
+        self._commit_time = max(end_time + conditions.commit_seconds, self._commit_time)
+        reports = {
+            server: RoundReport(
+                version=scored_version + 1,
+                records=NO_RECORDS,
                 local_step_count=len(steps),
-                local_token_count=token_counts[url],
+                local_token_count=token_counts[server],
                 is_size_limited=False,
-                compute_seconds=seconds[url],
-                phase_seconds={"compute": seconds[url], "reduce": round_seconds - seconds[url]},
+                compute_seconds=compute_seconds[server],
+                phase_seconds={"commit": self._commit_time - self.now},
             )
-            self._schedule_call(round_seconds, self._finish_round, self.schedulers[url], report, steps)
-        self._schedule_call(round_seconds, self._start_round)
+            for server, steps in batches.items()
+        }
+        self._open_rounds.append(batches)
+        self._is_waiting, self._start_time = False, self.now
+        self._schedule_call(self._stall_end_time - self.now, self._finish_compute, self._epoch)
+        self._schedule_call(self._commit_time - self.now, self._commit_round, self._epoch, reports)
 
-    def _finish_round(self, scheduler: StepScheduler, report: RoundReport, steps: list[QueuedStep]) -> None:
-        scheduler.record_round(report)
-        for index in (step.device_key for step in steps):
-            self._step_count += 1
-            self._last_step_numbers[index] = self._step_count
-            self.measurements.ack_counts[index] += 1
-            self.measurements.latencies.append(self.now - self._due_times[index])
-            interval_seconds = self._interval_seconds * self._rng.uniform(0.7, 1.3)
-            self._due_times[index] = max(self.now, self._due_times[index] + interval_seconds)
-            self._schedule_call(self._due_times[index] - self.now, self._begin_step, index)
+    def _finish_compute(self, epoch):
+        if epoch == self._epoch:
+            self._is_waiting = True
+            self._start_round_if_due(self.servers.values())
+
+    def _commit_round(self, epoch, reports):
+        if epoch != self._epoch:
+            return
+        batches = self._open_rounds.pop(0)
+        self._version += 1
+        self.measurements.round_step_counts.append(sum(map(len, batches.values())))
+        for server, steps in batches.items():
+            self.measurements.busy_seconds[server.url] += reports[server].compute_seconds
+            server.scheduler.record_round(reports[server])
+            for step in steps:
+                self._ack_step(step.outcome.device, server, step)
+        self._start_round_if_due(self.servers.values())
+
+    def _ack_step(self, device, server, step):
+        self._step_count += 1
+        device.sequence += 1
+        device.step_numbers = (device.step_numbers[1], self._step_count)
+        self.measurements.ack_counts[device.key] += 1
+        self.measurements.latencies.append(self.now - device.due_time)
+        self.measurements.upload_latencies.append(self.now - step.times.received)
+        jitter = device.interval_jitter * self._rng.uniform(-1, 1)
+        device.due_time = max(self.now, device.due_time + device.interval_seconds * (1 + jitter))
+        state = server.get_state(device)
+        state.last_ack_time = self.now
+        if device.uses_next_grant and server.scheduler.can_admit_next_step(state):
+            self._use_grant(device, server.scheduler.route_next_step(), device.due_time - self.now)
+        else:
+            self._schedule_call(device.due_time - self.now, self._send_request, device, self._handle_begin)

@@ -49,13 +49,22 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             )
 
     def get_min_round_seconds(self) -> float:
-        return self.target_round_seconds / 7 if self.min_round_seconds is UNSET else self.min_round_seconds
+        if self.min_round_seconds is not UNSET:
+            return self.min_round_seconds
+        # Under a tight staleness bound, short rounds would make every ticket stale before its upload.
+        version_count = 7 if self.max_staleness_versions is UNSET else self.max_staleness_versions
+        return self.target_round_seconds / min(max(version_count, 1), 7)
 
     def get_max_staleness_versions(self) -> int:
         if self.max_staleness_versions is not UNSET:
             return self.max_staleness_versions
         max_age_seconds = self.max_upload_seconds + 3 * self.target_round_seconds
         return math.ceil(max_age_seconds / self.get_min_round_seconds())
+
+    def get_grant_lifetime_seconds(self) -> float:
+        """Return how long after a grant its upload may start, even if rounds commit as fast as they can."""
+        max_age_seconds = self.get_max_staleness_versions() * self.get_min_round_seconds()
+        return max(0.0, max_age_seconds - 3 * self.target_round_seconds)
 
     def get_lag_timeout_seconds(self) -> float:
         if self.lag_timeout_seconds is not UNSET:

@@ -96,7 +96,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             await run_until_first_exit(coroutines)
         finally:
             services.scheduler.is_draining = True
-            services.steps.pending.refuse_steps()
+            services.steps.refuse_pending_steps()
 
 
 @contextlib.asynccontextmanager
@@ -150,7 +150,7 @@ async def _drain_server(services: Services, stop: asyncio.Event) -> None:
     """Make the member leave once stop is set. Returns only if it has not left within the timeout."""
     await stop.wait()
     await wait_for_history_copies(services)
-    _logger.info("draining %d steps", len(services.steps.pending))
+    _logger.info("draining %d steps", services.steps.count_pending_steps())
     services.scheduler.is_draining = True
     timeout_seconds = services.settings.pool.get_request_timeout_seconds()
     with contextlib.suppress(TimeoutError):

@@ -94,7 +94,7 @@ async def open_services(
         )
         pool = settings.pool
         scheduler = StepScheduler(
-            pool.target_round_seconds,
+            pool,
             settings.device.mean_step_tokens,
             random.Random(),
             asyncio.get_running_loop().time,
@@ -138,7 +138,7 @@ async def open_services(
             metadata=metadata,
             scheduler=scheduler,
             statistics=statistics,
-            steps=StepService(settings, member, scheduler, statistics),
+            steps=StepService(pool, member, scheduler, statistics),
             reader=reader,
             checkpoints=checkpoints,
             predictor=Predictor(settings, member, reader, checkpoints, executor),

@@ -1,52 +1,121 @@
-"""Admission and routing, in simulated time."""
+"""Admission, routing and round sizes, in simulated time."""
 
 import numpy as np
 import pytest
 
-from tests.support.scheduling import SchedulingSimulation
+from splittune.job.pool_settings import PoolSettings
+from splittune.protocol.messages import RefusalCause
+from splittune.server.admission.device_states import DeviceState
+from splittune.server.interface import RequestError
+from tests.support.scheduling import Conditions, SchedulingSimulation
 
-SPEEDS = [200.0, 250.0, 300.0]
-# Full rounds compute for 0.56 s and have a fixed cost of 0.3 s.
-CAPACITY = sum(SPEEDS) * 0.56 / 0.86
+SPEEDS = [200.0, 260.0, 320.0]
+# Full rounds compute for 0.56 s, and lose 0.03 s to the exchange and 0.015 s to the fixed cost.
+CAPACITY = sum(SPEEDS) * 0.545 / 0.59
+INTERVAL_SECONDS = 2.6
 
 
-def start_simulation(load_factor, **options):
-    simulation = SchedulingSimulation(SPEEDS, load_factor * CAPACITY, **options)
+def start_simulation(load_factor, conditions=None, seed=0, interval_seconds=INTERVAL_SECONDS, **options):
+    simulation = SchedulingSimulation(SPEEDS, conditions, seed=seed)
+    device_count = load_factor * CAPACITY * interval_seconds
+    simulation.add_devices(device_count, interval_seconds=interval_seconds, **options)
     simulation.run_for(20)
     return simulation
 
 
+def count_refused_begins(scheduler, request_count):
+    refusal_count = 0
+    for key in range(request_count):
+        try:
+            scheduler.admit_step(DeviceState(device_id="", device_key=key, site=""), 1, 0)
+        except RequestError:
+            refusal_count += 1
+    return refusal_count
+
+
+@pytest.mark.parametrize("uses_next_grant", [False, True])
 @pytest.mark.parametrize("seed", range(3))
-def test_load_below_capacity_is_balanced_from_one_entry_url_and_never_refused(seed):
-    result = start_simulation(0.85, entry_server_count=1, seed=seed).run_for(30)
-    assert result.refusal_count == 0
-    assert np.quantile(result.latencies, 0.99) < 2
+def test_load_below_capacity_is_balanced_from_one_entry_url_and_never_refused(seed, uses_next_grant):
+    result = start_simulation(0.88, urls=["0"], seed=seed, uses_next_grant=uses_next_grant).run_for(30)
+    assert not result.refusal_counts
+    assert result.on_time_fraction >= 0.99
     assert max(result.busy_seconds.values()) < 1.15 * min(result.busy_seconds.values())
+    assert result.redirect_count < 0.01 * len(result.latencies)
+    assert (result.begin_count == 0) == uses_next_grant
+
+
+def test_cold_pool_refuses_nothing():
+    simulation = SchedulingSimulation(SPEEDS)
+    simulation.add_devices(0.7 * CAPACITY * INTERVAL_SECONDS)
+    result = simulation.run_for(10)
+    assert not result.refusal_counts
+    assert result.on_time_fraction >= 0.99
+
+
+@pytest.mark.parametrize("uses_next_grant", [False, True])
+def test_devices_in_phase_are_neither_refused_nor_moved(uses_next_grant):
+    result = start_simulation(0.27, is_in_phase=True, uses_next_grant=uses_next_grant).run_for(30)
+    assert not result.refusal_counts
+    assert result.on_time_fraction >= 0.99
     assert result.redirect_count < 0.01 * len(result.latencies)
 
 
 @pytest.mark.parametrize("upload_seconds", [0.02, 0.2, 3.0])
 @pytest.mark.parametrize("load_factor", [2, 6])
 def test_overload_keeps_goodput_and_serves_devices_equally(load_factor, upload_seconds):
-    result = start_simulation(load_factor, upload_seconds=upload_seconds, interval_seconds=4).run_for(90)
+    conditions = Conditions(device_seconds=(0.5 * upload_seconds, 1.5 * upload_seconds))
+    result = start_simulation(load_factor, conditions, interval_seconds=4).run_for(90)
     ack_counts = list(result.ack_counts.values())
-    assert sum(ack_counts) / 90 >= 0.9 * CAPACITY
+    assert result.steps_per_second >= 0.9 * CAPACITY
     assert len(ack_counts) == round(load_factor * CAPACITY * 4)
     assert min(ack_counts) >= np.mean(ack_counts) / 2
     assert result.refused_upload_count == 0
+    assert result.refusal_counts.total() < 1.2 * len(result.latencies)
+    assert np.quantile(result.upload_latencies, 0.95) < 2
+
+
+def test_device_that_floods_every_server_gets_at_most_twice_the_steps():
+    simulation = start_simulation(4)
+    flooders = simulation.add_devices(3, interval_seconds=1e-3, is_flooding=True)
+    ack_counts = simulation.run_for(90).ack_counts
+    flooder_counts = [ack_counts.pop(device.key) for device in flooders]
+    assert max(flooder_counts) <= 2 * np.median(list(ack_counts.values()))
+
+
+def test_refusals_end_with_the_overload():
+    simulation = start_simulation(0.5)
+    devices = simulation.add_devices(2 * CAPACITY * INTERVAL_SECONDS)
+    assert simulation.run_for(15).refusal_counts[RefusalCause.OVERLOADED]
+    for device in devices:
+        device.is_active = False
+    simulation.run_for(10)
+    result = simulation.run_for(10)
+    assert not result.refusal_counts
+    assert result.on_time_fraction == 1
 
 
 def test_devices_of_a_failed_server_spread_by_speed():
     simulation = start_simulation(0.5)
-    simulation.remove_server("1")
-    simulation.run_for(10)
+    simulation.remove_servers(["1"])
+    assert not simulation.run_for(10).refusal_counts
     result = simulation.run_for(20)
-    assert result.refusal_count == 0
     assert result.busy_seconds["0"] == pytest.approx(result.busy_seconds["2"], rel=0.15)
 
 
+def test_busy_servers_together_do_not_oversubscribe_a_new_one():
+    simulation = SchedulingSimulation([100.0] * 23)
+    simulation.add_devices(1.2 * 2_300 * INTERVAL_SECONDS)
+    simulation.run_for(10)
+    simulation.add_server(100.0)
+    result = simulation.run_for(10)
+    assert result.refused_upload_count == 0
+    assert result.busy_seconds["23"] > 6
+    assert result.handshake_counts["23"] < 100 * 10
+
+
 def test_server_that_devices_cannot_reach_is_only_probed():
-    simulation = SchedulingSimulation(SPEEDS, 0.4 * CAPACITY, entry_server_count=2)
+    simulation = SchedulingSimulation(SPEEDS)
+    simulation.add_devices(0.4 * CAPACITY * INTERVAL_SECONDS, urls=["0", "1"])
     simulation.unreachable_urls.add("2")
     simulation.run_for(10)
     assert 1 <= simulation.run_for(30).redirect_count <= 6
@@ -56,17 +125,43 @@ def test_server_that_devices_cannot_reach_is_only_probed():
     assert result.busy_seconds["2"] > 0.7 * result.busy_seconds["0"]
 
 
-def test_unused_grants_hold_capacity_only_until_the_next_round():
+def test_unused_grants_hold_capacity_only_briefly():
     simulation = start_simulation(0.5)
-    for scheduler in simulation.schedulers.values():
-        routes = [scheduler.route_step(0) for _ in range(1_000)]
-        assert routes[-1] == "overloaded"
-    simulation.run_for(1)
-    assert simulation.run_for(10).refusal_count == 0
+    for server in simulation.servers.values():
+        assert count_refused_begins(server.scheduler, 600) > 0
+    simulation.run_for(4)
+    assert not simulation.run_for(10).refusal_counts
 
 
 def test_draining_server_redirects_without_refusing():
-    simulation = start_simulation(0.4)
-    simulation.schedulers["0"].is_draining = True
-    assert simulation.run_for(2).refusal_count == 0
+    simulation = start_simulation(0.4, uses_next_grant=False)
+    simulation.servers["0"].scheduler.is_draining = True
+    result = simulation.run_for(4)
+    assert result.refusal_counts.total() == result.refused_upload_count
     assert simulation.run_for(5).busy_seconds["0"] == 0
+
+
+def test_paced_devices_share_few_rounds():
+    result = start_simulation(28 / CAPACITY).run_for(40)
+    assert len(result.round_step_counts) < 40 / 0.8
+    assert max(result.latencies) < 2
+
+
+@pytest.mark.parametrize("device_count", [1, 32])
+def test_closed_loop_devices_are_not_held(device_count):
+    simulation = SchedulingSimulation(SPEEDS, Conditions(device_seconds=(0.02, 0.04)))
+    simulation.add_devices(device_count, interval_seconds=1e-3)
+    simulation.run_for(10)
+    result = simulation.run_for(20)
+    assert np.median(result.upload_latencies) < 0.3
+    assert np.mean(result.round_step_counts) > 0.7 * device_count
+
+
+@pytest.mark.parametrize("max_staleness_versions", [0, 1])
+def test_tight_staleness_bound_still_serves_steps(max_staleness_versions):
+    simulation = SchedulingSimulation(
+        SPEEDS, settings=PoolSettings(max_staleness_versions=max_staleness_versions)
+    )
+    simulation.add_devices(1.5 * CAPACITY * INTERVAL_SECONDS, uses_next_grant=False)
+    simulation.run_for(10)
+    assert simulation.run_for(20).steps_per_second > 0.2 * CAPACITY

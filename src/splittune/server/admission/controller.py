@@ -1,135 +1,88 @@
-"""Admission of new steps at `begin`. No I/O; callers pass the current time.
+"""Decides whether this server has capacity for a step. No I/O; callers pass the current time.
 
-Each round has a quota of grants. A burst may take two rounds' worth. Under sustained overload the quota
-is one round's worth, with a small correction that holds the queue at about one round. A strong
-correction would oscillate, because an upload can follow its grant by many rounds.
+The backlog is a leaky bucket: each admitted step adds one, and it drains at the measured capacity. It
+thus predicts the queue before the uploads arrive, however long they take. It also converges slowly on
+the real queue, which corrects for pauses, unused grants and errors in the capacity.
 
-A request's priority is the number of steps that the pool has committed since the device's last one.
-Under overload only the highest priorities are admitted, so the pool serves devices round-robin.
-The priority comes from the replicated ledger: frequent requests, to any server, do not raise it.
+A refused device gets a reservation: its retry-after is the next free slot. A device has one step at a
+time, so serving the slots in order serves the devices round-robin, with one refusal per step.
 """
 
-from collections import deque
+import math
 
 from splittune.server.admission.load import CapacityEstimator
-from splittune.server.admission.step_queue import StepQueue
 
-# In full rounds.
-_BURST_QUOTA = 2.0
-_OVERLOAD_QUEUE_SETPOINT = 1.1
-_GRANT_QUEUE_LIMIT = 2.5
-_UPLOAD_QUEUE_LIMIT = 6.0
+# Durations, as multiples of target_round_seconds.
+_BURST_BACKLOG_ROUNDS = 1.5
+_OVERLOAD_BACKLOG_ROUNDS = 0.25  # Enough to keep rounds full.
+_MAX_QUEUE_ROUNDS = 4.0
+_CORRECTION_ROUNDS = 4.0  # A faster correction oscillates if uploads are slow.
+_MAX_RESERVATION_ROUNDS = 80.0
 
-_QUOTA_GAIN = 0.15
-_SUSTAINED_ROUND_COUNT = 2
-# The part of a round in which the quota should be used; the rest is left for the uploads.
-_FILL_FRACTION = 0.7
-_RETRIES_PER_STEP = 1.2
-_MAX_PRIORITY_SAMPLES = 16_384
-
-# In target round times.
-_MAX_INTERVAL = 2.5
-_MIN_RETRY = 0.5
-_MAX_RETRY = 12.0
+# The rest of the capacity goes to new requests, which adjust the backlog without a reservation's delay.
+_RESERVED_FRACTION = 0.8
 
 
 class AdmissionController:
-    def __init__(self, capacity: CapacityEstimator, queue: StepQueue) -> None:
+    def __init__(self, capacity: CapacityEstimator) -> None:
         self._capacity = capacity
-        self._queue = queue
-        self._quota = _BURST_QUOTA
-        self._grant_count = 0
-        self._early_retry_count = 0
-        self._priorities: deque[int] = deque(maxlen=_MAX_PRIORITY_SAMPLES)
-        self._previous_priorities: list[int] = []  # Descending.
-        self._last_retry_time = 0.0
-        self._last_normal_time = 0.0  # Start of the last round that followed no recent refusal.
-        self._interval_start = 0.0
-        self._previous_interval_seconds = capacity.target_round_seconds
-        self._has_refused = False
-        self._overload_level = 0  # Rises with each round that refuses a step, and falls with each other.
+        self._backlog = 0.0  # In steps.
+        self._deferred_step_count = 0  # What the last round left in the queue.
+        self._update_time = 0.0
+        self._last_slot_time = -math.inf
 
-    @property
-    def is_overloaded(self) -> bool:
-        return self._overload_level >= _SUSTAINED_ROUND_COUNT
+    def get_wait_seconds(self, now: float) -> float:
+        """Return the time until the last reservation is due; 0 unless the server is overloaded."""
+        return max(0.0, self._last_slot_time - now)
 
-    @property
-    def is_queue_full(self) -> bool:
-        """Whether even an upload with a ticket must be refused."""
-        return self._count_queued_rounds() >= _UPLOAD_QUEUE_LIMIT
+    def count_waiting_steps(self, now: float) -> float:
+        return self._update_backlog(now) + self.get_wait_seconds(now) * self._capacity.steps_per_second
 
-    def count_free_steps(self) -> float:
-        round_step_count = self._capacity.round_step_count
-        return min(
-            self._quota * round_step_count - self._grant_count,
-            (_GRANT_QUEUE_LIMIT - self._count_queued_rounds()) * round_step_count,
-        )
+    def count_free_steps(self, now: float, *, has_reservation: bool = False) -> float:
+        is_burst = has_reservation or now >= self._last_slot_time
+        limit = self._count_steps(_BURST_BACKLOG_ROUNDS if is_burst else _OVERLOAD_BACKLOG_ROUNDS)
+        return limit - self._update_backlog(now)
 
-    def compute_min_priority(self, now: float) -> int:
-        """Return the threshold at which the requests still expected in this round use up its quota."""
-        if not self.is_overloaded:
-            return 0
-        elapsed_fraction = (now - self._interval_start) / (_FILL_FRACTION * self._previous_interval_seconds)
-        index = int(max(self.count_free_steps(), 0) / max(1 - elapsed_fraction, 1e-9))
-        return self._previous_priorities[index] if index < len(self._previous_priorities) else 0
+    def count_spare_steps(self, now: float) -> float:
+        """Return how many steps peers may redirect to this server."""
+        if now >= self._last_slot_time:
+            return max(0.0, self.count_free_steps(now))
+        unreserved_count = self._count_steps(1 - _RESERVED_FRACTION)
+        return max(0.0, unreserved_count + min(0.0, self.count_free_steps(now)))
 
-    def admit_step(self, priority: int, now: float) -> bool:
-        self._priorities.append(priority)
-        if self.count_free_steps() <= 0 or priority < self.compute_min_priority(now):
-            self._has_refused = True
-            return False
-        self.record_grant()
-        return True
+    def is_saturated(self, now: float) -> bool:
+        max_backlog = self._count_steps(_OVERLOAD_BACKLOG_ROUNDS)
+        return now < self._last_slot_time or self._update_backlog(now) > max_backlog
 
-    def record_grant(self) -> None:
-        self._grant_count += 1
+    def is_queue_full(self, queued_step_count: int) -> bool:
+        """Return whether even an upload with a ticket must be refused."""
+        return queued_step_count >= self._count_steps(_MAX_QUEUE_ROUNDS)
 
-    def start_interval(self, now: float) -> None:
-        """Renew the quota. Call at the start of each round, before its steps leave the queue."""
-        level = self._overload_level + (1 if self._has_refused else -1)
-        self._overload_level = min(max(level, 0), 2 * _SUSTAINED_ROUND_COUNT)
-        if self._overload_level == 0:
-            self._last_normal_time = now
-        self._capacity.is_overloaded = self.is_overloaded
-        correction = _QUOTA_GAIN * (_OVERLOAD_QUEUE_SETPOINT - self._count_queued_rounds())
-        self._grant_count = 0
-        self._early_retry_count = 0
-        self._quota = 1 + correction if self.is_overloaded else _BURST_QUOTA
-        self._has_refused = False
-        self._previous_priorities = sorted(self._priorities, reverse=True)
-        self._priorities.clear()
-        max_seconds = _MAX_INTERVAL * self._capacity.target_round_seconds
-        self._previous_interval_seconds = min(max(now - self._interval_start, 1e-3), max_seconds)
-        self._interval_start = now
+    def add_step(self, now: float) -> None:
+        self._backlog = self._update_backlog(now) + 1
 
-    def expire_interval(self, now: float) -> None:
-        """Renew a quota that went to grants without uploads, since those start no round."""
-        if (
-            not self._queue
-            and now - self._interval_start > _MAX_INTERVAL * self._capacity.target_round_seconds
-        ):
-            self.start_interval(now)
+    def record_deferred_steps(self, step_count: int, now: float) -> None:
+        """Observe how many steps a round left in the queue."""
+        self._update_backlog(now)
+        self._deferred_step_count = step_count
 
-    def schedule_retry(self, priority: int, now: float) -> float:
-        """Return the mean retry-after of a refused request.
+    def reserve_slot(self, now: float) -> float | None:
+        """Return the time of the next free slot, or None if it is too far ahead to reserve."""
+        rate = self._capacity.steps_per_second
+        drain_seconds = (self._update_backlog(now) - self._count_steps(_OVERLOAD_BACKLOG_ROUNDS)) / rate
+        slot_time = max(self._last_slot_time, now + max(drain_seconds, 0)) + 1 / (_RESERVED_FRACTION * rate)
+        if slot_time - now > _MAX_RESERVATION_ROUNDS * self._capacity.target_round_seconds:
+            return None
+        self._last_slot_time = slot_time
+        return slot_time
 
-        Refusals cost CPU time, so retries are spaced to arrive just faster than steps commit.
-        """
-        target_seconds = self._capacity.target_round_seconds
-        index = int(self._capacity.round_step_count)
-        has_priority = index < len(self._previous_priorities) and priority > self._previous_priorities[index]
-        # Such a request only arrived after the quota was used. In a storm of new devices all of them tie.
-        if has_priority and self._early_retry_count < index / 2:
-            self._early_retry_count += 1
-            return target_seconds
-        round_seconds = max(self._previous_interval_seconds, target_seconds)
-        gap_seconds = round_seconds / (_RETRIES_PER_STEP * self._capacity.round_step_count)
-        delay_seconds = self._last_retry_time + gap_seconds - now
-        # An overload that has just begun, as after a failure or a start, probably ends soon.
-        delay_seconds = min(delay_seconds, now - self._last_normal_time, _MAX_RETRY * target_seconds)
-        delay_seconds = max(delay_seconds, _MIN_RETRY * target_seconds)
-        self._last_retry_time = now + delay_seconds
-        return delay_seconds
+    def _count_steps(self, round_count: float) -> float:
+        return max(1.0, round_count * self._capacity.target_round_seconds * self._capacity.steps_per_second)
 
-    def _count_queued_rounds(self) -> float:
-        return self._queue.token_count / self._capacity.round_token_budget
+    def _update_backlog(self, now: float) -> float:
+        elapsed_seconds, self._update_time = now - self._update_time, now
+        weight = min(1.0, elapsed_seconds / (_CORRECTION_ROUNDS * self._capacity.target_round_seconds))
+        correction = weight * (self._deferred_step_count - self._backlog)
+        drained_count = elapsed_seconds * self._capacity.steps_per_second
+        self._backlog = max(0.0, self._backlog + correction - drained_count)
+        return self._backlog

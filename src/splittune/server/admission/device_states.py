@@ -1,5 +1,6 @@
 """The volatile admission state that this server keeps for each recently seen device."""
 
+import math
 from collections import OrderedDict
 from dataclasses import dataclass
 
@@ -15,11 +16,11 @@ class DeviceState:
     device_id: str
     device_key: int
     site: str
-    granted_sequence: int = 0  # The last sequence that passed admission on this server.
-    is_redirected: bool = False  # Whether that grant named another server.
+    granted_sequence: int = 0  # The last sequence that `begin` granted.
+    counted_sequence: int = 0  # The last sequence that this server's backlog and demand include.
+    reserved_sequence: int = 0  # The sequence that has a reservation for next_begin_time.
     next_begin_time: float = 0.0  # The end of the last retry-after.
-    last_ack_time: float = 0.0
-    is_closed_loop: bool = False  # Whether its last step began right after the preceding ack.
+    last_ack_time: float = -math.inf
 
 
 class DeviceStates:

@@ -47,6 +47,9 @@ class SiteLimiter:
         }
         self.grant_counts = Counter({site: self.grant_counts[site] for site in self._buckets})
 
+    def has_limit(self, site: str) -> bool:
+        return site in self._buckets
+
     def get_delay_seconds(self, site: str, now: float) -> float:
         return self._buckets[site].get_delay_seconds(now) if site in self._buckets else 0.0
 

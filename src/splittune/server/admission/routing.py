@@ -1,28 +1,48 @@
-"""Selects the server for an upload so that each server's demand is proportional to its speed. No I/O.
+"""Moves devices until each server's load is proportional to its capacity. No I/O.
 
-A device stays with the server that it was sent to. A server redirects only the demand above its share
-plus a margin for random arrivals, so in a balanced pool almost every device keeps its TLS connection.
+A server's load is its recent demand plus its waiting steps. A device stays where it was sent, so a server
+redirects only the fraction of its steps that exceeds its share, and a balanced pool redirects none.
+
+Every server derives all excesses from the same reports. It uses only its own excess's fraction of a
+peer's free steps, so the servers together do not oversubscribe the peer.
 """
 
 import math
 import random
-import statistics
+from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass
 
-from splittune.server.admission.load import CapacityEstimator, LoadReport
+from splittune.server.admission.load import LoadReport
 
-# Durations in target round times.
-_DEMAND_TIME_CONSTANT = 6
-_MIN_EXCESS_DURATION = 2
-_UPLOAD_TIMEOUT = 3
-_PROBE_INTERVAL = 15
-_MARGIN_STANDARD_DEVIATIONS = 1.5
+# Durations, as multiples of target_round_seconds.
+_DEMAND_ROUNDS = 3.0  # Time constant of the demand.
+_EXCESS_ROUNDS = 0.5  # Reports differ in age, so a pool-wide burst looks like an excess for a moment.
+_REDIRECT_ROUNDS = 1.5  # Until a peer's report includes a redirected step.
+_UNCONFIRMED_ROUNDS = 3.0
+_PROBE_INTERVAL_ROUNDS = 15.0
+
+_MARGIN_STANDARD_DEVIATIONS = 0.7  # Of a Poisson count with the server's share as its mean.
+
+
+@dataclass(slots=True)
+class DecayingCount:
+    time_constant_seconds: float
+    _count: float = 0.0
+    _update_time: float = 0.0
+
+    def get_count(self, now: float) -> float:
+        return self._count * math.exp((self._update_time - now) / self.time_constant_seconds)
+
+    def add_one(self, now: float) -> None:
+        self._count, self._update_time = self.get_count(now) + 1, now
 
 
 @dataclass(slots=True)
 class _Peer:
     load: LoadReport
-    deficit: float = 0.0  # The peer's share of the pool's demand minus its demand.
+    redirects: DecayingCount
+    deficit: float = 0.0  # Its share minus its load.
     # Time of the first redirect since the peer last received an upload. Devices may be unable to reach
     # a peer that exchanges heartbeats.
     unconfirmed_since: float = math.inf
@@ -30,73 +50,86 @@ class _Peer:
 
 
 class Router:
-    def __init__(self, capacity: CapacityEstimator, rng: random.Random) -> None:
-        self._capacity = capacity
+    def __init__(self, target_round_seconds: float, rng: random.Random) -> None:
+        self.demand = DecayingCount(_DEMAND_ROUNDS * target_round_seconds)
+        self.pool_steps_per_second = 0.0  # The demand on all servers.
+        self._round_seconds = target_round_seconds
         self._rng = rng
         self._peers: dict[str, _Peer] = {}
-        self._demand = 0.0
-        self._demand_time = 0.0
-        self._demand_limit = math.inf
-        self._last_balanced_time = 0.0
+        self._excess_fractions: deque[tuple[float, float]] = deque()  # (time, fraction of own demand)
+        self._redirect_probability = 0.0
+        self._allowance_fraction = 0.0
 
-    def get_demand(self, now: float) -> float:
-        time_constant = _DEMAND_TIME_CONSTANT * self._capacity.target_round_seconds
-        return self._demand * math.exp((self._demand_time - now) / time_constant)
-
-    def add_demand(self, now: float) -> None:
-        self._demand, self._demand_time = self.get_demand(now) + 1, now
-
-    def has_excess_demand(self, now: float) -> bool:
-        # The burst of requests after each commit looks like an excess until the peers report theirs.
-        min_seconds = _MIN_EXCESS_DURATION * self._capacity.target_round_seconds
-        return now - self._last_balanced_time > min_seconds and self.get_demand(now) > self._demand_limit
-
-    def update_peers(self, loads: dict[str, LoadReport], now: float) -> None:
-        """Recompute every server's share from the reports of the serving peers, keyed by URL."""
+    def update_loads(self, own_load: LoadReport, peer_loads: Mapping[str, LoadReport], now: float) -> None:
+        """Recompute the shares from the last report that each server sent. peer_loads is keyed by URL."""
         self._peers = {
-            url: self._peers.get(url) or _Peer(load) for url, load in loads.items() if not load.is_draining
+            url: self._peers.get(url) or _Peer(load, DecayingCount(_REDIRECT_ROUNDS * self._round_seconds))
+            for url, load in peer_loads.items()
         }
-        for url, peer in self._peers.items():
-            if loads[url].upload_count != peer.load.upload_count:
+        loads = [own_load, *peer_loads.values()]
+        total_demand = sum(load.demand for load in loads)
+        self.pool_steps_per_second = total_demand / self.demand.time_constant_seconds
+        total_load = total_demand + sum(load.waiting_step_count for load in loads)
+        load_per_capacity = total_load / (sum(load.steps_per_second for load in loads) or 1.0)
+        own_excess, *excesses = (
+            load.demand + load.waiting_step_count - load.steps_per_second * load_per_capacity
+            for load in loads
+        )
+        for (url, peer), excess in zip(self._peers.items(), excesses, strict=True):
+            if peer_loads[url].upload_count != peer.load.upload_count:
                 peer.unconfirmed_since = math.inf
-            peer.load = loads[url]
-        peers = self._peers.values()
-        speeds = [self._capacity.steps_per_second, *(peer.load.compute_steps_per_second for peer in peers)]
-        median_speed = statistics.median([speed for speed in speeds if speed] or [1.0])
-        # Small batches understate a server's speed. Without a floor it would lose all of its devices.
-        weights = [max(speed or median_speed, median_speed / 2) for speed in speeds]
-        demand_per_weight = (self.get_demand(now) + sum(peer.load.demand for peer in peers)) / sum(weights)
-        for peer, weight in zip(peers, weights[1:], strict=True):
-            peer.deficit = weight * demand_per_weight - peer.load.demand
-        share = weights[0] * demand_per_weight
-        # The constant term is about the demand of one device that steps in every round. Moving such a
-        # device to correct a smaller excess would only move the excess.
-        margin = max(_MARGIN_STANDARD_DEVIATIONS * math.sqrt(share), 7 * _DEMAND_TIME_CONSTANT)
-        self._demand_limit = share + margin if peers else math.inf
-        if self.get_demand(now) <= share:
-            self._last_balanced_time = now
+            peer.load, peer.deficit = peer_loads[url], -excess
+        own_excess = max(own_excess, 0.0)
+        self._allowance_fraction = own_excess / (own_excess + sum(max(x, 0.0) for x in excesses) or 1.0)
 
-    def select_peer(self, priority: int, now: float, *, requires_deficit: bool) -> str | None:
-        """Return the URL of a peer that would admit a request with priority, or None."""
-        round_seconds = self._capacity.target_round_seconds
-        weights = {
-            url: peer.deficit if requires_deficit else peer.load.free_step_count
+        # Moving one device to correct an excess below its own demand would only move the excess.
+        margin = max(
+            _MARGIN_STANDARD_DEVIATIONS * math.sqrt(own_load.steps_per_second * load_per_capacity), 16
+        )
+        self._excess_fractions.append((now, (own_excess - margin) / max(own_load.demand, 1.0)))
+        while self._excess_fractions[0][0] < now - _EXCESS_ROUNDS * self._round_seconds:
+            self._excess_fractions.popleft()
+        self._redirect_probability = min(fraction for _, fraction in self._excess_fractions)
+
+    def select_peer(self, now: float, *, is_admissible: bool) -> str | None:
+        """Return the URL to which a step should go, or None.
+
+        A step that this server would refuse goes to any peer that would admit it.
+        """
+        if self._redirect_probability <= (self._rng.random() if is_admissible else 0):
+            return None
+        deficits = {
+            url: peer.deficit
             for url, peer in self._peers.items()
-            if peer.load.free_step_count > 0
-            and priority >= peer.load.min_priority
-            and (peer.deficit > 0 or not requires_deficit)
-            and (
-                now - peer.unconfirmed_since < _UPLOAD_TIMEOUT * round_seconds
-                or now - peer.last_redirect_time > _PROBE_INTERVAL * round_seconds
-            )
+            if peer.deficit > 0
+            and (is_admissible or not peer.load.has_reservations)
+            and peer.redirects.get_count(now) < self._allowance_fraction * peer.load.free_step_count
+            and self._is_reachable(peer, now)
         }
+        return self._redirect_step(deficits, now)
+
+    def select_successor(self, now: float) -> str | None:
+        """Return the URL of a peer with capacity for a step of this draining server, or None."""
+        free_counts = {
+            url: free_count
+            for url, peer in self._peers.items()
+            if (free_count := peer.load.free_step_count - peer.redirects.get_count(now)) > 0
+            and self._is_reachable(peer, now)
+        }
+        return self._redirect_step(free_counts, now)
+
+    def _is_reachable(self, peer: _Peer, now: float) -> bool:
+        return (
+            now - peer.unconfirmed_since < _UNCONFIRMED_ROUNDS * self._round_seconds
+            or now - peer.last_redirect_time > _PROBE_INTERVAL_ROUNDS * self._round_seconds
+        )
+
+    def _redirect_step(self, weights: dict[str, float], now: float) -> str | None:
         if not weights:
             return None
         [url] = self._rng.choices(list(weights), list(weights.values()))
         peer = self._peers[url]
-        peer.load.free_step_count -= 1
+        peer.redirects.add_one(now)
         peer.unconfirmed_since = min(peer.unconfirmed_since, now)
         peer.last_redirect_time = now
-        # Past excess is not repaid; otherwise this server would redirect until it had no devices left.
-        self._demand, self._demand_time = min(self.get_demand(now), self._demand_limit + 1), now
         return url

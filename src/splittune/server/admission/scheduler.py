@@ -1,4 +1,7 @@
-"""The member's `StepSource`: joins the queue, capacity estimate, admission, routing and site limits."""
+"""Admission without I/O or a ledger: who may upload where, and which steps a round takes.
+
+`StepScheduler` is the member's `StepSource`. Its methods raise RequestError for a refusal.
+"""
 
 import contextlib
 import random
@@ -6,161 +9,192 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from splittune.protocol.messages import RefusalCause
+from splittune.job.pool_settings import PoolSettings
+from splittune.protocol.messages import Refusal, RefusalCause
 from splittune.replication.interface import MemberInfo, PendingStep, RoundReport
 from splittune.server.admission.controller import AdmissionController
+from splittune.server.admission.device_states import DeviceState
 from splittune.server.admission.load import CapacityEstimator, LoadReport
+from splittune.server.admission.pacing import RoundPacer
 from splittune.server.admission.rate_limits import SiteLimiter
 from splittune.server.admission.routing import Router
 from splittune.server.admission.step_queue import QueuedStep, StepQueue
+from splittune.server.interface import RequestError, build_refusal
 
-# In target round times.
-_MAX_LINGER = 0.2
-_MAX_DEFERRED_AGE = 0.2
-_MAX_REPLY_DELAY = 0.07
-
-_MIN_DELAYED_REPLY_COUNT = 32
-_COMPUTE_START_SECONDS = 0.01
+# Mean retry-after of the refusals that have no reservation.
+_RETRY_SECONDS = {
+    RefusalCause.STALE: 0.1,
+    RefusalCause.UNAVAILABLE: 0.3,
+    RefusalCause.PAUSED: 3.0,
+    RefusalCause.FINISHED: 10.0,
+}
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
 class StepScheduler:
     def __init__(
         self,
-        target_round_seconds: float,
+        settings: PoolSettings,
         mean_step_tokens: int,
         rng: random.Random,
         get_time: Callable[[], float],
     ) -> None:
-        self.capacity = CapacityEstimator(target_round_seconds, mean_step_tokens)
+        self.capacity = CapacityEstimator(settings.target_round_seconds, mean_step_tokens)
         self.queue = StepQueue()
-        self.admission = AdmissionController(self.capacity, self.queue)
         self.sites = SiteLimiter()
         self.round_observers: list[Callable[[RoundReport], None]] = []
         self.is_draining = False
-        self._router = Router(self.capacity, rng)
+        self._controller = AdmissionController(self.capacity)
+        self._router = Router(settings.target_round_seconds, rng)
+        self._pacer = RoundPacer(self.capacity, self.queue)
+        self._max_staleness_versions = settings.get_max_staleness_versions()
+        self._rng = rng
         self._get_time = get_time  # The event loop's clock.
-        self._peer_loads: list[LoadReport] = []
-        self._decoded_loads: dict[tuple[str, bytes], LoadReport] = {}
         self._upload_count = 0
-        self._queued_seconds = 0.0
-        self._linger_deadline = 0.0
-        self._propose_seconds = 0.0
-        self._proposed_step_count = 0  # In the open round.
-        self._expected_step_count = 0
+        self._min_ticket_version = 0  # For the next round.
+        self._sent_load = self._build_load_report()
 
-    def route_step(self, priority: int) -> str | RefusalCause | None:
-        """Admit a new step. Return None for this server, a peer's URL, or the cause of a refusal."""
-        now = self._get_time()
+    def admit_step(self, device: DeviceState, sequence: int, recent_step_count: float) -> str | None:
+        """Answer a `begin` with the URL for the upload, or with None for this server.
+
+        recent_step_count is the number of steps that the pool has committed since the device's second-last.
+        """
+        controller, now = self._controller, self._get_time()
+        if now < device.next_begin_time:
+            raise _build_exact_refusal(RefusalCause.RATE_LIMITED, device.next_begin_time - now)
+        is_repeated = device.granted_sequence == sequence
+        if not is_repeated and (delay_seconds := self.sites.get_delay_seconds(device.site, now)):
+            retry_seconds = min(max(2 * delay_seconds, 1.0), 30.0) * self._rng.uniform(0.5, 1.5)
+            raise self._defer_device(device, RefusalCause.RATE_LIMITED, retry_seconds)
         if self.is_draining:
-            return self._router.select_peer(priority, now, requires_deficit=False) or RefusalCause.UNAVAILABLE
-        if self._router.has_excess_demand(now) and (
-            url := self._router.select_peer(priority, now, requires_deficit=True)
-        ):
-            return url
-        is_burst = not self.admission.is_overloaded and self.admission.count_free_steps() <= 0
-        if is_burst and (url := self._router.select_peer(priority, now, requires_deficit=False)):
-            return url
-        self._router.add_demand(now)
-        return None if self.admission.admit_step(priority, now) else RefusalCause.OVERLOADED
+            if (url := self._router.select_successor(now)) is None:
+                raise build_default_refusal(RefusalCause.UNAVAILABLE)
+        elif controller.is_queue_full(len(self.queue)):
+            raise self._reserve_slot(device, sequence)
+        elif is_repeated:
+            # It takes no capacity, so a device that never uploads takes no other's share. It stays on this
+            # server, which the device can evidently reach.
+            url = None
+        else:
+            has_reservation = device.reserved_sequence == sequence
+            # Whichever servers it asks, a device gets at most two steps in the time that the others wait.
+            wait_step_count = controller.get_wait_seconds(now) * self._router.pool_steps_per_second
+            is_admissible = controller.count_free_steps(now, has_reservation=has_reservation) > 0 and (
+                has_reservation or recent_step_count >= wait_step_count
+            )
+            if (url := self._router.select_peer(now, is_admissible=is_admissible)) is None:
+                if not is_admissible:
+                    raise self._reserve_slot(device, sequence)
+                self._count_step(device, sequence)
+        if not is_repeated:
+            device.granted_sequence = sequence
+            self.sites.record_grant(device.site, now)
+        return url
 
-    def enqueue_step(self, step: QueuedStep, *, is_admitted_here: bool) -> None:
+    def can_admit_next_step(self, device: DeviceState) -> bool:
+        """Return whether an ack may carry the next grant. That step is counted when it is uploaded."""
+        is_restricted = self.is_draining or self.sites.has_limit(device.site)
+        return not is_restricted and not self._controller.is_saturated(self._get_time())
+
+    def route_next_step(self) -> str | None:
+        """Return the upload URL of a grant on an ack, or None for this server."""
+        return self._router.select_peer(self._get_time(), is_admissible=True)
+
+    def enqueue_step(self, device: DeviceState, step: QueuedStep) -> None:
+        if step.ticket_version < self._min_ticket_version:
+            raise build_default_refusal(RefusalCause.STALE)
+        if self.is_draining:
+            raise build_default_refusal(RefusalCause.UNAVAILABLE)
+        if self._controller.is_queue_full(len(self.queue)):
+            raise self._reserve_slot(device, step.sequence)
+        if device.counted_sequence != step.sequence:
+            self._count_step(device, step.sequence)
         self._upload_count += 1
-        if not is_admitted_here:
-            self._router.add_demand(self._get_time())
-            self.admission.record_grant()
+        self._pacer.record_upload(step)
         self.queue.append_step(step)
 
     def update_peers(self, reports: Sequence[tuple[MemberInfo, bytes]]) -> None:
         """Read the peers' load reports. Call at least once per heartbeat interval."""
-        now = self._get_time()
-        previous, self._decoded_loads = self._decoded_loads, {}
+        now, loads = self._get_time(), {}
         for info, report in reports:
-            # An unchanged report keeps its object, in which the router counts its own redirects.
             # A report of another format version only excludes that peer from routing.
             with contextlib.suppress(msgspec.DecodeError):
-                key = (info.url, report)
-                self._decoded_loads[key] = previous.get(key) or _LOAD_DECODER.decode(report)
-        loads = {url: load for (url, _), load in self._decoded_loads.items()}
-        self._peer_loads = list(loads.values())
-        self._router.update_peers(loads, now)
-        self.admission.expire_interval(now)
+                loads[info.url] = _LOAD_DECODER.decode(report)
+        self._router.update_loads(self._sent_load, loads, now)
         self.sites.record_peer_grants({url: load.site_grant_counts for url, load in loads.items()}, now)
 
+    def get_start_time(self) -> float:
+        """Return the time at which the queue justifies a round, unless more steps arrive."""
+        if self.is_draining and self.queue:
+            return 0.0
+        return self._pacer.get_start_time(self._router.pool_steps_per_second)
+
     async def wait_for_steps(self) -> None:
-        while not self.queue:
-            await self.queue.wait_for_arrival()
-        while self._should_linger():
-            await self.queue.wait_for_arrival(self._linger_deadline)
+        # A timer may fire one tick of the event loop's clock early.
+        while (start_time := self.get_start_time()) > self._get_time() + 1e-3:
+            await self.queue.wait_for_arrival(start_time)
 
     def take_steps(self, scored_version: int) -> list[PendingStep]:
         now = self._get_time()
-        capacity = self.capacity
-        self.admission.start_interval(now)
-        if capacity.tokens_per_second:
-            token_count = min(self.queue.token_count, capacity.round_token_budget)
-            self._queued_seconds = token_count / capacity.tokens_per_second
-        # A round lasts as long as its busiest member. Steps above the balanced size wait for the next
-        # round if they have only just arrived, which adds little to the highest latency.
-        steps = self.queue.pop_steps(
-            capacity.round_token_budget,
-            capacity.get_balanced_token_count(self.queue.token_count, self._peer_loads),
-            cutoff=now - _MAX_DEFERRED_AGE * capacity.target_round_seconds,
-        )
+        # Stale steps would fill a round that acks nothing, and its version would make more steps stale.
+        self._min_ticket_version = scored_version + 1 - self._max_staleness_versions
+        self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version - 1)
+        steps = self.queue.pop_steps(self.capacity.round_token_budget)
+        self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
         for step in steps:
             step.times.proposed = now
-        self._proposed_step_count = len(steps)
+        self.capacity.record_take(scored_version, now, is_full=bool(self.queue))
+        self._controller.record_deferred_steps(len(self.queue), now)
+        self._pacer.record_take(steps, now)
         return list(steps)
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
+        self._pacer.stop_lingering()  # Their devices are still waiting for an ack.
         self.queue.prepend_steps(steps)
 
     def record_round(self, report: RoundReport) -> None:
-        now = self._get_time()
-        self.capacity.record_round(report, self._peer_loads, now)
-        self._propose_seconds = report.phase_seconds.get("propose", 0.0)
-        self._proposed_step_count = 0
-        # The steps that a size-limited round deferred already fill the next one.
-        max_linger_seconds = 0 if report.is_size_limited else _MAX_LINGER * self.capacity.target_round_seconds
-        self._linger_deadline = now + min(self.capacity.overhead_seconds, max_linger_seconds)
-        self._expected_step_count = 0
+        self.capacity.record_round(report)
         for observe_round in self.round_observers:
             observe_round(report)
 
-    def get_reply_delay_seconds(self) -> float:
-        """Return how long to hold a round's replies, so that writing them overlaps with the next compute."""
-        if len(self.queue) + self._proposed_step_count < _MIN_DELAYED_REPLY_COUNT:
-            return 0.0
-        max_seconds = _MAX_REPLY_DELAY * self.capacity.target_round_seconds
-        return min(self._propose_seconds + _COMPUTE_START_SECONDS, max_seconds)
-
-    def expect_step(self) -> None:
-        """Note that a device that was just acked usually sends its next step without a pause."""
-        self._expected_step_count = max(self._expected_step_count, len(self.queue)) + 1
-
     def get_load_report(self) -> bytes:
-        now = self._get_time()
-        report = LoadReport(
-            report_time=now,
-            is_draining=self.is_draining,
-            is_overloaded=self.admission.is_overloaded,
-            compute_steps_per_second=self.capacity.steps_per_second,
-            overhead_seconds=self.capacity.overhead_seconds,
-            queued_seconds=self._queued_seconds,
-            demand=self._router.get_demand(now),
+        self._sent_load = self._build_load_report()
+        return msgspec.msgpack.encode(self._sent_load)
+
+    def _build_load_report(self) -> LoadReport:
+        controller, now = self._controller, self._get_time()
+        return LoadReport(
+            steps_per_second=0.0 if self.is_draining else self.capacity.steps_per_second,
+            demand=self._router.demand.get_count(now),
+            waiting_step_count=controller.count_waiting_steps(now),
+            free_step_count=0.0 if self.is_draining else controller.count_spare_steps(now),
+            has_reservations=controller.get_wait_seconds(now) > 0,
             upload_count=self._upload_count,
-            free_step_count=int(self.admission.count_free_steps()),
-            min_priority=self.admission.compute_min_priority(now),
             site_grant_counts=self.sites.grant_counts,
         )
-        return msgspec.msgpack.encode(report)
 
-    def _should_linger(self) -> bool:
-        # Without lingering, a closed-loop fleet splits into two groups that alternate between rounds,
-        # and each step pays the fixed cost of a round twice.
-        return (
-            len(self.queue) < self._expected_step_count
-            and self.queue.token_count < self.capacity.round_token_budget
-            and self._get_time() < self._linger_deadline - 1e-3
-            and not self.is_draining
-        )
+    def _count_step(self, device: DeviceState, sequence: int) -> None:
+        device.counted_sequence = sequence
+        self._controller.add_step(self._get_time())
+        self._router.demand.add_one(self._get_time())
+
+    def _reserve_slot(self, device: DeviceState, sequence: int) -> RequestError:
+        now = self._get_time()
+        if (slot_time := self._controller.reserve_slot(now)) is None:
+            slot_time = now + self._controller.get_wait_seconds(now) * self._rng.uniform(0.5, 1.5)
+        else:
+            device.reserved_sequence = sequence
+        return self._defer_device(device, RefusalCause.OVERLOADED, slot_time - now)
+
+    def _defer_device(self, device: DeviceState, cause: RefusalCause, retry_seconds: float) -> RequestError:
+        """Enforce a retry-after, so that a device gains nothing by ignoring it. Clocks may differ in rate."""
+        device.next_begin_time = self._get_time() + 0.99 * retry_seconds
+        return _build_exact_refusal(cause, retry_seconds)
+
+
+def build_default_refusal(cause: RefusalCause) -> RequestError:
+    return build_refusal(cause, _RETRY_SECONDS[cause])
+
+
+def _build_exact_refusal(cause: RefusalCause, retry_seconds: float) -> RequestError:
+    return RequestError(Refusal(cause=cause, retry_after_seconds=retry_seconds))

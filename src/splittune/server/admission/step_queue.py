@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from splittune.protocol.messages import RefusalCause
 from splittune.replication.interface import PendingStep
@@ -22,7 +23,7 @@ class StepTimes:
 @dataclass(frozen=True, kw_only=True, eq=False)
 class QueuedStep(PendingStep):
     times: StepTimes
-    is_released: asyncio.Event = field(default_factory=asyncio.Event)  # The outcome may be sent.
+    turnaround_seconds: float = math.inf  # From this server's last ack to the device until this upload.
 
 
 class StepQueue:
@@ -33,6 +34,10 @@ class StepQueue:
 
     def __len__(self) -> int:
         return len(self._steps)
+
+    def get_oldest_time(self) -> float:
+        """Return when the step at the head was received."""
+        return self._steps[0].times.received if self._steps else math.inf
 
     def append_step(self, step: QueuedStep) -> None:
         self._steps.append(step)
@@ -46,30 +51,31 @@ class StepQueue:
             self.token_count += step.payload.token_count
         self._arrival.set()
 
-    def pop_steps(self, max_token_count: float, soft_token_count: float, cutoff: float) -> list[QueuedStep]:
-        """Remove steps up to soft_token_count, or up to max_token_count if received before cutoff.
-
-        The last step may cross the limit, so a step of any size is eventually removed.
-        """
+    def pop_steps(self, max_token_count: int) -> list[QueuedStep]:
+        """Remove the oldest steps that fit in max_token_count, and at least one."""
         steps: list[QueuedStep] = []
         token_count = 0
-        while self._steps and token_count < max_token_count:
-            if token_count >= soft_token_count and self._steps[0].times.received >= cutoff:
+        while self._steps:
+            if steps and token_count + self._steps[0].payload.token_count > max_token_count:
                 break
             steps.append(self._steps.popleft())
             token_count += steps[-1].payload.token_count
         self.token_count -= token_count
         return steps
 
-    def refuse_steps(self, cause: RefusalCause) -> None:
-        """Empty the queue, resolving each step with cause."""
-        while self._steps:
-            self._steps.popleft().set_outcome(cause)
-        self.token_count = 0
+    def refuse_steps(self, cause: RefusalCause, below_ticket_version: float = math.inf) -> None:
+        """Remove the steps whose ticket is older than below_ticket_version, resolving each with cause."""
+        steps, self._steps = self._steps, deque()
+        for step in steps:
+            if step.ticket_version < below_ticket_version:
+                self.token_count -= step.payload.token_count
+                step.set_outcome(cause)
+            else:
+                self._steps.append(step)
 
-    async def wait_for_arrival(self, deadline: float | None = None) -> None:
+    async def wait_for_arrival(self, deadline: float) -> None:
         """Return at the next arrival, or at deadline on the event loop's clock."""
         self._arrival.clear()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout_at(deadline):
+            async with asyncio.timeout_at(None if deadline == math.inf else deadline):
                 await self._arrival.wait()
