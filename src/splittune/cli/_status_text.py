@@ -1,13 +1,24 @@
 """Formats status documents for a terminal."""
 
 from collections.abc import Mapping, Sequence
+from datetime import timedelta
 
+from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.operator import DeviceStatus
-from splittune.protocol.status import Distribution, PoolStatus, ServerStatus, SiteStatus
+from splittune.protocol.status import (
+    Distribution,
+    FirstPassFigures,
+    OutlyingDevice,
+    PoolStatus,
+    ServerStatus,
+    SiteStatus,
+    TrainingHealth,
+)
 
 _SERVER_COLUMNS = (
     "SERVER",
     "ZONE",
+    "RELEASE",
     "STATE",
     "VERSION",
     "COPIES",
@@ -16,22 +27,30 @@ _SERVER_COLUMNS = (
     "CONNECTIONS",
     "MEMORY",
 )
-_SITE_COLUMNS = ("SITE", "LIMIT", "STEPS/S", "ACKED", "REFUSED", "LOSS", "ACK P99", "STALENESS P99")
+_SITE_COLUMNS = ("SITE", "LIMIT", "STEPS/S", "ACKED", "REFUSED", "ACK P99", "STALENESS P99")
+_QUALITY_COLUMNS = ("SITE", "TOKENS", "LOSS", "AGE", "FIRST-PASS LOSS", "BEST", "ACCURACY", "FIRST-PASS AGE")
+_OUTLIER_COLUMNS = ("OUTLYING DEVICE", "SITE", "OUTLYING STEPS", "LOSS", "AGE")
 _ACK_COLUMNS = ("SEQUENCE", "STEP", "SEED", "SCALAR", "SCORED VERSION", "STALENESS")
 
 
 def format_pool_status(status: PoolStatus) -> str:
     health, recent, counters = status.health, status.recent, status.counters
     pinned = status.pinned_checkpoint
+    tokens = f"{status.token_count:,} tokens"
+    if status.token_budget != UNLIMITED_TOKEN_BUDGET:
+        fraction = status.token_count / status.token_budget
+        tokens = f"{status.token_count:,} of {status.token_budget:,} tokens ({fraction:.1%})"
     summary = {
-        "Job": f"{status.job_id} ({status.state})",
-        "Progress": f"{status.token_count:,} of {status.token_budget:,} tokens "
-        f"({status.token_count / status.token_budget:.1%}), {status.step_count:,} steps, "
-        f"version {status.version:,}",
+        "Job": f"{status.job_id} ({status.pool_state})",
+        "Progress": f"{tokens}, {status.step_count:,} steps, version {status.version:,}",
         "Devices": f"{status.device_count:,} with acked steps, {status.revoked_device_count:,} revoked",
         "Throughput": f"{recent.steps_per_second:,.1f} steps/s, {status.tokens_per_second:,.0f} tokens/s, "
         f"{status.rounds_per_second:.2f} rounds/s",
-        "Loss": f"training {_format_number(health.loss)}, held-out {_format_number(health.heldout_loss)}",
+        "First pass": _format_first_pass(health.first_pass),
+        "Held-out": _format_heldout(health),
+        "Training": f"loss {_format_number(health.loss)}, "
+        f"learning rate {_format_number(health.learning_rate, '.3g')}, "
+        f"age {_format_age(health.loss_age_seconds)}",
         "Scalars": f"RMS {_format_number(health.scalar_rms)}, "
         f"agreement with the gradient {_format_number(health.scalar_agreement)}",
         "Upload to ack": _format_distribution(recent.ack_seconds, ".2f", "s"),
@@ -56,6 +75,10 @@ def format_pool_status(status: PoolStatus) -> str:
         _format_table(list(summary.items())),
         _format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),
         _format_table([_SITE_COLUMNS, *map(_format_site, status.sites)]) if status.sites else "",
+        _format_table([_QUALITY_COLUMNS, *map(_format_quality, status.sites)]) if status.sites else "",
+        _format_table([_OUTLIER_COLUMNS, *map(_format_outlier, health.outlying_devices)])
+        if health.outlying_devices
+        else "",
         "\n".join(f"WARNING {warning.kind}: {warning.message}" for warning in status.warnings),
     ]
     return "\n\n".join(filter(None, sections))
@@ -75,7 +98,7 @@ def format_device_status(status: DeviceStatus) -> str:
 
 def _format_server(server: ServerStatus) -> list[object]:
     name = f"{server.member_id} (coordinator)" if server.is_coordinator else server.member_id
-    row: list[object] = [name, server.zone or "-", server.state]
+    row: list[object] = [name, server.zone or "-", server.release or "-", server.state]
     if figures := server.figures:
         row += [f"{figures.version:,}", figures.copy_count, f"{figures.steps_per_second:,.1f}"]
         row += [figures.queued_step_count, figures.connection_count, _format_bytes(figures.resident_bytes)]
@@ -90,11 +113,47 @@ def _format_site(site: SiteStatus) -> list[object]:
         f"{recent.steps_per_second:,.1f}",
         f"{site.acked_step_count:,}",
         f"{site.refusal_count:,}",
-        _format_number(site.recent_loss),
         f"{recent.ack_seconds.p99:.2f} s",
         f"{recent.staleness_versions.p99:,.0f} versions, {recent.staleness_steps.p99:,.0f} steps, "
         f"{recent.staleness_seconds.p99:.2f} s",
     ]
+
+
+def _format_quality(site: SiteStatus) -> list[object]:
+    row: list[object] = [site.site or "-", f"{site.acked_token_count:,}"]
+    row += [_format_number(site.recent_loss), _format_age(site.loss_age_seconds)]
+    if figures := site.first_pass:
+        row += [_format_number(figures.loss), _format_number(figures.best_loss), f"{figures.accuracy:.1f}%"]
+        row.append(_format_age(figures.age_seconds, figures.age_versions))
+    return row + ["-"] * (len(_QUALITY_COLUMNS) - len(row))
+
+
+def _format_outlier(device: OutlyingDevice) -> list[object]:
+    figures = [f"{device.step_count:,}", _format_number(device.loss), _format_age(device.age_seconds)]
+    return [device.device_id, device.site or "-", *figures]
+
+
+def _format_first_pass(figures: FirstPassFigures | None) -> str:
+    if figures is None:
+        return "no device has reported a note's first pass"
+    return (
+        f"loss {figures.loss:.3f}, accuracy {figures.accuracy:.1f}%, "
+        f"age {_format_age(figures.age_seconds, figures.age_versions)}; "
+        f"repeated notes: loss {_format_number(figures.repeated_loss)}"
+    )
+
+
+def _format_heldout(health: TrainingHealth) -> str:
+    if health.heldout_loss is None:
+        return "none"
+    accuracy = "" if health.heldout_accuracy is None else f", accuracy {health.heldout_accuracy:.1f}%"
+    age = _format_age(health.heldout_age_seconds, health.heldout_age_versions)
+    return f"loss {health.heldout_loss:.3f}{accuracy}, age {age}"
+
+
+def _format_age(seconds: float | None, versions: int | None = None) -> str:
+    text = "-" if seconds is None else str(timedelta(seconds=round(seconds)))
+    return text if versions is None else f"{text} ({versions:,} versions)"
 
 
 def _format_table(rows: Sequence[Sequence[object]]) -> str:
@@ -114,8 +173,8 @@ def _format_counts(counts: Mapping[str, float]) -> str:
     return ", ".join(f"{name} {count:,.0f}" for name, count in counts.items()) or "none"
 
 
-def _format_number(value: float | None) -> str:
-    return "-" if value is None else f"{value:.3f}"
+def _format_number(value: float | None, number_format: str = ".3f") -> str:
+    return "-" if value is None else format(value, number_format)
 
 
 def _format_bytes(size_bytes: int) -> str:

@@ -1,7 +1,7 @@
 """The pool-wide status document.
 
 "Recent" figures cover about the last minute, or 20 rounds if that is longer. Counters restart at zero
-with their server process; version, step_count and the curves are durable.
+with their server process. Totals, losses, accuracies, outliers and curves are durable.
 """
 
 from enum import StrEnum
@@ -72,18 +72,46 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     member_id: str
     url: str
     zone: str
-    state: str  # A `MemberState`, "draining" or "unreachable".
+    release: str = ""  # Empty if the server has never reported it.
+    state: str  # A `MemberState`, "draining", "stopped" or "unreachable".
     detail: str  # Why the server is not serving.
     is_coordinator: bool
-    figures: ServerFigures | None  # None if unreachable.
+    figures: ServerFigures | None  # None if stopped or unreachable.
+
+
+class FirstPassFigures(msgspec.Struct, frozen=True, kw_only=True):
+    """The live model on the latest notes that it had not seen. They omit the steps of outlying devices."""
+
+    loss: float
+    accuracy: float  # Percent of next tokens.
+    token_count: int  # All first-pass tokens so far.
+    best_loss: float | None  # The minimum of loss; None until there are enough tokens.
+    repeated_loss: float | None  # Of the latest notes on a later pass.
+    age_seconds: float  # Since the last first-pass token.
+    age_versions: int
+
+
+class OutlyingDevice(msgspec.Struct, frozen=True, kw_only=True):
+    """A device whose steps keep scoring worse than a uniform guess, and far worse than its site's."""
+
+    device_id: str
+    site: str
+    step_count: int  # Such steps.
+    loss: float  # Their mean.
+    age_seconds: float  # Since the last one.
 
 
 class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     limit_steps_per_second: float | None  # 0: paused.
-    acked_step_count: int
+    acked_step_count: int = 0
+    acked_token_count: int = 0
     refusal_count: int
-    recent_loss: float | None
+    recent_loss: float | None = None  # Of its latest tokens, however old.
+    loss_age_seconds: float | None = None
+    initial_loss: float | None = None  # Of its first tokens.
+    first_pass: FirstPassFigures | None = None
+    is_outlying: bool = False  # Most of its steps keep scoring worse than a uniform guess.
     recent: StepFigures
 
 
@@ -94,6 +122,8 @@ class LossPoint(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     loss: float
     scalar_rms: float
+    median_loss: float  # Over the devices' means.
+    device_count: int
 
 
 class HeldoutPoint(msgspec.Struct, frozen=True, kw_only=True):
@@ -102,13 +132,23 @@ class HeldoutPoint(msgspec.Struct, frozen=True, kw_only=True):
     step_number: int
     version: int
     loss: float
+    accuracy: float | None = None  # Percent. This and unix_time are absent in points of release 0.1.0.
+    unix_time: float = 0.0
 
 
 class TrainingHealth(msgspec.Struct, frozen=True, kw_only=True):
     loss: float | None
+    loss_age_seconds: float | None = None  # Also the age of learning_rate and of the scalar figures.
+    first_pass: FirstPassFigures | None = None
     heldout_loss: float | None
+    heldout_accuracy: float | None = None
+    heldout_age_seconds: float | None = None
+    heldout_age_versions: int | None = None
+    learning_rate: float | None = None  # Of the blocks' matrices, for a round as large as the last.
     scalar_rms: float | None
-    scalar_agreement: float | None  # Correlation of scalars with the gradient at the cut.
+    scalar_agreement: float | None  # Rank correlation of scalars with the gradient at the cut.
+    outlying_device_count: int = 0  # Without revoked devices.
+    outlying_devices: list[OutlyingDevice] = []  # At most 100 of them, with the most such steps first.
     loss_curve: list[LossPoint]
     heldout_curve: list[HeldoutPoint]
 
@@ -116,6 +156,12 @@ class TrainingHealth(msgspec.Struct, frozen=True, kw_only=True):
 class WarningKind(StrEnum):
     STALL = "stall"
     DIVERGENCE = "divergence"
+    REGRESSION = "regression"
+    OVERFITTING = "overfitting"
+    OUTLYING_DEVICE = "outlying_device"
+    OUTLYING_SITE = "outlying_site"
+    MANY_REFUSALS = "many_refusals"
+    SITE_PAUSED = "site_paused"
     NOISY_SCALARS = "noisy_scalars"
     ROUND_SIZE_LIMITED = "round_size_limited"
     SERVER_DOWN = "server_down"
@@ -142,6 +188,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     pool_id: str
     state: JobState
+    pool_state: JobState  # As state, but unavailable only if no reachable server is serving.
     epoch: int
     version: int
     step_count: int

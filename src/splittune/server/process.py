@@ -81,6 +81,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             _run_member(services),
             services.steps.poll_member(),
             services.checkpoints.maintain_files(),
+            services.status.publish_roster_entry(),
             _drain_server(services, stop),
         ]
         if evaluator is not None:

@@ -28,6 +28,7 @@ from splittune.server.config import ServerConfig
 from splittune.server.frontend.supervisor import FrontEndSupervisor
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.reports import ServerReporter
+from splittune.server.monitoring.roster import Roster
 from splittune.server.monitoring.statistics import ServerStatistics
 from splittune.server.monitoring.status import StatusCollector
 from splittune.server.peers import PeerClient
@@ -118,7 +119,9 @@ async def open_services(
             peers,
             pool.get_request_timeout_seconds(),
         )
+        roster = Roster(metadata)
         reporter = ServerReporter(
+            release=roster.release,
             member=member,
             scheduler=scheduler,
             statistics=statistics,
@@ -143,7 +146,7 @@ async def open_services(
             checkpoints=checkpoints,
             predictor=Predictor(settings, member, reader, checkpoints, executor),
             heldout_curve=heldout_curve,
-            status=StatusCollector(settings, info, reporter, peers, heldout_curve),
+            status=StatusCollector(settings, info, reporter, peers, heldout_curve, roster),
         )
 
 

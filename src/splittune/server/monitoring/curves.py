@@ -55,11 +55,15 @@ class LossCurve:
         for end, count in reversed(keys):
             if (end, count) not in self._points:
                 records = await self._member.history.read_steps(end - count + 1, count)
+                _, device_indexes = np.unique(records["device_key"], return_inverse=True)
+                device_losses = np.bincount(device_indexes, records["loss"]) / np.bincount(device_indexes)
                 self._points[end, count] = LossPoint(
                     step_number=end,
                     version=int(records["scored_version"][-1]),
                     loss=compute_mean_loss(records),
                     scalar_rms=float(np.sqrt(np.square(records["scalar"], dtype=np.float64).mean())),
+                    median_loss=float(np.median(device_losses)),
+                    device_count=len(device_losses),
                 )
 
 
@@ -138,8 +142,15 @@ class HeldoutEvaluator:
             await asyncio.sleep(random.uniform(1, 3))
 
     async def _evaluate_latest(self, reader: PoolReader, executor: Executor) -> HeldoutPoint:
+        unix_time = time.time()
         back = await reader.read_weights()
         weights: WeightSource = {**self._front_weights, **back.weights}
         score = await asyncio.wrap_future(executor.submit(self._scorer.compute_score, weights))
         version = back.pool_version
-        return HeldoutPoint(step_number=version.step_count, version=version.version, loss=score.loss)
+        return HeldoutPoint(
+            step_number=version.step_count,
+            version=version.version,
+            loss=score.loss,
+            accuracy=score.accuracy,
+            unix_time=unix_time,
+        )

@@ -1,28 +1,17 @@
 """Derives warnings from a status document."""
 
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 
-import numpy as np
-
+from splittune.protocol.messages import RefusalCause
 from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind
 from splittune.replication.interface import MemberState
 from splittune.replication.placement import COPY_COUNT
+from splittune.server.monitoring.training_warnings import find_training_warnings, join_names
 
-_MIN_AGREEMENT_SAMPLE_COUNT = 32
-_MIN_SCALAR_AGREEMENT = 0.7
-_DIVERGENCE_RATIO = 1.2
-_DIVERGENCE_MARGIN_NATS = 0.1
-_SMOOTHING_POINT_COUNT = 4
 _RESET_WARNING_VERSION_COUNT = 1000
-
-
-def compute_agreement(samples: Sequence[tuple[float, float]]) -> float | None:
-    """Return the correlation of (scalar, directional derivative) pairs, or None if it is undefined."""
-    if len(samples) < _MIN_AGREEMENT_SAMPLE_COUNT:
-        return None
-    with np.errstate(all="ignore"):
-        correlation = np.corrcoef(np.array(samples).T)[0, 1]
-    return float(correlation) if np.isfinite(correlation) else None
+_MIN_REFUSAL_COUNT = 20
+_MAX_REFUSED_FRACTION = 1 / 3
 
 
 def find_warnings(
@@ -31,9 +20,9 @@ def find_warnings(
     stalled_seconds: float,
     stall_timeout_seconds: float,
     size_limited_fraction: float,
+    recent_refusal_counts: Mapping[str, int],
     is_access_confirmed: bool = True,
 ) -> Iterator[PoolWarning]:
-    health = status.health
     if not is_access_confirmed:
         message = (
             "no device is served: repeat the revocations and site limits made after the backup or after "
@@ -43,33 +32,15 @@ def find_warnings(
     if stalled_seconds > stall_timeout_seconds and status.state in (JobState.TRAINING, JobState.UNAVAILABLE):
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
         yield PoolWarning(WarningKind.STALL, message)
-    curves = {
-        "training": _smooth_losses([point.loss for point in health.loss_curve]),
-        "held-out": [point.loss for point in health.heldout_curve],
-    }
-    for name, losses in curves.items():
-        if losses and not losses[-1] <= _DIVERGENCE_RATIO * min(losses) + _DIVERGENCE_MARGIN_NATS:
-            message = f"{name} loss rose from a minimum of {min(losses):.3f} to {losses[-1]:.3f}"
-            yield PoolWarning(WarningKind.DIVERGENCE, message)
-    if health.scalar_agreement is not None and health.scalar_agreement < _MIN_SCALAR_AGREEMENT:
-        message = (
-            f"scalar_agreement={health.scalar_agreement:.2f} is below {_MIN_SCALAR_AGREEMENT}; "
-            "check device.epsilon and pool.precision"
-        )
-        yield PoolWarning(WarningKind.NOISY_SCALARS, message)
-    if health.scalar_rms == 0:
-        message = "scalar_rms=0: recent steps have equal plus and minus losses, so fronts do not train"
-        yield PoolWarning(WarningKind.NOISY_SCALARS, message)
+    yield from find_training_warnings(status)
+    yield from _find_refused_devices(status, recent_refusal_counts)
     if size_limited_fraction > 0.5:
         message = (
             f"training.min_round_count limited the size of {size_limited_fraction:.0%} of recent rounds; "
             f"raise token_budget={status.token_budget} for more throughput"
         )
         yield PoolWarning(WarningKind.ROUND_SIZE_LIMITED, message)
-    for server in status.servers:
-        if server.state not in (MemberState.SERVING, "draining"):
-            detail = f": {server.detail}" if server.detail else ""
-            yield PoolWarning(WarningKind.SERVER_DOWN, f"{server.member_id} is {server.state}{detail}")
+    yield from _find_down_servers(status)
     expected_copy_count = min(COPY_COUNT, len(status.servers))
     if status.step_count and status.copy_count < expected_copy_count:
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
@@ -82,6 +53,44 @@ def find_warnings(
             )
             yield PoolWarning(WarningKind.OPTIMIZER_RESET, message)
     yield from _find_missing_data(status)
+
+
+def _find_refused_devices(status: PoolStatus, refusal_counts: Mapping[str, int]) -> Iterator[PoolWarning]:
+    # The job's state or the next warning explains these two causes.
+    counts = {
+        cause: count
+        for cause, count in refusal_counts.items()
+        if cause not in (RefusalCause.PAUSED, RefusalCause.FINISHED)
+    }
+    refusal_count = sum(counts.values())
+    fraction = refusal_count / max(1, refusal_count + status.recent.ack_seconds.count)
+    if refusal_count >= _MIN_REFUSAL_COUNT and fraction > _MAX_REFUSED_FRACTION:
+        causes = ", ".join(f"{cause} {count:,}" for cause, count in sorted(counts.items()))
+        message = f"{fraction:.0%} of recent attempts at a step were refused: {causes}"
+        yield PoolWarning(WarningKind.MANY_REFUSALS, message)
+    if names := [repr(site.site) for site in status.sites if site.limit_steps_per_second == 0]:
+        subject = (
+            "every site is"
+            if len(names) == len(status.sites)
+            else f"{len(names)} of {len(status.sites)} sites are"
+        )
+        message = f"{subject} paused: {join_names(names)}; `splittune limit-site` resumes a site"
+        yield PoolWarning(WarningKind.SITE_PAUSED, message)
+
+
+def _find_down_servers(status: PoolStatus) -> Iterator[PoolWarning]:
+    """Yield one warning for all servers with the same state and cause."""
+    running_count = sum(server.figures is not None for server in status.servers)
+    remedy = (
+        f"restart or replace, or accept a smaller pool: `splittune shrink --server-count {running_count}`"
+    )
+    member_ids = defaultdict(list)
+    for server in status.servers:
+        if server.state not in (MemberState.SERVING, "draining"):
+            member_ids[server.state, server.detail if server.figures else remedy].append(server.member_id)
+    for (state, detail), ids in member_ids.items():
+        message = f"{', '.join(ids)} {'is' if len(ids) == 1 else 'are'} {state}" + (detail and f": {detail}")
+        yield PoolWarning(WarningKind.SERVER_DOWN, message)
 
 
 def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
@@ -99,8 +108,3 @@ def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
             "whose data directory has it, or run `splittune pin` or `splittune pin --clear`"
         )
         yield PoolWarning(WarningKind.MISSING_CHECKPOINT, message)
-
-
-def _smooth_losses(losses: Sequence[float]) -> list[float]:
-    count = _SMOOTHING_POINT_COUNT
-    return [sum(losses[end - count : end]) / count for end in range(count, len(losses) + 1)]

@@ -13,13 +13,16 @@ from aiohttp import web
 from prometheus_client import Metric, generate_latest
 from prometheus_client.registry import Collector
 
+from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.messages import RefusalCause, RejectionCause
 from splittune.protocol.status import (
+    FirstPassFigures,
     JobState,
     PoolStatus,
     ServerFigures,
     SiteStatus,
     StepFigures,
+    TrainingHealth,
     WarningKind,
 )
 from splittune.replication.interface import MemberState
@@ -42,10 +45,18 @@ def encode_metrics(status: PoolStatus) -> bytes:
     """Return status in the Prometheus text format."""
     samples = _Samples({}, {})
     _add_pool(samples, status)
+    _add_health(samples, status.health)
     _add_step_figures(samples, "", status.recent)
     for server in status.servers:
         server_samples = samples.bind_labels(server=server.member_id)
-        server_samples.add_sample("server_info", "State and zone", 1, state=server.state, zone=server.zone)
+        server_samples.add_sample(
+            "server_info",
+            "State, zone and release",
+            1,
+            state=server.state,
+            zone=server.zone,
+            release=server.release,
+        )
         server_samples.add_sample("server_serving", "1 if serving", server.state == MemberState.SERVING)
         server_samples.add_sample("server_coordinator", "1 for the coordinator", server.is_coordinator)
         if server.figures:
@@ -81,10 +92,10 @@ class _Samples(Collector):
 
 
 def _add_pool(samples: _Samples, status: PoolStatus) -> None:
-    add_sample, health, pinned = samples.add_sample, status.health, status.pinned_checkpoint
+    add_sample, pinned = samples.add_sample, status.pinned_checkpoint
     add_sample("job_info", "The job and pool", 1, job_id=status.job_id, pool_id=status.pool_id)
     for state in JobState:
-        add_sample("job_state", "1 for the current state", status.state == state, state=state)
+        add_sample("job_state", "1 for the current state", status.pool_state == state, state=state)
     for kind in WarningKind:
         warning_count = sum(warning.kind == kind for warning in status.warnings)
         add_sample("warnings", "Active warnings", warning_count, kind=kind)
@@ -93,7 +104,8 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
     add_sample("pinned_version", "Version of the pinned checkpoint", pinned.version if pinned else None)
     add_sample("committed_steps", "Committed steps", status.step_count)
     add_sample("committed_tokens", "Tokens of committed steps", status.token_count)
-    add_sample("token_budget", "Tokens after which the job finishes", status.token_budget)
+    if status.token_budget != UNLIMITED_TOKEN_BUDGET:
+        add_sample("token_budget", "Tokens after which the job finishes", status.token_budget)
     add_sample("devices", "Devices with an acked step", status.device_count)
     add_sample("revoked_devices", "Revoked devices", status.revoked_device_count)
     add_sample("serving_servers", "Servers that are serving", status.serving_server_count)
@@ -101,12 +113,41 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
     add_sample("max_staleness_versions", "The staleness bound", status.max_staleness_versions)
     add_sample("tokens_per_second", "Recent committed tokens", status.tokens_per_second)
     add_sample("rounds_per_second", "Recent committed rounds", status.rounds_per_second)
-    add_sample("training_loss", "Latest training loss in nats per token", health.loss)
-    add_sample("heldout_loss", "Latest held-out loss in nats per token", health.heldout_loss)
-    add_sample("scalar_rms", "Root mean square of the latest scalars", health.scalar_rms)
-    add_sample("scalar_agreement", "Correlation of scalars with the gradient", health.scalar_agreement)
     for phase, seconds in status.phase_seconds.items():
         add_sample("round_phase_seconds", "Recent mean duration of a round phase", seconds, phase=phase)
+
+
+def _add_health(samples: _Samples, health: TrainingHealth) -> None:
+    add_sample = samples.add_sample
+    add_sample("learning_rate", "Learning rate of the blocks' matrices", health.learning_rate)
+    add_sample("training_age_seconds", "Time since the last committed step", health.loss_age_seconds)
+    add_sample("training_loss", "Latest training loss in nats per token", health.loss)
+    add_sample("heldout_loss", "Latest held-out loss in nats per token", health.heldout_loss)
+    if health.heldout_accuracy is not None:
+        add_sample("heldout_accuracy_ratio", "Latest held-out accuracy", health.heldout_accuracy / 100)
+    add_sample("heldout_age_seconds", "Time since the held-out figures", health.heldout_age_seconds)
+    add_sample("heldout_age_versions", "Versions since the held-out figures", health.heldout_age_versions)
+    add_sample("scalar_rms", "Root mean square of the latest scalars", health.scalar_rms)
+    add_sample("scalar_agreement", "Correlation of scalars with the gradient", health.scalar_agreement)
+    add_sample("outlying_devices", "Devices with outlying steps", health.outlying_device_count)
+    _add_first_pass(samples, "", health.first_pass)
+
+
+def _add_first_pass(samples: _Samples, prefix: str, figures: FirstPassFigures | None) -> None:
+    if figures is None:
+        return
+    for name, description, value in (
+        ("first_pass_loss", "Loss on the latest unseen notes", figures.loss),
+        (
+            "first_pass_accuracy_ratio",
+            "Next-token accuracy on the latest unseen notes",
+            figures.accuracy / 100,
+        ),
+        ("first_pass_best_loss", "Minimum of the first-pass loss", figures.best_loss),
+        ("first_pass_age_seconds", "Time since the last unseen note", figures.age_seconds),
+        ("repeated_loss", "Loss on the latest notes on a later pass", figures.repeated_loss),
+    ):
+        samples.add_sample(prefix + name, description, value)
 
 
 def _add_step_figures(samples: _Samples, prefix: str, figures: StepFigures) -> None:
@@ -147,7 +188,11 @@ def _add_server(samples: _Samples, figures: ServerFigures) -> None:
 
 def _add_site(samples: _Samples, site: SiteStatus) -> None:
     _add_step_figures(samples, "site_", site.recent)
-    samples.add_sample("site_loss", "Recent training loss", site.recent_loss)
+    _add_first_pass(samples, "site_", site.first_pass)
+    samples.add_sample("site_loss", "Latest training loss", site.recent_loss)
+    samples.add_sample("site_loss_age_seconds", "Time since the site's last step", site.loss_age_seconds)
+    samples.add_sample("site_outlying", "1 if most of the site's steps are outlying", site.is_outlying)
+    samples.add_sample("site_acked_tokens", "Tokens of committed steps", site.acked_token_count)
     samples.add_sample("site_limit_steps_per_second", "Rate limit; 0 if paused", site.limit_steps_per_second)
-    samples.add_sample("site_acked_steps", "Acks by the running server processes", site.acked_step_count)
-    samples.add_sample("site_refusals", "Refusals by the running server processes", site.refusal_count)
+    samples.add_sample("site_acked_steps", "Committed steps", site.acked_step_count)
+    samples.add_sample("site_refusals", "Refusals by all servers", site.refusal_count)

@@ -7,29 +7,31 @@ import msgspec
 import psutil
 
 from splittune.engine.trainer import EngineTrainer
-from splittune.protocol.status import ServerFigures
+from splittune.protocol.status import JobState, ServerFigures
 from splittune.replication.member import Member
 from splittune.replication.transport.network import TcpNetwork
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.monitoring.statistics import ServerStatistics, Window
 
 
-class ServerReport(msgspec.Struct, kw_only=True, tag=1):
+class ServerReport(msgspec.Struct, kw_only=True, tag=2):
     """The tag is the format version."""
 
     member_id: str
+    release: str
+    job_state: JobState
     state: str
     detail: str
     figures: ServerFigures
     window: Window
     window_seconds: float
     stalled_seconds: float
-    site_ack_counts: dict[str, int]
     site_refusal_counts: dict[str, int]
 
 
 @dataclass(kw_only=True)
 class ServerReporter:
+    release: str
     member: Member
     scheduler: StepScheduler
     statistics: ServerStatistics
@@ -37,6 +39,14 @@ class ServerReporter:
     network: TcpNetwork
     count_connections: Callable[[], int]
     has_pinned_checkpoint: Callable[[], bool]
+
+    def get_job_state(self) -> JobState:
+        if not self.member.is_serving:
+            return JobState.UNAVAILABLE
+        if self.member.ledger.is_finished:
+            return JobState.FINISHED
+        control = self.member.ledger.control
+        return JobState.PAUSED if control.is_paused or control.is_access_unconfirmed else JobState.TRAINING
 
     def build_report(self) -> ServerReport:
         """Return a report that shares no mutable object with the server."""
@@ -74,12 +84,13 @@ class ServerReporter:
         )
         return ServerReport(
             member_id=status.member_id,
+            release=self.release,
+            job_state=self.get_job_state(),
             state="draining" if self.scheduler.is_draining else status.state.value,
             detail=status.detail,
             figures=figures,
             window=window,
             window_seconds=window_seconds,
             stalled_seconds=statistics.stalled_seconds,
-            site_ack_counts=dict(statistics.site_ack_counts),
             site_refusal_counts=dict(statistics.site_refusal_counts),
         )

@@ -1,46 +1,35 @@
 """One server's counters and its sliding window of recent steps and rounds."""
 
+import math
 import time
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 
 import msgspec
+import numpy as np
 
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Ack, Refusal, Rejection
 from splittune.protocol.status import RequestCounters
 from splittune.replication.interface import RoundReport
+from splittune.replication.training_statistics import OTHER_SITES
 from splittune.server.admission.step_queue import QueuedStep
-from splittune.server.monitoring.histogram import Histogram
+from splittune.server.monitoring.step_histograms import (
+    FIGURES,
+    StepHistograms,
+    build_histograms,
+    merge_histograms,
+)
 
-OTHER_SITES = "(other)"
 _MAX_SITE_COUNT = 512
 _SLICE_COUNT = 6
-
-
-class StepSample(msgspec.Struct, array_like=True):
-    ack_seconds: Histogram = msgspec.field(default_factory=Histogram)
-    staleness_versions: Histogram = msgspec.field(default_factory=Histogram)
-    staleness_steps: Histogram = msgspec.field(default_factory=Histogram)
-    staleness_seconds: Histogram = msgspec.field(default_factory=Histogram)
-    step_count: int = 0
-    token_count: int = 0
-    loss_sum: float = 0.0  # Over tokens.
-
-    def add_sample(self, other: "StepSample") -> None:
-        self.ack_seconds.add_histogram(other.ack_seconds)
-        self.staleness_versions.add_histogram(other.staleness_versions)
-        self.staleness_steps.add_histogram(other.staleness_steps)
-        self.staleness_seconds.add_histogram(other.staleness_seconds)
-        self.step_count += other.step_count
-        self.token_count += other.token_count
-        self.loss_sum += other.loss_sum
 
 
 class Window(msgspec.Struct, kw_only=True):
     """Sums over an interval of time."""
 
-    sites: dict[str, StepSample] = {}  # Steps that this server acked.
+    steps: StepHistograms = StepHistograms()  # Those that this server acked.
+    refusal_counts: dict[str, int] = {}  # By `RefusalCause`.
     round_count: int = 0
     size_limited_round_count: int = 0
     pool_step_count: int = 0
@@ -58,11 +47,10 @@ class Window(msgspec.Struct, kw_only=True):
         return {phase: seconds / self.round_count for phase, seconds in self.phase_seconds.items()}
 
 
-def merge_windows(windows: Iterable[Window]) -> Window:
-    merged = Window()
+def merge_windows(windows: Sequence[Window]) -> Window:
+    merged = Window(steps=merge_histograms([window.steps for window in windows]))
     for window in windows:
-        for site, sample in window.sites.items():
-            merged.sites.setdefault(site, StepSample()).add_sample(sample)
+        merged.refusal_counts = dict(Counter(merged.refusal_counts) + Counter(window.refusal_counts))
         merged.round_count += window.round_count
         merged.size_limited_round_count += window.size_limited_round_count
         merged.pool_step_count += window.pool_step_count
@@ -79,7 +67,6 @@ def merge_windows(windows: Iterable[Window]) -> Window:
 class ServerStatistics:
     def __init__(self, settings: PoolSettings, get_time: Callable[[], float] = time.monotonic) -> None:
         self.counters = RequestCounters()
-        self.site_ack_counts: Counter[str] = Counter()
         self.site_refusal_counts: Counter[str] = Counter()
         self._get_time = get_time
         self._start_time = get_time()
@@ -87,6 +74,8 @@ class ServerStatistics:
         self._slice_seconds = max(60.0, 20 * settings.target_round_seconds) / _SLICE_COUNT
         self._slices = deque([(self._start_time, Window())], maxlen=_SLICE_COUNT)
         self._sites: set[str] = set()
+        self._step_sites: list[str] = []  # Of the last slice's steps that its histograms lack.
+        self._step_values: list[float] = []  # FIGURES for each of those steps.
         self._step_counts: OrderedDict[int, int] = OrderedDict()  # By version.
         self._max_version_count = settings.get_max_staleness_versions() + 8
 
@@ -102,8 +91,9 @@ class ServerStatistics:
     def get_window(self) -> tuple[Window, float]:
         """Return a copy of the recent sums, and the seconds that they cover."""
         self._get_slice()
+        self._flush_steps()
         duration_seconds = max(self._get_time() - self._slices[0][0], 1e-3)
-        return merge_windows(window for _, window in self._slices), duration_seconds
+        return merge_windows([window for _, window in self._slices]), duration_seconds
 
     def record_step_request(self) -> None:
         self._get_slice().step_request_count += 1
@@ -128,32 +118,42 @@ class ServerStatistics:
         window.add_phases(report.phase_seconds)
 
     def record_ack(self, step: QueuedStep, ack: Ack, ack_seconds: float) -> None:
-        site = self._get_site_label(step.site)
+        """Only append the step's values; `_flush_steps` counts them in batches."""
         self.counters.acked_step_count += 1
-        self.site_ack_counts[site] += 1
-        sites = self._get_slice().sites
-        sample = sites.get(site) or sites.setdefault(site, StepSample())
-        sample.step_count += 1
-        sample.token_count += step.payload.token_count
-        sample.ack_seconds.add_value(ack_seconds)
-        sample.staleness_versions.add_value(ack.staleness)
-        sample.staleness_seconds.add_value(max(0.0, step.times.proposed - step.times.granted))
+        self._get_slice()
         # A ticket may be older than the first version that this process saw.
-        if step.ticket_version in self._step_counts and ack.scored_version in self._step_counts:
-            step_count = self._step_counts[ack.scored_version] - self._step_counts[step.ticket_version]
-            sample.staleness_steps.add_value(step_count)
+        start_count = self._step_counts.get(step.ticket_version, math.inf)
+        self._step_sites.append(step.site)
+        self._step_values += (
+            ack_seconds,
+            ack.staleness,
+            self._step_counts.get(ack.scored_version, -1) - start_count,
+            max(0.0, step.times.proposed - step.times.granted),
+        )
 
     def record_failure(self, reply: Refusal | Rejection, site: str | None) -> None:
         counts = (
             self.counters.refusal_counts if isinstance(reply, Refusal) else self.counters.rejection_counts
         )
         counts[reply.cause.value] = counts.get(reply.cause.value, 0) + 1
-        if isinstance(reply, Refusal) and site is not None:
-            self.site_refusal_counts[self._get_site_label(site)] += 1
+        if isinstance(reply, Refusal):
+            counts = self._get_slice().refusal_counts
+            counts[reply.cause.value] = counts.get(reply.cause.value, 0) + 1
+            if site is not None:
+                self.site_refusal_counts[self._get_site_label(site)] += 1
 
     def record_event_loop_lag(self, lag_seconds: float) -> None:
         window = self._get_slice()
         window.max_event_loop_lag_seconds = max(window.max_event_loop_lag_seconds, lag_seconds)
+
+    def _flush_steps(self) -> None:
+        if self._step_sites:
+            labels = {site: self._get_site_label(site) for site in dict.fromkeys(self._step_sites)}
+            values = np.array(self._step_values, np.float64).reshape(-1, len(FIGURES))
+            steps = build_histograms([labels[site] for site in self._step_sites], values)
+            window = self._slices[-1][1]
+            window.steps = merge_histograms([window.steps, steps]) if window.steps.sites else steps
+            self._step_sites, self._step_values = [], []
 
     def _get_site_label(self, site: str) -> str:
         if len(self._sites) < _MAX_SITE_COUNT:
@@ -165,5 +165,6 @@ class ServerStatistics:
         if now - self._slices[-1][0] >= self._slice_seconds:
             if self._slices[-1][1].step_request_count == 0:
                 self._first_unserved_time = None  # A pool without requests is idle, not stalled.
+            self._flush_steps()
             self._slices.append((now, Window()))
         return self._slices[-1][1]

@@ -4,32 +4,34 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Sequence
 
 import msgspec
 
 from splittune.job.settings import JobSettings
-from splittune.protocol.control import JobControl
 from splittune.protocol.status import (
+    Distribution,
     JobState,
     PoolStatus,
     RequestCounters,
-    ServerStatus,
     SiteStatus,
     StepFigures,
-    TrainingHealth,
 )
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.server.monitoring.curves import HeldoutCurve, LossCurve
-from splittune.server.monitoring.health import compute_agreement, find_warnings
+from splittune.server.monitoring.health import find_warnings
+from splittune.server.monitoring.quality import build_health, build_site_fields
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
-from splittune.server.monitoring.statistics import StepSample, merge_windows
-from splittune.server.peers import PEER_ERRORS, REPORT_PATH, PeerClient
+from splittune.server.monitoring.roster import Roster
+from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerList
+from splittune.server.monitoring.statistics import Window, merge_windows
+from splittune.server.monitoring.step_histograms import FIGURES, StepHistograms, merge_histograms
+from splittune.server.peers import PeerClient
 
-_SOURCE_TIMEOUT_SECONDS = 1.5
+_NO_STEPS = dict.fromkeys(FIGURES, Distribution())
 
 
 class StatusCollector:
@@ -40,17 +42,24 @@ class StatusCollector:
         reporter: ServerReporter,
         peers: PeerClient,
         heldout_curve: HeldoutCurve,
+        roster: Roster,
     ) -> None:
         self.reporter = reporter
         self._settings = settings
         self._info = info
         self._member: Member = reporter.member
-        self._peers = peers
+        self._roster = roster
+        self._servers = ServerList(info, reporter, peers, roster)
         self._heldout_curve = heldout_curve
         self._loss_curve = LossCurve(reporter.member)
         self._lock = asyncio.Lock()
         self._status: PoolStatus | None = None
         self._collection_start_time = -math.inf
+
+    async def publish_roster_entry(self) -> None:
+        """Forever: keep this server's entry current."""
+        refusal_counts = self.reporter.statistics.site_refusal_counts
+        await self._roster.publish_forever(self._member, self._info, refusal_counts)
 
     async def collect_status(self) -> PoolStatus:
         """Return a status that is no older than the call. Concurrent callers share one collection."""
@@ -63,22 +72,27 @@ class StatusCollector:
             return self._status
 
     async def _build_status(self) -> PoolStatus:
-        (servers, reports), _, _ = await asyncio.gather(
-            self._collect_reports(),
-            _refresh_curve(self._loss_curve.refresh_points()),
-            _refresh_curve(self._heldout_curve.refresh_points()),
+        reports, *_ = await asyncio.gather(
+            self._servers.fetch_reports(),
+            _refresh_source(self._roster.refresh_entries()),
+            _refresh_source(self._loss_curve.refresh_points()),
+            _refresh_source(self._heldout_curve.refresh_points()),
         )
+        servers = self._servers.build_statuses(reports)
         # Merging is proportional to servers times sites, which is too slow for the event loop.
-        sites = await asyncio.to_thread(_build_sites, reports, self._member.ledger.control)
-        recent, _ = await asyncio.to_thread(_summarize_steps, reports, None)
-        window = merge_windows(msgspec.structs.replace(report.window, sites={}) for report in reports)
+        window, distributions = await asyncio.to_thread(_merge_reports, reports)
+        sites = await self._build_sites(reports, window.steps)
         # Every member observes every round; the one that has observed the most gives the pool's rates.
         observer = max(reports, key=lambda report: report.window.round_count)
         member_status, ledger = self._member.get_status(), self._member.ledger
+        state = self.reporter.get_job_state()
+        states = (state, *(report.job_state for report in reports))
+        curves = self._loss_curve.get_points(), self._heldout_curve.points
         status = PoolStatus(
             job_id=self._settings.job_id,
             pool_id=member_status.pool_id,
-            state=self._get_job_state(),
+            state=state,
+            pool_state=next((entry for entry in states if entry is not JobState.UNAVAILABLE), state),
             epoch=member_status.epoch,
             version=ledger.version,
             step_count=ledger.step_count,
@@ -94,11 +108,11 @@ class StatusCollector:
             tokens_per_second=observer.window.pool_token_count / observer.window_seconds,
             rounds_per_second=observer.window.round_count / observer.window_seconds,
             phase_seconds=window.get_mean_phases(),
-            recent=msgspec.structs.replace(
-                recent, steps_per_second=observer.window.pool_step_count / observer.window_seconds
+            recent=StepFigures(
+                steps_per_second=observer.window.pool_step_count / observer.window_seconds, **distributions
             ),
             counters=_sum_counters([report.figures.counters for report in reports]),
-            health=self._build_health(reports),
+            health=build_health(ledger, self._settings.training, *curves, time.time()),
             warnings=[],
             servers=servers,
             sites=sites,
@@ -114,102 +128,50 @@ class StatusCollector:
             stall_timeout_seconds=self._settings.pool.max_upload_seconds
             + self._settings.pool.get_request_timeout_seconds(),
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
+            recent_refusal_counts=window.refusal_counts,
             is_access_confirmed=not ledger.control.is_access_unconfirmed,
         )
         return msgspec.structs.replace(status, warnings=list(warnings))
 
-    async def _collect_reports(self) -> tuple[list[ServerStatus], list[ServerReport]]:
-        status = self._member.get_status()
-        infos = {info.member_id: info for info in [*status.members, *status.registered_members, self._info]}
-        member_ids = sorted(infos)
-        reports = await asyncio.gather(*(self._fetch_report(infos[member_id]) for member_id in member_ids))
-        servers = [
-            ServerStatus(
-                member_id=member_id,
-                url=infos[member_id].url,
-                zone=infos[member_id].zone,
-                state=report.state if report else "unreachable",
-                detail=report.detail if report else "",
-                is_coordinator=bool(status.members) and status.members[0].member_id == member_id,
-                figures=report.figures if report else None,
-            )
-            for member_id, report in zip(member_ids, reports, strict=True)
-        ]
-        return servers, [report for report in reports if report]
+    async def _build_sites(self, reports: Sequence[ServerReport], steps: StepHistograms) -> list[SiteStatus]:
+        ledger = self._member.ledger
+        # The thread gets copies, because rounds change the ledger meanwhile.
+        rows = dict(zip(ledger.statistics.site_indexes, ledger.statistics.sites[1:].copy(), strict=True))
+        version, limits, entries = ledger.version, ledger.control.site_steps_per_second, self._roster.entries
 
-    async def _fetch_report(self, info: MemberInfo) -> ServerReport | None:
-        if info is self._info:
-            return self.reporter.build_report()
-        try:
-            async with self._peers.send_request(
-                "GET", info, REPORT_PATH, _SOURCE_TIMEOUT_SECONDS
-            ) as response:
-                report = msgspec.msgpack.decode(await response.read(), type=ServerReport)
-        except (*PEER_ERRORS, msgspec.DecodeError):
-            return None
-        # A replacement with another member id may have taken over the URL.
-        return report if report.member_id == info.member_id else None
+        def build_sites() -> list[SiteStatus]:
+            server_refusals = {key: Counter(entry.site_refusal_counts) for key, entry in entries.items()}
+            rates = defaultdict[str, float](float)
+            for report in reports:
+                stored_counts = server_refusals.get(report.member_id, Counter())
+                server_refusals[report.member_id] = stored_counts | Counter(report.site_refusal_counts)
+                for site, count in report.window.steps.count_steps().items():
+                    rates[site] += count / report.window_seconds
+            refusal_counts = sum(server_refusals.values(), Counter[str]())
+            distributions, unix_time = steps.build_distributions(), time.time()
+            return [
+                SiteStatus(
+                    site=site,
+                    limit_steps_per_second=limits.get(site),
+                    refusal_count=refusal_counts[site],
+                    recent=StepFigures(steps_per_second=rates[site], **distributions.get(site, _NO_STEPS)),
+                    **(build_site_fields(rows[site], version, unix_time) if site in rows else {}),
+                )
+                for site in sorted({*rows, *distributions, *refusal_counts, *limits})
+            ]
 
-    def _get_job_state(self) -> JobState:
-        if not self._member.is_serving:
-            return JobState.UNAVAILABLE
-        if self._member.ledger.is_finished:
-            return JobState.FINISHED
-        control = self._member.ledger.control
-        return JobState.PAUSED if control.is_paused or control.is_access_unconfirmed else JobState.TRAINING
-
-    def _build_health(self, reports: Sequence[ServerReport]) -> TrainingHealth:
-        loss_curve, heldout_curve = self._loss_curve.get_points(), self._heldout_curve.points
-        samples = self._member.ledger.statistics.scalar_samples[["scalar", "linearized_scalar"]].tolist()
-        return TrainingHealth(
-            loss=loss_curve[-1].loss if loss_curve else None,
-            heldout_loss=heldout_curve[-1].loss if heldout_curve else None,
-            scalar_rms=loss_curve[-1].scalar_rms if loss_curve else None,
-            scalar_agreement=compute_agreement(samples),
-            loss_curve=loss_curve,
-            heldout_curve=heldout_curve,
-        )
+        return await asyncio.to_thread(build_sites)
 
 
-async def _refresh_curve(refresh: Awaitable[None]) -> None:
+async def _refresh_source(refresh: Awaitable[None]) -> None:
     with contextlib.suppress(TimeoutError, PoolUnavailableError, MetadataUnavailableError):
-        await asyncio.wait_for(refresh, _SOURCE_TIMEOUT_SECONDS)
+        await asyncio.wait_for(refresh, SOURCE_TIMEOUT_SECONDS)
 
 
-def _summarize_steps(reports: Sequence[ServerReport], site: str | None) -> tuple[StepFigures, float | None]:
-    """Return the recent figures and mean loss of site, or of all sites if it is None."""
-    total, steps_per_second = StepSample(), 0.0
-    for report in reports:
-        for name in report.window.sites if site is None else {site} & report.window.sites.keys():
-            total.add_sample(report.window.sites[name])
-            steps_per_second += report.window.sites[name].step_count / report.window_seconds
-    figures = StepFigures(
-        steps_per_second=steps_per_second,
-        ack_seconds=total.ack_seconds.build_distribution(),
-        staleness_versions=total.staleness_versions.build_distribution(is_integer=True),
-        staleness_steps=total.staleness_steps.build_distribution(is_integer=True),
-        staleness_seconds=total.staleness_seconds.build_distribution(),
-    )
-    return figures, None
-
-
-def _build_sites(reports: Sequence[ServerReport], control: JobControl) -> list[SiteStatus]:
-    ack_counts = sum((Counter(report.site_ack_counts) for report in reports), Counter[str]())
-    refusal_counts = sum((Counter(report.site_refusal_counts) for report in reports), Counter[str]())
-    sites = []
-    for site in sorted({*ack_counts, *refusal_counts, *control.site_steps_per_second}):
-        recent, recent_loss = _summarize_steps(reports, site)
-        sites.append(
-            SiteStatus(
-                site=site,
-                limit_steps_per_second=control.site_steps_per_second.get(site),
-                acked_step_count=ack_counts[site],
-                refusal_count=refusal_counts[site],
-                recent_loss=recent_loss,
-                recent=recent,
-            )
-        )
-    return sites
+def _merge_reports(reports: Sequence[ServerReport]) -> tuple[Window, dict[str, Distribution]]:
+    """Return the sum of the windows, and the distributions over all its sites."""
+    window = merge_windows([report.window for report in reports])
+    return window, merge_histograms([window.steps], site="").build_distributions().get("", _NO_STEPS)
 
 
 def _sum_counters(counters: Sequence[RequestCounters]) -> RequestCounters:

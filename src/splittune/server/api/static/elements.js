@@ -14,6 +14,17 @@ export function formatSeconds(seconds) {
   return `${Number(seconds.toPrecision(3))} s`;
 }
 
+export function formatAge(seconds) {
+  if (seconds == null) return "–";
+  if (seconds < 5) return "now";
+  const [unit, size] = Object.entries({ d: 86400, h: 3600, min: 60, s: 1 }).find(([, size]) => seconds >= 2 * size);
+  return `${formatNumber(seconds / size)} ${unit} ago`;
+}
+
+export function formatPercent(percent) {
+  return percent == null ? "–" : `${formatNumber(percent, 1)}%`;
+}
+
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   if (className) element.className = className;
@@ -35,8 +46,14 @@ export function createFigureList(figures) {
 
 /** `columns` maps each heading to a function that returns a row's cell. */
 export function createTable(rows, columns) {
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  const head = createElement("thead", "", createRow("th", Object.keys(columns)));
+  const headings = Object.keys(columns);
+  const createCell = (tag, content, index) => {
+    const cell = createElement(tag, "", content);
+    cell.dataset.heading = headings[index]; // A narrow window shows it in each cell.
+    return cell;
+  };
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell, index) => createCell(tag, cell, index)));
+  const head = createElement("thead", "", createRow("th", headings));
   const body = createElement("tbody");
   for (const row of rows) body.append(createRow("td", Object.values(columns).map((getCell) => getCell(row))));
   return createElement("table", "", head, body);

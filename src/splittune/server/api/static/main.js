@@ -1,14 +1,17 @@
 /** Sign-in and polling. The token is sent only in the Authorization header, never in a URL or a cookie. */
 
 import { createElement } from "./elements.js";
-import { buildDevice, PANEL_BUILDERS } from "./panels.js";
+import { buildDevice, createBadge, PANEL_BUILDERS } from "./panels.js";
 
 const TOKEN_KEY = "splittune-token";
 const POLL_INTERVAL_MILLISECONDS = 2000;
+const OUTDATED_TIMEOUT_MILLISECONDS = 2500; // A server waits 1.5 s at most for the others.
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
 
 const getElement = (id) => document.getElementById(id);
-let latestLookupNumber = 0;
+const formatTime = () => new Date().toLocaleTimeString();
+let serverUrls = []; // From the last status.
+let lookup = null; // The latest look-up: {deviceId, isPending}.
 
 class UnauthorizedError extends Error {}
 
@@ -24,34 +27,48 @@ async function fetchDocument(path, token = sessionStorage.getItem(TOKEN_KEY)) {
   return body;
 }
 
-function renderStatus(status) {
-  getElement("dashboard").hidden = false;
-  for (const [id, buildChildren] of Object.entries(PANEL_BUILDERS)) {
-    const element = getElement(id);
-    const replacement = element.cloneNode();
-    replacement.append(...buildChildren(status, element.clientWidth));
-    // An unchanged panel keeps its nodes, and thus its text selection and tooltip.
-    if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
-  }
-  getElement("updated").textContent = `Updated ${new Date().toLocaleTimeString()}`;
+function renderPanel(element, children) {
+  const replacement = element.cloneNode();
+  replacement.append(...children);
+  // An unchanged panel keeps its nodes, and thus its text selection and tooltip.
+  if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
 }
 
-function showError(message) {
-  getElement("error").textContent = message;
-  getElement("dashboard").classList.toggle("outdated", message !== "");
+function renderStatus(status) {
+  getElement("dashboard").hidden = false;
+  getElement("dashboard").classList.remove("outdated");
+  getElement("error").replaceChildren();
+  getElement("outliers-section").hidden = status.health.outlying_device_count === 0;
+  for (const [id, buildChildren] of Object.entries(PANEL_BUILDERS)) {
+    renderPanel(getElement(id), buildChildren(status, getElement(id).clientWidth));
+  }
+  serverUrls = status.servers.filter(({ figures }) => figures).map(({ url }) => url);
+  getElement("updated").textContent = `Updated ${formatTime()}`;
+}
+
+function showOutdated(cause) {
+  const urls = [...new Set(serverUrls)].filter((url) => url.startsWith("https://") && url !== location.origin);
+  const links = urls.flatMap((url) => [" ", Object.assign(createElement("a", "", url), { href: url })]);
+  const message = `Out of date. No status from this server (${cause}); retrying.`;
+  renderPanel(getElement("error"), [message, links.length ? " The other servers show this page too:" : "", ...links]);
+  getElement("job").querySelector(".badge")?.replaceWith(createBadge("unknown"));
+  getElement("dashboard").classList.add("outdated");
 }
 
 async function pollStatus() {
   getElement("sign-in").hidden = true;
   getElement("sign-out").hidden = false;
+  const timer = setTimeout(showOutdated, OUTDATED_TIMEOUT_MILLISECONDS, "no answer yet");
   try {
     if (!document.hidden) {
+      refreshDevice();
       renderStatus(await fetchDocument("status"));
-      showError("");
     }
   } catch (error) {
     if (error instanceof UnauthorizedError) return signOut();
-    showError(`No status from this server (${error.message}); retrying. Every server of the pool serves this page.`);
+    showOutdated(error.message);
+  } finally {
+    clearTimeout(timer);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MILLISECONDS);
 }
@@ -73,7 +90,7 @@ async function signIn({ target: input }) {
     sessionStorage.setItem(TOKEN_KEY, token);
     pollStatus();
   } catch (error) {
-    showError(`Sign-in failed: ${error.message}`);
+    getElement("error").textContent = `Sign-in failed: ${error.message}`;
   }
   input.value = "";
   input.disabled = false;
@@ -84,14 +101,24 @@ function signOut() {
   location.reload();
 }
 
-async function lookUpDevice(event) {
+function lookUpDevice(event) {
   event.preventDefault();
-  const lookupNumber = ++latestLookupNumber;
-  const query = new URLSearchParams({ device_id: getElement("device-id").value.trim() });
+  lookup = { deviceId: getElement("device-id").value.trim(), isPending: false };
+  refreshDevice();
+}
+
+async function refreshDevice() {
+  const current = lookup;
+  if (current === null || current.isPending) return;
+  current.isPending = true;
+  const query = new URLSearchParams({ device_id: current.deviceId });
   const children = await fetchDocument(`device?${query}`).then(buildDevice, (error) => [
     createElement("p", "banner critical", `Look-up failed: ${error.message}`),
   ]);
-  if (lookupNumber === latestLookupNumber) getElement("device").replaceChildren(...children);
+  current.isPending = false;
+  if (current !== lookup) return;
+  renderPanel(getElement("device"), children);
+  getElement("device-updated").textContent = `Updated ${formatTime()}`;
 }
 
 getElement("credential").addEventListener("change", signIn);

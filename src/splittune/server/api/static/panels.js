@@ -8,8 +8,10 @@ import {
   createFigureList,
   createPlaceholder,
   createTable,
+  formatAge,
   formatCompact,
   formatNumber,
+  formatPercent,
   formatSeconds,
 } from "./elements.js";
 
@@ -19,13 +21,17 @@ const STATE_CLASSES = {
   finished: "primary",
   unavailable: "critical",
   unreachable: "critical",
+  stopped: "critical",
+  unknown: "critical",
   revoked: "critical",
+  outlying: "critical",
 };
+const OLD_VERSION_COUNT = 100;
 const ZERO_REFUSAL_COUNTS = { overloaded: 0, rate_limited: 0, stale: 0, unavailable: 0, paused: 0, finished: 0 };
 
 /** Maps an element id to a function of the status and the element's width that returns its children. */
 export const PANEL_BUILDERS = {
-  job: (status) => [createElement("code", "", status.job_id), createBadge(status.state)],
+  job: buildJob,
   warnings: (status) => status.warnings.map(({ message }) => createElement("p", "banner warning", message)),
   summary: buildSummary,
   loss: buildLoss,
@@ -35,6 +41,8 @@ export const PANEL_BUILDERS = {
   requests: buildRequests,
   servers: buildServers,
   phases: buildPhases,
+  outliers: buildOutliers,
+  quality: buildQuality,
   sites: buildSites,
 };
 
@@ -58,6 +66,15 @@ export function buildDevice(device) {
   return [figures, table];
 }
 
+function buildJob({ job_id, pool_state: state, warnings }) {
+  const badge = createBadge(state);
+  if (state === "training" && warnings.length) {
+    badge.className = "badge warning";
+    badge.append(`, ${warnings.length} ${warnings.length === 1 ? "warning" : "warnings"}`);
+  }
+  return [createElement("code", "", job_id), badge];
+}
+
 function buildSummary(status) {
   const createTile = (label, value, caption, ...extras) => {
     const heading = [createElement("small", "", label), createElement("strong", "", value)];
@@ -68,8 +85,13 @@ function buildSummary(status) {
   const tokens = `${formatCompact(status.token_count)} of ${formatCompact(status.token_budget)} tokens`;
   const rates = `${formatNumber(status.tokens_per_second)} tokens/s, ${formatCompact(status.rounds_per_second)} rounds/s`;
   const copies = `${status.copy_count} ${status.copy_count === 1 ? "copy" : "copies"} of the last round`;
+  const firstPass = status.health.first_pass;
+  const unseen = firstPass ? `${formatCompact(firstPass.token_count)} tokens, ${formatAge(firstPass.age_seconds)}` : "";
   return [
-    createTile("Token budget", `${formatNumber(100 * progress, 1)}%`, tokens, createBar(progress)),
+    status.token_budget === Number.MAX_SAFE_INTEGER
+      ? createTile("Tokens", formatCompact(status.token_count), "no budget")
+      : createTile("Token budget", formatPercent(100 * progress), tokens, createBar(progress)),
+    createTile("First-pass accuracy", formatPercent(firstPass?.accuracy), unseen),
     createTile("Steps/s", formatNumber(status.recent.steps_per_second, 1), rates),
     createTile("Committed steps", formatNumber(status.step_count), `version ${formatNumber(status.version)}${pinned}`),
     createTile("Devices", formatNumber(status.device_count), `${formatNumber(status.revoked_device_count)} revoked`),
@@ -79,10 +101,16 @@ function buildSummary(status) {
 
 function buildLoss({ health }, width) {
   const getPoints = (curve) => curve.map((point) => [point.step_number, point.loss]);
+  const createFigure = (className, text, seconds, versions) =>
+    createElement("span", className, text, " ", createElement("small", "", createAge(seconds, versions)));
+  const { first_pass: firstPass, loss_age_seconds: ageSeconds, heldout_accuracy: accuracy } = health;
+  const heldout = formatNumber(health.heldout_loss, 3) + (accuracy == null ? "" : `, ${formatPercent(accuracy)}`);
   return [
     createFigureList({
-      Training: createElement("span", "primary", formatNumber(health.loss, 3)),
-      "Held-out": createElement("span", "warning", formatNumber(health.heldout_loss, 3)),
+      Training: createFigure("primary", formatNumber(health.loss, 3), ageSeconds),
+      "First pass": createFigure("", formatNumber(firstPass?.loss, 3), firstPass?.age_seconds, firstPass?.age_versions),
+      "Held-out": createFigure("warning", heldout, health.heldout_age_seconds, health.heldout_age_versions),
+      "Learning rate": createFigure("", health.learning_rate?.toExponential(2) ?? "–", ageSeconds),
     }),
     createLineChart(width, [
       { className: "primary", points: getPoints(health.loss_curve) },
@@ -138,6 +166,7 @@ function buildServers({ servers }) {
     Server: ({ member_id, is_coordinator }) =>
       createElement("span", "", member_id, createElement("small", "", is_coordinator ? " coordinator" : "")),
     Zone: ({ zone }) => zone || "–",
+    Release: ({ release }) => release || "–",
     State: ({ state }) => createBadge(state),
     Version: ({ figures }) => formatNumber(figures?.version),
     Copies: ({ figures }) => formatNumber(figures?.copy_count),
@@ -153,15 +182,42 @@ function buildPhases({ phase_seconds: phases }) {
   return [Object.keys(phases).length ? createBarList(phases, formatSeconds) : createPlaceholder("No recent rounds")];
 }
 
+function buildOutliers({ health }) {
+  const table = createTable(health.outlying_devices, {
+    Device: ({ device_id }) => device_id,
+    Site: ({ site }) => site || "(no site)",
+    "Outlying steps": ({ step_count }) => formatNumber(step_count),
+    "Their loss": ({ loss }) => formatNumber(loss, 3),
+    "Last one": ({ age_seconds }) => formatAge(age_seconds),
+  });
+  const omittedCount = health.outlying_device_count - health.outlying_devices.length;
+  return [table, createElement("p", "caption", omittedCount ? `and ${formatNumber(omittedCount)} more` : "")];
+}
+
+function buildQuality({ sites }) {
+  if (sites.length === 0) return [createPlaceholder("No steps yet")];
+  const table = createTable(sites, {
+    Site: ({ site, is_outlying }) =>
+      createElement("span", "", site || "(no site)", ...(is_outlying ? [" ", createBadge("outlying")] : [])),
+    "First-pass accuracy": ({ first_pass }) => formatPercent(first_pass?.accuracy),
+    "First-pass loss": ({ first_pass }) => formatNumber(first_pass?.loss, 3),
+    Best: ({ first_pass }) => formatNumber(first_pass?.best_loss, 3),
+    "Last first pass": ({ first_pass }) => createAge(first_pass?.age_seconds, first_pass?.age_versions) || "–",
+    "Training loss": (site) => formatNumber(site.recent_loss, 3),
+    "Last step": (site) => formatAge(site.loss_age_seconds),
+    Tokens: (site) => formatNumber(site.acked_token_count),
+  });
+  return [table];
+}
+
 function buildSites({ sites }) {
-  if (sites.length === 0) return [createPlaceholder("No steps since the servers started")];
+  if (sites.length === 0) return [createPlaceholder("No requests yet")];
   const table = createTable(sites, {
     Site: ({ site }) => site || "(no site)",
     "Limit (steps/s)": ({ limit_steps_per_second: limit }) => (limit === 0 ? createBadge("paused") : (limit ?? "–")),
     "Steps/s": ({ recent }) => formatNumber(recent.steps_per_second, 1),
     Acked: (site) => formatNumber(site.acked_step_count),
     Refused: (site) => formatNumber(site.refusal_count),
-    Loss: (site) => formatNumber(site.recent_loss, 3),
     "Ack p50": ({ recent }) => formatStatistic(recent.ack_seconds, "p50", formatSeconds),
     "Ack p99": ({ recent }) => formatStatistic(recent.ack_seconds, "p99", formatSeconds),
     "Staleness p99": ({ recent }) => formatStatistic(recent.staleness_versions, "p99"),
@@ -170,7 +226,15 @@ function buildSites({ sites }) {
   return [table];
 }
 
-function createBadge(state) {
+/** Returns an empty string if the age is unknown. */
+function createAge(seconds, versions) {
+  const parts = seconds == null ? [] : [formatAge(seconds)];
+  const isOld = versions >= OLD_VERSION_COUNT;
+  if (isOld) parts.push(`${formatNumber(versions)} versions old`);
+  return parts.length ? createElement("span", isOld ? "warning" : "", parts.join(", ")) : "";
+}
+
+export function createBadge(state) {
   return createElement("span", `badge ${STATE_CLASSES[state] ?? "warning"}`, state);
 }
 

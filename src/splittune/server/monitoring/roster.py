@@ -1,0 +1,83 @@
+"""Each server's record in the metadata store, which lets the status name it after it has gone."""
+
+import asyncio
+import contextlib
+import importlib.metadata
+import math
+import time
+from collections import Counter
+from typing import Literal
+
+import msgspec
+
+from splittune.replication.interface import MemberInfo
+from splittune.replication.member import Member
+from splittune.replication.ports import MetadataStore, MetadataUnavailableError
+from splittune.replication.records import POOL_KEY, decode_record
+
+MAX_WRITE_INTERVAL_SECONDS = 30.0
+_MIN_WRITE_INTERVAL_SECONDS = 3.0  # Unless the epoch changes.
+_POLL_SECONDS = 0.5
+_PREFIX = "roster/"
+
+
+class RosterEntry(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    member_id: str
+    incarnation: str
+    url: str
+    zone: str
+    release: str
+    epoch: int
+    unix_time: float
+    site_refusal_counts: dict[str, int]  # Over all runs of this server.
+
+
+class Roster:
+    def __init__(self, metadata: MetadataStore) -> None:
+        self.release = importlib.metadata.version("splittune")
+        self.entries: dict[str, RosterEntry] = {}  # By member id.
+        self.expected_server_count = 0  # The most members since the pool was created or shrunk.
+        self._metadata = metadata
+
+    async def refresh_entries(self) -> None:
+        """Raises MetadataUnavailableError."""
+        if record := (await self._metadata.get_prefix(POOL_KEY)).get(POOL_KEY):
+            self.expected_server_count = decode_record(record).get_peak_member_count()
+        values = (await self._metadata.get_prefix(_PREFIX)).values()
+        entries = (msgspec.msgpack.decode(value, type=RosterEntry) for value in values)
+        self.entries = {entry.member_id: entry for entry in entries}
+
+    async def publish_forever(self, member: Member, info: MemberInfo, refusal_counts: Counter[str]) -> None:
+        """Add the refusals of earlier runs to refusal_counts, then keep this server's entry current."""
+        entry: RosterEntry | None = None
+        is_loaded, write_time = False, -math.inf
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            if not (status := member.get_status()).pool_id:
+                continue
+            with contextlib.suppress(MetadataUnavailableError):
+                if not is_loaded:
+                    await self.refresh_entries()
+                    if previous := self.entries.get(info.member_id):
+                        refusal_counts.update(previous.site_refusal_counts)
+                    is_loaded = True
+                if entry is not None and entry.epoch == status.epoch:
+                    is_current = entry.site_refusal_counts == refusal_counts
+                    interval_seconds = (
+                        MAX_WRITE_INTERVAL_SECONDS if is_current else _MIN_WRITE_INTERVAL_SECONDS
+                    )
+                    if time.monotonic() - write_time < interval_seconds:
+                        continue
+                new_entry = RosterEntry(
+                    member_id=info.member_id,
+                    incarnation=info.incarnation,
+                    url=info.url,
+                    zone=info.zone,
+                    release=self.release,
+                    epoch=status.epoch,
+                    unix_time=time.time(),
+                    site_refusal_counts=dict(refusal_counts),
+                )
+                await self._metadata.put(_PREFIX + info.member_id, msgspec.msgpack.encode(new_entry))
+                entry, write_time = new_entry, time.monotonic()

@@ -1,0 +1,96 @@
+"""Fetches the servers' reports, and decides which absent servers the status still lists.
+
+It lists as many servers as the pool has had members, so an absent one stays until another replaces it or
+an operator shrinks the pool (journal/0177).
+"""
+
+import asyncio
+import time
+from collections.abc import Collection
+
+import msgspec
+
+from splittune.protocol.status import ServerStatus
+from splittune.replication.interface import MemberInfo
+from splittune.server.monitoring.reports import ServerReport, ServerReporter
+from splittune.server.monitoring.roster import MAX_WRITE_INTERVAL_SECONDS, Roster
+from splittune.server.peers import PEER_ERRORS, REPORT_PATH, PeerClient
+
+SOURCE_TIMEOUT_SECONDS = 1.5
+
+
+class ServerList:
+    def __init__(self, info: MemberInfo, reporter: ServerReporter, peers: PeerClient, roster: Roster) -> None:
+        self._info = info
+        self._reporter = reporter
+        self._peers = peers
+        self._roster = roster
+
+    async def fetch_reports(self) -> list[ServerReport]:
+        """Return the reports of the servers that answer, which include this one."""
+        infos, member_ids = self._get_servers()
+        listed_ids = self._select_ids({*member_ids, self._info.member_id}, infos)
+        fetches = [
+            self._fetch_report(info)
+            for member_id, info in sorted(infos.items())
+            if member_id in listed_ids or not self._is_long_absent(info)
+        ]
+        return [report for report in await asyncio.gather(*fetches) if report]
+
+    def build_statuses(self, reports: Collection[ServerReport]) -> list[ServerStatus]:
+        infos, member_ids = self._get_servers()
+        reports_by_id = {report.member_id: report for report in reports}
+        statuses = []
+        for member_id in sorted(self._select_ids({*member_ids, *reports_by_id}, infos)):
+            report, entry = reports_by_id.get(member_id), self._roster.entries.get(member_id)
+            if (source := infos.get(member_id) or entry) is None:
+                continue  # It left during this collection.
+            # Only a planned stop removes a registration.
+            absent_state = "unreachable" if member_id in infos else "stopped"
+            statuses.append(
+                ServerStatus(
+                    member_id=member_id,
+                    url=source.url,
+                    zone=source.zone,
+                    release=report.release if report else entry.release if entry else "",
+                    state=report.state if report else absent_state,
+                    detail=report.detail if report else "",
+                    is_coordinator=member_ids[:1] == [member_id],
+                    figures=report.figures if report else None,
+                )
+            )
+        return statuses
+
+    def _get_servers(self) -> tuple[dict[str, MemberInfo], list[str]]:
+        """Return the registered servers by id, and the ids of the epoch's members in rank order."""
+        status = self._reporter.member.get_status()
+        infos = {info.member_id: info for info in [*status.members, *status.registered_members, self._info]}
+        return infos, [info.member_id for info in status.members]
+
+    def _select_ids(self, present_ids: set[str], registered_ids: Collection[str]) -> set[str]:
+        """Return present_ids and the most recently seen other servers, up to the expected count."""
+        seen = {key: (entry.epoch, entry.unix_time) for key, entry in self._roster.entries.items()}
+        absent_ids = sorted({*seen, *registered_ids} - present_ids)
+        absent_ids.sort(key=lambda key: seen.get(key, (0, 0.0)), reverse=True)
+        return {*present_ids, *absent_ids[: max(0, self._roster.expected_server_count - len(present_ids))]}
+
+    def _is_long_absent(self, info: MemberInfo) -> bool:
+        """Whether asking for its report would only delay the status by a timeout."""
+        entry = self._roster.entries.get(info.member_id)
+        return (
+            entry is not None
+            and entry.incarnation == info.incarnation
+            and time.time() - entry.unix_time > 3 * MAX_WRITE_INTERVAL_SECONDS
+            and entry.epoch < self._reporter.member.get_status().epoch
+        )
+
+    async def _fetch_report(self, info: MemberInfo) -> ServerReport | None:
+        if info is self._info:
+            return self._reporter.build_report()
+        try:
+            async with self._peers.send_request("GET", info, REPORT_PATH, SOURCE_TIMEOUT_SECONDS) as response:
+                report = msgspec.msgpack.decode(await response.read(), type=ServerReport)
+        except (*PEER_ERRORS, msgspec.DecodeError):
+            return None
+        # A replacement with another member id may have taken over the URL.
+        return report if report.member_id == info.member_id else None
