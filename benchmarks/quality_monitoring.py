@@ -38,7 +38,9 @@ class FaultyRuntime(FrontRuntime):
     def compute_payload(self, front, step, seed, *arguments, **options):
         rng = np.random.default_rng(seed)
         if self._fault == "random":
-            step = dataclasses.replace(step, labels=rng.integers(self._vocabulary_size, size=step.token_count))
+            step = dataclasses.replace(
+                step, labels=rng.integers(self._vocabulary_size, size=step.token_count)
+            )
         elif self._fault == "shuffled":
             step = dataclasses.replace(step, labels=rng.permutation(step.labels))
         payload = super().compute_payload(front, step, seed, *arguments, **options)
@@ -104,7 +106,9 @@ def run_phases(pool: LocalPool, notes: Sequence[str], other_notes: Sequence[str]
         run_phase(pool, "The faulty devices train alone", dict.fromkeys(faulty[::2], 2 * step_count))
         second = [create_device(f"second-{index}", "second", other_notes[index::41]) for index in range(40)]
         run_phase(pool, "A new site trains alone", dict.fromkeys(second, 3 * step_count))
-        returning = [create_device(f"returning-{index}", "first", notes[index::110]) for index in range(103, 110)]
+        returning = [
+            create_device(f"returning-{index}", "first", notes[index::110]) for index in range(103, 110)
+        ]
         run_phase(pool, "The first site returns", dict.fromkeys(returning, step_count // 2))
         broken = [create_device(f"third-{index}", "third", other_notes[:500], "random") for index in range(3)]
         run_phase(pool, "A site has random labels", dict.fromkeys([*broken, *second[:20]], 3 * step_count))

@@ -11,7 +11,7 @@ tests:
       - {series: 'splittune_warnings{job="splittune", kind="stall"}', values: 0+0x20}
       - {series: 'splittune_warnings{job="splittune", kind="divergence"}', values: 0+0x20}
       - {series: 'splittune_warnings{job="splittune", kind="noisy_scalars"}', values: 0+0x20}
-      - {series: 'splittune_server_info{job="splittune", server="a"}', values: 1+0x20}
+      - {series: 'splittune_warnings{job="splittune", kind="outlying_device"}', values: 0+0x20}
       - {series: 'splittune_server_serving{job="splittune", server="a"}', values: 1+0x20}
       - {series: 'splittune_ack_seconds{job="splittune", statistic="p99"}', values: 1+0x20}
       - {series: 'splittune_staleness_versions{job="splittune", statistic="p99"}', values: 2+0x20}
@@ -34,8 +34,8 @@ tests:
       - {series: 'splittune_warnings{job="splittune", kind="stall"}', values: 1+0x20}
       - {series: 'splittune_warnings{job="splittune", kind="divergence"}', values: 1+0x20}
       - {series: 'splittune_warnings{job="splittune", kind="noisy_scalars"}', values: 1+0x20}
-      - {series: 'splittune_server_info{job="splittune", server="a"}', values: 1 1 stale}
-      - {series: 'splittune_server_serving{job="splittune", server="a"}', values: 1 1 stale}
+      - {series: 'splittune_warnings{job="splittune", kind="outlying_device"}', values: 1+0x20}
+      - {series: 'splittune_server_serving{job="splittune", server="a"}', values: 1 1 0+0x18}
       - {series: 'splittune_ack_seconds{job="splittune", statistic="p99"}', values: 3+0x20}
       - {series: 'splittune_staleness_versions{job="splittune", statistic="p99"}', values: 7+0x20}
       - {series: 'splittune_max_staleness_versions{job="splittune"}', values: 8+0x20}
@@ -51,6 +51,7 @@ tests:
           - {labels: '{alertname="SplittuneLowCopyCount"}', value: 1}
           - {labels: '{alertname="SplittuneServerDown"}', value: 1}
           - {labels: '{alertname="SplittuneNoisyScalars"}', value: 1}
+          - {labels: '{alertname="SplittuneQuality"}', value: 1}
           - {labels: '{alertname="SplittuneSlowAcks"}', value: 1}
           - {labels: '{alertname="SplittuneStalenessNearBound"}', value: 1}
           - {labels: '{alertname="SplittuneManyRefusals"}', value: 1}

@@ -21,7 +21,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The training or held-out loss rose well above its minimum."
+          summary: "The model is worse than at the start."
 
       - alert: SplittuneLowCopyCount
         expr: max by (job) (splittune_copies) < 3 and max by (job) (splittune_steps_per_second) > 0
@@ -30,11 +30,8 @@ groups:
         annotations:
           summary: "Rounds commit with {{ $value }} copies instead of 3."
 
-      # A dead server leaves the status when its registration expires, so compare with the last hour.
       - alert: SplittuneServerDown
-        expr: >-
-          max by (job, server) (max_over_time(splittune_server_info[1h]))
-          unless max by (job, server) (splittune_server_serving) == 1
+        expr: max by (job, server) (splittune_server_serving) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -46,6 +43,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No running server holds data that cannot be recomputed ({{ $labels.kind }})."
+
+      - alert: SplittuneQuality
+        expr: >-
+          max by (job, kind) (splittune_warnings{kind=~"regression|overfitting|outlying_device|outlying_site"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool warns of {{ $labels.kind }}; `splittune status` names the site or device."
 
       - alert: SplittuneNoisyScalars
         expr: max by (job) (splittune_warnings{kind="noisy_scalars"}) > 0

@@ -43,7 +43,7 @@ _SITE_DTYPE = np.dtype(
     [
         ("step_count", "<u8"),
         ("token_count", "<u8"),
-        # These three omit the steps that count against a device.
+        # These three and outlier_score omit the steps that count against a device.
         ("unseen", _MEAN_DTYPE),  # Notes on their first pass.
         ("repeated", _MEAN_DTYPE),  # Other notes, and all notes of devices that do not report passes.
         ("training", _MEAN_DTYPE),  # Both.
@@ -128,10 +128,10 @@ class TrainingStatistics:
             sites["repeated"], tokens - unseen_tokens, loss_sums - unseen_losses, 0.0, version, unix_time
         )
         _add_tokens(sites["training"], tokens, loss_sums, 0.0, version, unix_time)
-        step_counts = sum_by_site()
-        sites["step_count"] += step_counts.astype(np.uint64)
+        sites["step_count"] += sum_by_site().astype(np.uint64)
         sites["token_count"] += sum_by_site(token_counts).astype(np.uint64)
-        changes = np.where(2 * sum_by_site(is_ordinary) < step_counts, 1, -2) * (step_counts > 0)
+        kept_counts = sum_by_site(is_kept)
+        changes = np.where(2 * sum_by_site(is_ordinary) < kept_counts, 1, -2) * (kept_counts > 0)
         sites["outlier_score"] = np.clip(sites["outlier_score"] + changes, 0, 2 * MIN_NAMED_SITE_SCORE)
         self._update_baselines()
         self._add_samples(records, rows)

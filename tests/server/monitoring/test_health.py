@@ -1,39 +1,37 @@
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.optimizer_resets import OptimizerReset
-from splittune.protocol.status import HeldoutPoint, JobState, LossPoint, TrainingHealth
-from splittune.server.monitoring.health import compute_agreement, find_warnings
+from splittune.protocol.status import JobState, SiteStatus, TrainingHealth
+from splittune.server.monitoring.health import find_warnings
 from splittune.server.monitoring.statistics import ServerStatistics
 
 
 def list_warning_kinds(
     state=JobState.TRAINING,
-    losses=(5, 4, 3, 3.4, 2.9, 3.2),
-    heldout_losses=(5, 3, 3.1),
-    agreement=0.95,
-    scalar_rms=1.0,
+    refusal_counts=(),
+    site_limits=(None, 5.0),
     stalled_seconds=0,
     size_limited_fraction=0,
     copy_count=3,
     reset_versions=(),
 ):
     health = TrainingHealth(
-        loss=losses[-1],
-        heldout_loss=heldout_losses[-1],
-        scalar_rms=scalar_rms,
-        scalar_agreement=agreement,
-        loss_curve=[LossPoint(step_number=1, version=1, loss=loss, scalar_rms=1) for loss in losses],
-        heldout_curve=[HeldoutPoint(step_number=1, version=1, loss=loss) for loss in heldout_losses],
+        loss=None, heldout_loss=None, scalar_rms=None, scalar_agreement=None, loss_curve=[], heldout_curve=[]
     )
     servers = [SimpleNamespace(state="serving", figures=None)] * 3
+    sites = [
+        SiteStatus(site=str(index), limit_steps_per_second=limit, refusal_count=0, recent=None)
+        for index, limit in enumerate(site_limits)
+    ]
     status = SimpleNamespace(
         state=state,
         health=health,
         servers=servers,
+        sites=sites,
+        recent=SimpleNamespace(ack_seconds=SimpleNamespace(count=100)),
         pinned_checkpoint=None,
         step_count=1,
         token_budget=1,
@@ -47,6 +45,7 @@ def list_warning_kinds(
         status,
         stalled_seconds=stalled_seconds,
         stall_timeout_seconds=20,
+        recent_refusal_counts=dict(refusal_counts),
         size_limited_fraction=size_limited_fraction,
     )
     return [warning.kind for warning in warnings]
@@ -58,10 +57,9 @@ def list_warning_kinds(
         ({}, []),
         ({"stalled_seconds": 21}, ["stall"]),
         ({"stalled_seconds": 21, "state": JobState.PAUSED}, []),
-        ({"losses": [3] * 4 + [4.5] * 4}, ["divergence"]),
-        ({"heldout_losses": [3, float("nan")]}, ["divergence"]),
-        ({"agreement": 0.25}, ["noisy_scalars"]),
-        ({"scalar_rms": 0.0}, ["noisy_scalars"]),
+        ({"refusal_counts": {"overloaded": 50, "rate_limited": 50}}, ["many_refusals"]),
+        ({"refusal_counts": {"overloaded": 30, "finished": 500}}, []),
+        ({"site_limits": (0, 0), "refusal_counts": {"paused": 500}}, ["site_paused"]),
         ({"size_limited_fraction": 0.9}, ["round_size_limited"]),
         ({"copy_count": 2}, ["low_copy_count"]),
         ({"reset_versions": (5, 1900)}, ["optimizer_reset"]),
@@ -70,13 +68,6 @@ def list_warning_kinds(
 )
 def test_each_condition_gives_its_warning(changes, expected_kinds):
     assert list_warning_kinds(**changes) == expected_kinds
-
-
-def test_agreement_separates_accurate_scalars_from_noise():
-    derivatives, noise = np.random.default_rng(0).standard_normal((2, 256))
-    assert compute_agreement(list(zip(derivatives + 0.1 * noise, derivatives, strict=True))) > 0.95
-    assert abs(compute_agreement(list(zip(noise, derivatives, strict=True)))) < 0.3
-    assert compute_agreement([(0.0, 0.0)] * 256) is None
 
 
 def test_stall_lasts_only_while_devices_request_steps():
