@@ -20,7 +20,7 @@ from splittune.replication.suspects import MIN_NAMED_SCORE
 from splittune.replication.training_statistics import MIN_NAMED_SITE_SCORE, POOL_INDEX
 
 _MAX_LISTED_DEVICE_COUNT = 100
-_MIN_AGREEMENT_SAMPLE_COUNT = 32
+_MIN_AGREEMENT_SAMPLE_COUNT = 24
 _MAX_SAMPLES_PER_DEVICE = 64
 
 
