@@ -15,7 +15,7 @@ COMPARE = ["compare", *EVALUATE[1:], "--train", "train.jsonl", "--output-directo
 @pytest.fixture(autouse=True)
 def create_inputs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
-    copy_tiny_job(tmp_path / "job", training={"min_round_count": 10})
+    copy_tiny_job(tmp_path / "job")
     for split in ("train", "heldout"):
         PickNoteGenerator().write_corpus(
             Path(f"{split}.jsonl"), device_count=4, notes_per_device=10, split=split
@@ -70,3 +70,23 @@ def test_evaluate_reads_named_columns_in_a_named_encoding(capsys: pytest.Capture
 
     assert main([*EVALUATE[:-1], "export.txt", *options]) == 0
     assert capsys.readouterr().out == expected_output
+
+
+def test_sites_train_in_turn_on_an_automatic_split(capsys: pytest.CaptureFixture[str]) -> None:
+    arguments = [argument for argument in COMPARE if "heldout" not in argument]
+    rows = [
+        {"text": f"{site} pallet {number} is damaged", "site": site} for site in "ab" for number in range(600)
+    ]
+    Path("train.jsonl").write_text("\n".join(map(json.dumps, rows)))
+
+    assert (
+        main([*arguments, "--arms=frozen", "--seeds=1", "--site-turns=1", "--token-budget=30000", "--json"])
+        == 0
+    )
+
+    arm = json.loads(capsys.readouterr().out)["arms"]["frozen"]
+    counts = arm["seeds"][0]["site_token_counts"]
+    assert counts["a"] == pytest.approx(counts["b"], rel=0.1)
+    assert 0 < counts["(rehearsal)"] < counts["b"]
+    assert f'Site "a": {counts["a"]:,} tokens trained' in Path("output/comparison.txt").read_text()
+    assert arm["base_front"]["sites"].keys() == {"a", "b"}

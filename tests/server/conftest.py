@@ -15,6 +15,7 @@ def pool(tmp_path_factory):
     directory = tmp_path_factory.mktemp("pool")
     job = copy_tiny_job(
         directory / "job",
+        training={"token_budget": 10**9},
         pool={"max_staleness_versions": 8, "min_round_seconds": 0.01, "peer_timeout_seconds": 5.0},
     )
     heldout_path = directory / "heldout.txt"

@@ -10,7 +10,7 @@ from splittune.cli._model_choice import add_model_arguments, get_model_choice
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_positive_number
 from splittune.common.machine import count_usable_cores
-from splittune.evaluation.corpus import read_corpus
+from splittune.evaluation.corpus import read_corpus, split_validation_notes
 from splittune.evaluation.options import Arm, ComparisonOptions, FullTrainingSettings
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
@@ -19,13 +19,25 @@ from splittune.job.training_settings import MatrixOptimizer
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add, defaults = parser.add_argument, ComparisonOptions()
     add("--train", type=Path, required=True, metavar="FILE", help="notes, with optional device_id and site")
-    add("--heldout", type=Path, required=True, metavar="FILE", help="notes to evaluate on")
+    add(
+        "--heldout",
+        type=Path,
+        metavar="FILE",
+        help="notes to evaluate on (default: 15%% of --train, at most 1,500)",
+    )
     add("--seeds", type=parse_count, default=defaults.seed_count, help="runs per arm")
     add("--arms", nargs="+", choices=list(map(str, Arm)), help="arms to train (default: all)")
     add("--token-budget", type=parse_count, help="tokens per run (default: 3 passes, at most 500,000)")
-    add("--devices", type=parse_count, default=defaults.device_count, help="devices that share the notes")
     add(
-        "--round-steps", type=parse_count, help="steps per round, at most one per device (default: --devices)"
+        "--devices",
+        type=parse_count,
+        help="merge the notes into this many devices (default: by device_id, or 32)",
+    )
+    add("--round-steps", type=parse_count, help="steps per round, one per device (default: --devices, or 32)")
+    add(
+        "--site-turns",
+        type=parse_count,
+        help="the service trains one site at a time, in the file's order, this often each (default: mixed)",
     )
     add(
         "--full-settings",
@@ -50,13 +62,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     notes_format = get_notes_format(arguments)
     train_notes = read_corpus(arguments.train, notes_format)
-    heldout_notes = read_corpus(arguments.heldout, notes_format)
+    if arguments.heldout:
+        heldout_notes = read_corpus(arguments.heldout, notes_format)
+    else:
+        train_notes, heldout_notes = split_validation_notes(train_notes)
     options = ComparisonOptions(
         arms=tuple(map(Arm, arguments.arms or Arm)),
         seed_count=arguments.seeds,
         token_budget=arguments.token_budget,
         device_count=arguments.devices,
-        round_step_count=arguments.round_steps or arguments.devices,
+        round_step_count=arguments.round_steps or arguments.devices or ComparisonOptions.round_step_count,
+        site_turn_count=arguments.site_turns or 0,
         full_candidates=tuple(arguments.full_settings or ()),
         core_count=arguments.cores,
     )

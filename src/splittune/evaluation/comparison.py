@@ -26,6 +26,10 @@ def compare_arms(
     job: JobDirectory, train_notes: Sequence[Note], heldout_notes: Sequence[Note], options: ComparisonOptions
 ) -> ComparisonReport:
     """Train every arm on train_notes. Only the final scores and the curves depend on heldout_notes."""
+    if options.site_turn_count and len({note.site for note in train_notes}) < 2:
+        raise InvalidInputError(
+            f"site_turn_count={options.site_turn_count} requires notes of at least 2 sites"
+        )
     base_run = Run(
         job=job,
         arm=Arm.BASE,
@@ -35,6 +39,7 @@ def compare_arms(
         token_budget=_resolve_token_budget(job, train_notes, options),
         device_count=options.device_count,
         round_step_count=options.round_step_count,
+        site_turn_count=options.site_turn_count,
     )
     candidates = options.full_candidates or list_full_candidates(base_run.token_budget)
     tuning_runs = _plan_tuning_runs(base_run, candidates) if Arm.FULL in options.arms else []

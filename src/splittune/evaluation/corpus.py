@@ -6,9 +6,11 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.common.errors import InvalidInputError
+from splittune.device.notes.assignment import assign_notes
 from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.device.notes.reader import Note, read_notes
 
+_DEFAULT_DEVICE_COUNT = 32
 _VALIDATION_FRACTION = 0.15
 _MAX_VALIDATION_NOTE_COUNT = 1500
 
@@ -25,8 +27,29 @@ def split_validation_notes(notes: Sequence[Note]) -> tuple[list[Note], list[Note
     validation_count = min(round(len(notes) * _VALIDATION_FRACTION), _MAX_VALIDATION_NOTE_COUNT)
     if validation_count == 0:
         raise InvalidInputError(f"note_count={len(notes)} is too small for a validation split")
-    shuffled = random.Random(0).sample(notes, len(notes))
-    return shuffled[validation_count:], shuffled[:validation_count]
+    indexes = set(random.Random(0).sample(range(len(notes)), validation_count))
+    return [note for index, note in enumerate(notes) if index not in indexes], [
+        notes[index] for index in sorted(indexes)
+    ]
+
+
+def divide_notes(notes: Sequence[Note], device_count: int | None, seed: int) -> list[list[Note]]:
+    """Return the notes of each device.
+
+    With device_count=None, each device_id is one device, and the other notes share about 32 more. No device
+    then holds notes of two sites.
+    """
+    if device_count is not None:
+        return assign_notes(notes, device_count, seed)
+    groups: dict[tuple[str | None, str | None], list[Note]] = defaultdict(list)
+    for note in notes:
+        groups[note.site, note.device_id].append(note)
+    anonymous_count = sum(not note.device_id for note in notes)
+    devices = []
+    for (_, device_id), group in groups.items():
+        count = 1 if device_id else max(1, round(_DEFAULT_DEVICE_COUNT * len(group) / anonymous_count))
+        devices += assign_notes(group, count, seed)
+    return devices
 
 
 def assign_heldout_notes(notes: Sequence[Note], devices: Sequence[Sequence[Note]]) -> dict[int, list[int]]:

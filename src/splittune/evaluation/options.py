@@ -32,8 +32,9 @@ class ComparisonOptions:
     arms: tuple[Arm, ...] = tuple(Arm)
     seed_count: int = 3
     token_budget: int | None = None  # None derives it from the size of the corpus.
-    device_count: int = 32
+    device_count: int | None = None  # None keeps each device_id apart; see `corpus.divide_notes`.
     round_step_count: int = 32
+    site_turn_count: int = 0  # In the service, the sites train in turn this many times each. 0 mixes them.
     # The settings among which full training is tuned; empty selects a grid for the token budget.
     full_candidates: tuple[FullTrainingSettings, ...] = ()
     core_count: int = 1

@@ -74,6 +74,14 @@ def format_report(report: ComparisonReport) -> str:
     rows.insert(1, ["-" * width for width in widths])
     lines = ["| " + " | ".join(map(str.ljust, row, widths)) + " |" for row in rows]
     lines += ["", f"- Token budget: {report.token_budget:,}"]
+    if arm := report.arms.get(Arm.SERVICE) or report.arms.get(Arm.FROZEN):
+        for site, token_count in sorted(arm.seeds[0].site_token_counts.items()):
+            if site:
+                score = arm.own_front.sites.get(site)
+                lines.append(
+                    f"- Site {json.dumps(site, ensure_ascii=False)}: {token_count:,} tokens trained, "
+                    f"{score.token_count if score else 0:,} held out"
+                )
     if report.full_settings:
         origin = f"the best of {len(report.tuning)} on a validation split" if report.tuning else "not tuned"
         lines.append(f"- Full training: {report.full_settings}, {origin}")

@@ -1,25 +1,29 @@
 """Trains and scores one arm with one seed."""
 
-from collections.abc import Sequence
+import logging
+from collections import Counter
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from dataclasses import dataclass
+from itertools import accumulate
 
 import msgspec
 import torch
 
-from splittune.device.notes.assignment import assign_notes
 from splittune.device.notes.reader import Note
-from splittune.evaluation.corpus import assign_heldout_notes
+from splittune.evaluation.corpus import assign_heldout_notes, divide_notes
 from splittune.evaluation.full_training import FullTraining
 from splittune.evaluation.options import Arm, FullTrainingSettings
 from splittune.evaluation.scores import SubsetScores, compute_subset_scores
 from splittune.evaluation.service_training import ServiceTraining
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.job_weights import load_base_weights
-from splittune.model.scoring import NoteScorer, Score
+from splittune.model.scoring import NoteScorer, Score, load_tokenizer
 
 _CURVE_POINT_COUNT = 6
 _CURVE_NOTE_COUNT = 400
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,8 +34,9 @@ class Run:
     train_notes: Sequence[Note]
     scored_notes: Sequence[Note]  # Held-out notes, or validation notes if is_tuning.
     token_budget: int
-    device_count: int
+    device_count: int | None
     round_step_count: int
+    site_turn_count: int = 0
     full_settings: FullTrainingSettings | None = None  # Required by Arm.FULL.
     is_tuning: bool = False
 
@@ -49,6 +54,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     base_front: SubsetScores
     curve: list[CurvePoint]
     size_limited_round_count: int = 0
+    site_token_counts: dict[str, int] = {}  # What the service trained on; empty for other arms.
 
 
 def execute_run(run: Run, thread_count: int) -> RunResult:
@@ -61,7 +67,7 @@ def execute_run(run: Run, thread_count: int) -> RunResult:
         assert run.full_settings is not None
         texts = [note.text for note in run.train_notes]
         training = FullTraining(run.job, texts, run.token_budget, run.full_settings, run.seed)
-        weights, curve = training.weights, _record_curve(run, training, scorer)
+        weights, curve = training.weights, _record_curve(run, training, training.train_until, scorer)
     else:
         return _execute_service_run(run, scorer, thread_count)
     scores = compute_subset_scores(run.scored_notes, scorer.compute_totals(weights), run.train_notes)
@@ -69,22 +75,30 @@ def execute_run(run: Run, thread_count: int) -> RunResult:
 
 
 def _execute_service_run(run: Run, scorer: NoteScorer, thread_count: int) -> RunResult:
+    settings = run.job.load_settings()
     overrides = {
-        "training": {"token_budget": run.token_budget},
+        "training": {"token_budget": run.token_budget} if settings.training.token_budget else {},
         "device": {"step_ratio": 0} if run.arm is Arm.FROZEN else {},
     }
-    devices = assign_notes(run.train_notes, run.device_count, run.seed)
+    devices = divide_notes(run.train_notes, run.device_count, run.seed)
+    turns = plan_turns(run.job, run.train_notes, run.token_budget, run.site_turn_count)
     training = ServiceTraining(
         run.job,
-        apply_overrides(run.job.load_settings(), overrides),
+        apply_overrides(settings, overrides),
         [[note.text for note in notes] for notes in devices],
         round_step_count=run.round_step_count,
         seed=run.seed,
+        device_sites=[notes[0].site or "" for notes in devices],
         has_random_signs=run.arm is Arm.RANDOM_SIGN,
         thread_count=thread_count,
     )
+
+    def train_until(token_count: int) -> None:
+        for end_token_count, site in turns:
+            training.train_until(min(end_token_count, token_count), site)
+
     with closing(training):
-        curve = _record_curve(run, training, scorer)
+        curve = _record_curve(run, training, train_until, scorer)
         base_totals = scorer.compute_totals(training.weights)
         own_totals = base_totals.copy()
         if run.arm is not Arm.FROZEN:
@@ -97,16 +111,34 @@ def _execute_service_run(run: Run, scorer: NoteScorer, thread_count: int) -> Run
         base_front=compute_subset_scores(run.scored_notes, base_totals, run.train_notes),
         curve=curve,
         size_limited_round_count=training.size_limited_round_count,
+        site_token_counts=dict(training.site_token_counts),
     )
 
 
-def _record_curve(run: Run, training: FullTraining | ServiceTraining, scorer: NoteScorer) -> list[CurvePoint]:
+def plan_turns(
+    job: JobDirectory, notes: Sequence[Note], token_budget: int, site_turn_count: int
+) -> list[tuple[int, str | None]]:
+    """Return (tokens at its end, site or None for all) for each turn. Every site gets equally many passes."""
+    if not site_turn_count:
+        return [(token_budget, None)]
+    tokenizer, site_token_counts = load_tokenizer(job), Counter[str]()
+    for note in notes:
+        site_token_counts[note.site or ""] += len(tokenizer.encode_text(note.text)) + 1
+    sites = list(site_token_counts) * site_turn_count
+    stops = list(accumulate(site_token_counts[site] for site in sites))
+    return [(token_budget * stop // stops[-1], site) for stop, site in zip(stops, sites, strict=True)]
+
+
+def _record_curve(
+    run: Run, training: FullTraining | ServiceTraining, train_until: Callable[[int], None], scorer: NoteScorer
+) -> list[CurvePoint]:
     """Train to the end of the budget; unless tuning, score at evenly spaced token counts."""
     note_indexes = range(0, len(run.scored_notes), max(1, len(run.scored_notes) // _CURVE_NOTE_COUNT))
     curve = []
     for point_index in range(_CURVE_POINT_COUNT):
         token_count = run.token_budget * point_index // (_CURVE_POINT_COUNT - 1)
-        training.train_until(token_count)
+        train_until(token_count)
+        _logger.info("%s: %d of %d tokens", run, training.token_count, run.token_budget)
         if not run.is_tuning:
             totals = scorer.compute_totals(training.weights, note_indexes)
             curve.append(CurvePoint(token_count, Score.from_totals(totals)))

@@ -37,7 +37,8 @@ def execute_runs(runs: Sequence[Run], core_count: int) -> list[RunResult]:
     os.environ.update(_WORKER_ENVIRONMENT)
     context = multiprocessing.get_context("spawn")
     exit_receiver, exit_sender = context.Pipe(duplex=False)
-    with ProcessPoolExecutor(worker_count, context, _initialize_worker, (exit_receiver,)) as executor:
+    arguments = exit_receiver, _logger.getEffectiveLevel()
+    with ProcessPoolExecutor(worker_count, context, _initialize_worker, arguments) as executor:
         try:
             futures = {executor.submit(execute_run, run, core_count // worker_count): run for run in runs}
             for finished_count, future in enumerate(as_completed(futures), 1):
@@ -53,12 +54,14 @@ def execute_runs(runs: Sequence[Run], core_count: int) -> list[RunResult]:
     return [future.result() for future in futures]
 
 
-def _initialize_worker(exit_receiver: Connection) -> None:
+def _initialize_worker(exit_receiver: Connection, log_level: int) -> None:
     """Make this process exit when the parent closes its end of the pipe or dies."""
 
     def wait_for_exit() -> None:
         exit_receiver.poll(None)
         os._exit(1)
 
+    logging.basicConfig(format="%(asctime)s %(message)s")
+    logging.getLogger("splittune").setLevel(log_level)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=wait_for_exit, daemon=True).start()

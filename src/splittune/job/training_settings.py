@@ -40,6 +40,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     # After this many tokens, the rate and the average's window stay constant, so the job keeps adapting.
     horizon_tokens: int = 10_000_000_000
 
+    # While sites are absent, the most generated tokens for each token of a device (journal/0166).
+    rehearsal_ratio: float = 0.35
+
     # Peak learning rates. For block matrices and the head, each is about the root mean square of an update.
     learning_rate: float = 6e-4
     head_learning_rate: float = 3e-4
@@ -92,6 +95,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             "vector_learning_rate",
             "key_learning_rate_fraction",
             "average_power",
+            "rehearsal_ratio",
         ):
             if not 0 <= getattr(self, name) < math.inf:
                 raise InvalidInputError(
@@ -106,3 +110,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     def get_token_budget(self) -> int:
         return UNLIMITED_TOKEN_BUDGET if self.token_budget is UNSET else self.token_budget
+
+    def get_rehearsal_ratio(self) -> float:
+        """Generated steps would spend a budget, so a job that has one does not rehearse."""
+        return self.rehearsal_ratio if self.token_budget is UNSET else 0.0

@@ -5,6 +5,7 @@ separates a correct run from a faulty one (journal/0070). The reference therefor
 arithmetic exactly: the same batches and the same order of summation.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
@@ -19,7 +20,9 @@ from splittune.common.machine import count_usable_cores
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.progress import RunningTotals, build_round_progress
+from splittune.engine.rehearsal import REHEARSAL_DEVICE_KEYS
 from splittune.engine.schedule import compute_tile_progress
+from splittune.engine.teacher import StepOrigin, load_step_generator
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
 from splittune.operations.verification.device_evidence import DeviceEvidence
@@ -106,6 +109,35 @@ class Reference:
         return self._engine.copy_weights(is_averaged=True)
 
 
+class _GeneratedPayloads:
+    """Generates the payloads of rehearsal steps again, from the weights that each step's record names."""
+
+    def __init__(self, job: JobDirectory, steps: StepRecords) -> None:
+        self._job = job
+        self._payloads: dict[tuple[int, int], list[StepPayload]] = {}  # By (version, seed).
+        self._pending_seeds: dict[int, set[int]] = defaultdict(set)  # By version.
+        for origin in filter(None, map(self._read_origin, steps)):
+            self._pending_seeds[origin.version].add(origin.seed)
+
+    def generate_payloads(self, version: int, reference: Reference) -> None:
+        """reference holds the weights of version, and of every earlier one since the last call."""
+        for pending_version in [number for number in self._pending_seeds if number <= version]:
+            generate_batch = load_step_generator(self._job, reference.copy_average())
+            for seed in self._pending_seeds.pop(pending_version):
+                self._payloads[pending_version, seed] = generate_batch(seed)
+
+    def get_payload(self, step: np.void) -> StepPayload | None:
+        if (origin := self._read_origin(step)) is None:
+            return None
+        batch = self._payloads.get((origin.version, origin.seed), [])
+        return batch[origin.step_index] if origin.step_index < len(batch) else None
+
+    @staticmethod
+    def _read_origin(step: np.void) -> StepOrigin | None:
+        is_generated = int(step["device_key"]) in REHEARSAL_DEVICE_KEYS
+        return StepOrigin.from_bytes(step["payload_hash"].tobytes()) if is_generated else None
+
+
 @dataclass(frozen=True)
 class RoundChecker:
     job: JobDirectory
@@ -126,7 +158,7 @@ class RoundChecker:
     def _compare_rounds(self, reference: Reference) -> None:
         previous: _Round | None = None
         wrong_reads: list[ReadRecord] = []
-        for current in self._iterate_rounds():
+        for current in self._iterate_rounds(reference):
             scores = reference.score_batches(current.batches)
             # The losses of a round are a fingerprint of the weights that the preceding round produced.
             is_same_loss = scores.losses == current.steps["loss"]
@@ -150,18 +182,23 @@ class RoundChecker:
             checked_count = step_count if final_reads else step_count - len(previous.steps)
             self.findings["P1"].add_evidence("recomputed gradients", checked_count)
 
-    def _iterate_rounds(self) -> Iterator[_Round]:
+    def _iterate_rounds(self, reference: Reference) -> Iterator[_Round]:
+        """The caller applies each round to reference before it takes the next."""
         budgets = [
             (0, self.job.load_settings().training.get_token_budget()),
             *self.pool.summary.budget_changes,
         ]
-        totals = RunningTotals()
+        totals, generated = RunningTotals(), _GeneratedPayloads(self.job, self.pool.steps)
         for steps in _split_steps(self.pool.steps, "scored_version"):
             version = int(steps["scored_version"][0])
             budget = [budget for first_version, budget in budgets if first_version <= version][-1]
             token_count = int(steps["token_count"].sum(dtype=np.int64))
             previous_step_numbers = steps["previous_step_number"].tolist()
-            batches = [list(map(self._load_payload, batch)) for batch in _split_steps(steps, "member_rank")]
+            generated.generate_payloads(version, reference)
+            batches = [
+                [generated.get_payload(step) or self._load_payload(step) for step in batch]
+                for batch in _split_steps(steps, "member_rank")
+            ]
             yield _Round(
                 steps, batches, build_round_progress(totals, budget, token_count, previous_step_numbers)
             )

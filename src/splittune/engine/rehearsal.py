@@ -1,0 +1,118 @@
+"""Decides when and how much to train on generated notes, so that the back keeps a site that is absent.
+
+When a site's steps stop, the averaged weights still know its text. A frozen copy of them then generates
+notes in its place. No upload is kept, and nothing here is durable (journal/0166).
+"""
+
+import math
+import random
+from collections.abc import Mapping
+
+from splittune.engine.teacher import StepOrigin, Teacher
+from splittune.job.settings import JobDirectory
+from splittune.job.training_settings import TrainingSettings
+from splittune.model.weight_arrays import WeightSource
+from splittune.protocol.messages import StepPayload
+
+REHEARSAL_SITE = "(rehearsal)"
+# Generated steps belong to these devices. A hash of a device id is among them with a probability of 2**-44.
+REHEARSAL_DEVICE_KEYS = range(2**64 - 2**20, 2**64)
+
+_MIN_WINDOW_TOKENS = 2048
+_WINDOW_FRACTION = 0.01  # Of all tokens so far.
+_MIN_SITE_TOKENS = 10_000
+_MIN_EXPECTED_TOKENS = 400  # In one window. With fewer, chance alone would make a site absent.
+_ABSENT_SHARE_RATIO = 0.25
+_MIN_TEACHER_SHARE = 0.02
+_MAX_TEACHER_COUNT = 2
+
+
+class SiteShares:
+    """Compares each site's share of the recent tokens with its share of all tokens."""
+
+    def __init__(self) -> None:
+        self.absent_shares: dict[str, float] = {}  # Of all tokens, by absent site.
+        self.window_tokens = float(_MIN_WINDOW_TOKENS)
+        self._token_counts: dict[str, int] = {}
+        self._recent_shares: dict[str, float] = {}
+
+    def update_counts(self, site_token_counts: Mapping[str, int]) -> int:
+        """Take each site's committed tokens so far, and return the number that are new."""
+        counts = {site: count for site, count in site_token_counts.items() if site != REHEARSAL_SITE}
+        total_count = sum(counts.values())
+        if (new_count := total_count - sum(self._token_counts.values())) <= 0:
+            return 0
+        self.window_tokens = max(_MIN_WINDOW_TOKENS, _WINDOW_FRACTION * total_count)
+        # One round never decides, however large: a site's devices may all miss it.
+        decay = max(math.exp(-new_count / self.window_tokens), 0.5) if self._token_counts else 0
+        self.absent_shares = {}
+        for site, count in counts.items():
+            share, new_share = count / total_count, (count - self._token_counts.get(site, 0)) / new_count
+            recent_share = decay * self._recent_shares.get(site, 0) + (1 - decay) * new_share
+            self._recent_shares[site] = recent_share
+            is_significant = count >= _MIN_SITE_TOKENS and share * self.window_tokens >= _MIN_EXPECTED_TOKENS
+            if is_significant and recent_share < _ABSENT_SHARE_RATIO * share:
+                self.absent_shares[site] = share
+        self._token_counts = counts
+        return new_count
+
+
+class Rehearsal:
+    """One member's part. Not thread-safe, except that close() interrupts take_step. Call it when done."""
+
+    def __init__(self, job: JobDirectory, settings: TrainingSettings, rng: random.Random) -> None:
+        self.due_token_count = 0.0
+        self._job = job
+        self._max_ratio = settings.get_rehearsal_ratio()
+        self._rng = rng
+        self._shares = SiteShares()
+        self._teachers: dict[Teacher, set[str]] = {}  # With the absent sites for which each generates.
+
+    @property
+    def needs_teacher(self) -> bool:
+        """Whether the caller should pass the averaged weights to add_teacher, before they forget."""
+        return self._max_ratio > 0 and self._sum_shares(self._find_uncovered_sites()) >= _MIN_TEACHER_SHARE
+
+    def close(self) -> None:
+        for teacher in list(self._teachers):
+            self._remove_teacher(teacher)
+
+    def update_counts(self, site_token_counts: Mapping[str, int], member_count: int = 1) -> None:
+        """Take each site's committed tokens so far. Tokens of sites that are present make others due."""
+        new_count = self._shares.update_counts(site_token_counts)
+        for teacher, sites in list(self._teachers.items()):
+            sites &= self._shares.absent_shares.keys()
+            if self._sum_shares(sites) < _MIN_TEACHER_SHARE / 2:
+                self._remove_teacher(teacher)
+        share = sum(map(self._sum_shares, self._teachers.values()))
+        ratio = min(share / (1 - share), self._max_ratio) / member_count
+        # Tokens for which the pool had no capacity expire.
+        max_count = ratio * max(self._shares.window_tokens, new_count)
+        self.due_token_count = min(self.due_token_count + ratio * new_count, max_count)
+
+    def add_teacher(self, version: int, back: WeightSource) -> None:
+        sites = self._find_uncovered_sites()
+        if len(self._teachers) == _MAX_TEACHER_COUNT:
+            # The new teacher knows the sites of the one that it replaces from their rehearsal.
+            replaced = min(self._teachers, key=lambda teacher: self._sum_shares(self._teachers[teacher]))
+            sites |= self._teachers[replaced]
+            self._remove_teacher(replaced)
+        self._teachers[Teacher(self._job, version, back, self._rng)] = sites
+
+    def take_step(self) -> tuple[StepOrigin, StepPayload]:
+        """Block until a step is generated. Requires due_token_count > 0."""
+        shares = list(map(self._sum_shares, self._teachers.values()))
+        origin, payload = self._rng.choices(list(self._teachers), shares)[0].take_step()
+        self.due_token_count -= payload.token_count
+        return origin, payload
+
+    def _find_uncovered_sites(self) -> set[str]:
+        return set(self._shares.absent_shares).difference(*self._teachers.values())
+
+    def _sum_shares(self, sites: set[str]) -> float:
+        return math.fsum(self._shares.absent_shares[site] for site in sites)
+
+    def _remove_teacher(self, teacher: Teacher) -> None:
+        del self._teachers[teacher]
+        self.due_token_count = 0
+        teacher.close()

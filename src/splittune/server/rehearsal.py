@@ -1,0 +1,117 @@
+"""Submits the steps of `engine.rehearsal` like those of devices, in the capacity that those leave unused."""
+
+import asyncio
+import logging
+import random
+import time
+
+import numpy as np
+import psutil
+
+from splittune.engine.rehearsal import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE, Rehearsal
+from splittune.job.settings import JobDirectory, JobSettings
+from splittune.replication.interface import PoolUnavailableError, RoundReport
+from splittune.replication.member import Member
+from splittune.server.admission.scheduler import StepScheduler
+from splittune.server.admission.step_queue import QueuedStep, StepTimes
+from splittune.server.reads import PoolReader
+
+_logger = logging.getLogger(__name__)
+_DEVICES_PER_MEMBER = 64  # A device has one step in flight.
+_MAX_ROUND_FILL = 0.9
+_TEACHER_COPY_COUNT = 6  # Peak memory while a teacher starts, in units of the back's size.
+_RETRY_SECONDS = 30.0
+
+
+class RehearsalService:
+    def __init__(
+        self,
+        job: JobDirectory,
+        settings: JobSettings,
+        member: Member,
+        reader: PoolReader,
+        scheduler: StepScheduler,
+    ) -> None:
+        self._job = job
+        self._settings = settings
+        self._member = member
+        self._reader = reader
+        self._scheduler = scheduler
+        self._last_steps: dict[int, QueuedStep] = {}  # By device key.
+        self._spare_token_count = 0.0
+        self._has_new_round = asyncio.Event()
+        scheduler.round_observers.append(self._record_round)
+
+    async def submit_steps(self) -> None:
+        """Run forever. A failure of rehearsal does not stop the server."""
+        while True:
+            rehearsal = Rehearsal(self._job, self._settings.training, random.Random())
+            try:
+                await self._run_rehearsal(rehearsal)
+            except (EOFError, OSError, MemoryError) as error:
+                _logger.warning("rehearsal failed, and restarts in %g seconds: %r", _RETRY_SECONDS, error)
+            finally:
+                rehearsal.close()
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _run_rehearsal(self, rehearsal: Rehearsal) -> None:
+        while True:
+            await self._has_new_round.wait()
+            self._has_new_round.clear()
+            if not self._can_submit():
+                continue
+            statistics, status = self._member.ledger.statistics, self._member.get_status()
+            counts = statistics.sites["token_count"].tolist()
+            site_token_counts = {site: counts[index] for site, index in statistics.site_indexes.items()}
+            rehearsal.update_counts(site_token_counts, len(status.members))
+            if rehearsal.needs_teacher:
+                await self._add_teacher(rehearsal)
+            rank = [info.member_id for info in status.members].index(status.member_id)
+            for device_key in REHEARSAL_DEVICE_KEYS[rank * _DEVICES_PER_MEMBER :][:_DEVICES_PER_MEMBER]:
+                if rehearsal.due_token_count <= 0 or self._spare_token_count <= 0:
+                    break
+                if device_key not in self._last_steps or self._last_steps[device_key].outcome.done():
+                    await self._submit_step(rehearsal, device_key)
+
+    async def _add_teacher(self, rehearsal: Rehearsal) -> None:
+        required_bytes = _TEACHER_COPY_COUNT * self._job.back_weights_path.stat().st_size
+        if (available_bytes := psutil.virtual_memory().available) < required_bytes:
+            raise MemoryError(f"{available_bytes=} is below {required_bytes=}")
+        try:
+            back = await self._reader.read_weights()
+        except PoolUnavailableError:
+            return
+        version = back.pool_version.version
+        await asyncio.to_thread(rehearsal.add_teacher, version, back.weights)
+        _logger.info("rehearsing absent sites on notes that version %d generates", version)
+
+    async def _submit_step(self, rehearsal: Rehearsal, device_key: int) -> None:
+        origin, payload = await asyncio.to_thread(rehearsal.take_step)
+        if not self._can_submit():
+            return
+        ledger, loop = self._member.ledger, asyncio.get_running_loop()
+        [session] = ledger.get_sessions(np.array([device_key], np.uint64))
+        step = self._last_steps[device_key] = QueuedStep(
+            device_key=device_key,
+            sequence=int(session["record"]["sequence"]) + 1,
+            chain_hash=session["chain_hash"].tobytes(),
+            ticket_version=ledger.version,
+            payload=payload,
+            payload_hash=origin.to_bytes(),
+            outcome=loop.create_future(),
+            site=REHEARSAL_SITE,
+            device_id=REHEARSAL_SITE,
+            unix_time=time.time(),
+            times=StepTimes(granted=loop.time(), received=loop.time()),
+        )
+        self._spare_token_count -= payload.token_count
+        self._scheduler.queue.append_step(step)
+
+    def _can_submit(self) -> bool:
+        return self._member.is_serving and not self._scheduler.is_draining
+
+    def _record_round(self, report: RoundReport) -> None:
+        max_token_count = _MAX_ROUND_FILL * self._scheduler.capacity.round_token_budget
+        self._spare_token_count = max_token_count - report.local_token_count
+        if self._settings.training.get_rehearsal_ratio():
+            self._has_new_round.set()

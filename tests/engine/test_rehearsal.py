@@ -1,0 +1,83 @@
+import random
+from collections import Counter
+
+import pytest
+
+from splittune.engine import rehearsal as rehearsal_module
+from splittune.engine.rehearsal import REHEARSAL_SITE, Rehearsal, SiteShares
+from splittune.job.training_settings import TrainingSettings
+from splittune.protocol.messages import StepPayload
+
+
+class FakeTeacher:
+    def __init__(self, job, version, back, rng):
+        self.version = version
+
+    def close(self):
+        pass
+
+    def take_step(self):
+        return self.version, StepPayload(note_lengths=b"", labels=bytes(4 * 10), plus=b"", minus=b"")
+
+
+@pytest.fixture
+def run_turns(monkeypatch):
+    """Return a function that gives each turn's generated tokens, by the turn that made their teacher."""
+    monkeypatch.setattr(rehearsal_module, "Teacher", FakeTeacher)
+
+    def run_turns(turns, member_count=1, **settings):
+        rehearsal, counts, results = (
+            Rehearsal(None, TrainingSettings(**settings), random.Random(0)),
+            Counter(),
+            [],
+        )
+        for turn_index, site in enumerate(turns):
+            results.append(Counter())
+            for _ in range(100):
+                counts[site] += 1000
+                rehearsal.update_counts(counts, member_count)
+                if rehearsal.needs_teacher:
+                    rehearsal.add_teacher(turn_index, {})
+                while rehearsal.due_token_count > 0:
+                    version, payload = rehearsal.take_step()
+                    results[-1][version] += payload.token_count
+                    counts[REHEARSAL_SITE] += payload.token_count
+        return results
+
+    return run_turns
+
+
+@pytest.mark.parametrize("site_count", [2, 12, 500])
+@pytest.mark.parametrize("round_step_count", [1, 32, 6000])
+def test_no_site_of_an_uneven_mix_is_absent_by_chance(site_count, round_step_count):
+    rng, shares, counts = random.Random(0), SiteShares(), Counter()
+    weights = [1 / rank for rank in range(1, site_count + 1)]
+
+    for _ in range(max(30_000 // round_step_count, 20)):
+        for site in rng.choices(range(site_count), weights, k=round_step_count):
+            counts[str(site)] += 32
+        shares.update_counts(counts)
+
+        assert sum(shares.absent_shares.values()) < 0.02
+
+
+@pytest.mark.parametrize("member_count", [1, 4])
+def test_each_absent_site_is_rehearsed_from_the_weights_at_its_departure(run_turns, member_count):
+    first, second, third = run_turns("aba", member_count, rehearsal_ratio=0.2)
+
+    assert first == {}
+    assert second == {1: pytest.approx(20_000 / member_count, rel=0.05)}
+    assert third[1] < 500
+    assert third[2] == pytest.approx(20_000 / member_count, rel=0.05)
+
+
+def test_a_third_teacher_replaces_one_and_takes_its_sites(run_turns):
+    last = run_turns("abbcd")[-1]
+
+    assert last[3] == pytest.approx(last[4], rel=0.2)  # The teacher of b; that of a and c.
+    assert last[1] < 0.1 * last[4]
+
+
+@pytest.mark.parametrize("settings", [{"token_budget": 10**9}, {"rehearsal_ratio": 0}])
+def test_rehearsal_is_disabled(run_turns, settings):
+    assert run_turns("ab", **settings) == [{}, {}]
