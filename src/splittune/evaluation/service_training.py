@@ -133,13 +133,15 @@ class ServiceTraining:
             self.site_token_counts[REHEARSAL_SITE] += payloads[-1].token_count
         return payloads
 
-    def _train_round(self, steps: dict[int, PackedStep]) -> None:
-        def compute_payload(index: int) -> StepPayload:
-            return self._runtime.compute_payload(
-                self._get_front(index), steps[index], self._derive_next_seed(index)
-            )
+    def _compute_payload(self, device_index: int, step: PackedStep) -> StepPayload:
+        front = self._get_front(device_index)
+        return self._runtime.compute_payload(front, step, self._derive_next_seed(device_index))
 
-        payloads = [*self._engine.workers.run_tasks(compute_payload, steps), *self._generate_payloads()]
+    def _train_round(self, steps: dict[int, PackedStep]) -> None:
+        payloads = self._engine.workers.run_tasks(
+            lambda index: self._compute_payload(index, steps[index]), steps
+        )
+        payloads += self._generate_payloads()
         token_count = sum(payload.token_count for payload in payloads)
         previous_step_numbers = [self._last_step_numbers.get(index, 0) for index in steps]
         progress = build_round_progress(
