@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -87,6 +88,28 @@ def test_complete_works_beside_a_paused_device_which_then_resumes(arguments, tmp
         process.send_signal(signal.SIGUSR2)
         wait_for_more_acks(tmp_path, process, 2)
     assert result.keys() == {"text", "completion"}
+
+
+def is_signal_handled(process, signal_number):
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    masks = [int(line.split()[1], 16) for line in lines if line.startswith(("SigBlk", "SigCgt"))]
+    return any(mask >> signal_number - 1 & 1 for mask in masks)
+
+
+@pytest.mark.parametrize("options", [[], ["--paused"]])
+def test_device_that_is_paused_at_its_start_takes_no_step_until_resumed(arguments, tmp_path, options):
+    with start_device([*arguments, *options], tmp_path) as process:
+        if not options:
+            while not is_signal_handled(process, signal.SIGUSR1):
+                assert process.poll() is None
+            process.send_signal(signal.SIGUSR1)
+        while not is_signal_handled(process, signal.SIGTERM) or not (tmp_path / "state").exists():
+            assert process.poll() is None
+            time.sleep(0.01)
+        time.sleep(1)
+        assert [path.name for path in (tmp_path / "state").iterdir()] == ["lock"]
+        process.send_signal(signal.SIGUSR2)
+        wait_for_more_acks(tmp_path, process, 2)
 
 
 def test_complete_works_while_another_thread_trains(pool, arguments, tmp_path):

@@ -10,6 +10,8 @@ from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_index
 from splittune.common.errors import InvalidInputError
 
+_PAUSE_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2)
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.epilog = "SIGUSR1 pauses training, SIGUSR2 resumes it, and SIGINT or SIGTERM stops it."
@@ -27,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="exit after this many more steps, or when idle; 0 only restores the front (default: no limit)",
     )
     parser.add_argument("--interval-seconds", type=float, default=0.0, help="minimum time between steps")
+    parser.add_argument("--paused", action="store_true", help="take no step until SIGUSR2")
     parser.add_argument("--event-file", type=Path, metavar="FILE", help="event log for `splittune verify`")
     parser.add_argument(
         "--keep-payloads",
@@ -42,6 +45,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    is_paused = arguments.paused
+
+    def set_paused(signal_number: int, _frame: object) -> None:
+        nonlocal is_paused
+        is_paused = signal_number == signal.SIGUSR1
+
+    # Loading the libraries and replaying the ack log take a while, and a signal may arrive at any time.
+    for signal_number in _PAUSE_SIGNALS:
+        signal.signal(signal_number, set_paused)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _PAUSE_SIGNALS)
+
     from splittune.device import Device, DeviceOptions, FrontRuntime
 
     if arguments.notes is None and arguments.steps != 0:
@@ -70,6 +84,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         signal.signal(signal.SIGINT, stop_device)
         signal.signal(signal.SIGTERM, stop_device)
         signal.signal(signal.SIGUSR1, lambda *_: device.pause())
+        if is_paused:
+            device.pause()
         signal.signal(signal.SIGUSR2, lambda *_: device.resume())
         if arguments.steps == 0:
             device.synchronize()

@@ -76,6 +76,16 @@ def _interrupt_on_signals() -> Iterator[None]:
         yield
 
 
+@contextlib.contextmanager
+def _defer_pause_signals() -> Iterator[None]:
+    """Keep SIGUSR1 and SIGUSR2 pending until `device` has handlers, because by default they terminate."""
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGUSR1, signal.SIGUSR2))
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
 def _dispatch_command(argv: Sequence[str]) -> int:
     parser = _Parser(prog="splittune", description="Fine-tune a model split between devices and servers.")
     parser.add_argument("--version", action="store_true", dest="show_version", help="print the version")
@@ -105,7 +115,11 @@ def main(argv: Sequence[str] | None = None) -> int:
     # Spinning OpenMP threads make PyTorch several times slower whenever another process uses their cores.
     os.environ.setdefault("OMP_WAIT_POLICY", "passive")
     try:
-        with _interrupt_on_signals() if argv and argv[0] in _STAGING_COMMANDS else contextlib.nullcontext():
+        with contextlib.ExitStack() as stack:
+            if argv and argv[0] in _STAGING_COMMANDS:
+                stack.enter_context(_interrupt_on_signals())
+            elif argv and argv[0] == "device":
+                stack.enter_context(_defer_pause_signals())
             return _dispatch_command(argv)
     except KeyboardInterrupt:
         print("splittune: interrupted", file=sys.stderr)
