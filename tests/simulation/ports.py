@@ -182,6 +182,13 @@ class SimulatedDisk:
             await self.process.sleep(0.01)
         return self.image.files.get(name, b"")[offset : offset + size_bytes]
 
+    async def read_linked(self, name, offset, size_bytes, find_next):
+        rows = []
+        while offset is not None and len(row := await self.read(name, offset, size_bytes)) == size_bytes:
+            rows.append(row)
+            offset = find_next(row)
+        return rows
+
     async def list_sizes(self):
         return {name: len(contents) for name, contents in self.image.files.items()}
 

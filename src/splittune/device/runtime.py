@@ -35,6 +35,7 @@ class FrontRuntime:
 
         directory = Path(bundle_directory)
         self.manifest = bundle.load_manifest(directory)
+        self.thread_count = thread_count
         self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME
         self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.end_of_text_id)
         self._embedding = np.asarray(np.load(directory / bundle.EMBEDDING_FILE_NAME, mmap_mode="r"))

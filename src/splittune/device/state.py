@@ -1,5 +1,6 @@
 """A device's local state in one job. The ack log defines it; the snapshot only shortens replay."""
 
+import contextlib
 import itertools
 import logging
 from abc import ABC, abstractmethod
@@ -10,6 +11,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
+from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
@@ -18,6 +20,7 @@ from splittune.device.note_source import NoteSource
 from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.options import DeviceOptions
 from splittune.device.replay.front import Front
+from splittune.device.replay.updates import MIN_GEMM_STEP_COUNT
 from splittune.device.runtime import FrontRuntime
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.messages import Encoding, StepPayload
@@ -25,6 +28,7 @@ from splittune.protocol.messages import Encoding, StepPayload
 SNAPSHOT_FORMAT_VERSION = 1
 ACK_LOG_FILE_NAME = "acks.log"
 SNAPSHOT_FILE_NAME = "snapshot.safetensors"
+_REPLAY_BATCH_SIZE = 2**14
 
 logger = logging.getLogger(__name__)
 
@@ -105,7 +109,8 @@ class JobState(DeviceState):
         self.front = self._load_snapshot() or Front(manifest, runtime.base_weights_path)
         self._snapshot_step_count = self.front.step_count
         later_records = itertools.islice(self._log.read_records(), self.front.step_count, None)
-        self.front.apply_steps((record.seed, record.scalar) for record in later_records)
+        while records := list(itertools.islice(later_records, _REPLAY_BATCH_SIZE)):
+            self._apply_records(records)
         self.step_count = self.front.step_count
         self.packer = NotePacker(runtime.tokenizer, manifest.device, temporary_directory=directory)
         self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
@@ -136,7 +141,7 @@ class JobState(DeviceState):
         """Log records, then apply them. If this raises, discard the object and open the directory again."""
         self._log.append_records(records)
         super().commit_records(records)
-        self.front.apply_steps((record.seed, record.scalar) for record in records)
+        self._apply_records(records)
         self.packer.record_passes(key for record in records for key in record.segment_keys)
 
     def save_snapshot_if_due(self) -> str | None:
@@ -167,6 +172,12 @@ class JobState(DeviceState):
         path = self._directory / f"acks.diverged-{self.chain_hash.hex()}.log"
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
         logger.warning("Moved the ack log to %s", path)
+
+    def _apply_records(self, records: Sequence[AckRecord]) -> None:
+        with contextlib.ExitStack() as stack:
+            if len(records) >= MIN_GEMM_STEP_COUNT:  # By default, BLAS takes every core of the handheld.
+                stack.enter_context(threadpool_limits(self._runtime.thread_count, "blas"))
+            self.front.apply_steps((record.seed, record.scalar) for record in records)
 
     def _load_snapshot(self) -> Front | None:
         """Return the snapshot's front if it is intact and covers a prefix of the ack log."""

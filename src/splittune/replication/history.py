@@ -5,6 +5,7 @@ of a round are always in that round's log entries, or in the history of every me
 """
 
 import asyncio
+import contextlib
 import logging
 
 import numpy as np
@@ -18,6 +19,7 @@ from splittune.replication.peers import Peers
 from splittune.replication.storage.history_files import HistoryFiles
 
 _CHUNK_RECORD_COUNT = 1 << 14
+_LINKED_RECORD_COUNT = 256  # Writes to the file wait for this many random reads.
 _BACKFILL_INTERVAL_SECONDS = 0.05  # Limits backfill to about 20 MB/s.
 _SCRUB_INTERVAL_SECONDS = 1.0
 _logger = logging.getLogger(__name__)
@@ -110,18 +112,15 @@ class StepHistory:
             cursor = None if last_record is None else int(last_record["step_number"])
         elif cursor < 1:
             raise InvalidInputError(f"cursor={cursor} must be at least 1")
-        rows: list[bytes] = []
-        while cursor is not None and len(rows) < limit:
-            records = await self.read_steps(cursor, 1)
+        page = np.zeros(0, STEP_RECORD_DTYPE)  # Newest first.
+        while cursor is not None and len(page) < limit:
+            records = await self._read_linked_steps(cursor, min(limit - len(page), _LINKED_RECORD_COUNT))
             if not len(records) or int(records[0]["device_key"]) != device_key:
                 raise InvalidInputError(f"cursor={cursor} is not a step of this device")
-            sequence = int(records[0]["sequence"])
-            if sequence > after_sequence:
-                rows.append(records.tobytes())
-            cursor = (
-                int(records[0]["previous_step_number"]) if sequence > max(0, after_sequence) + 1 else None
-            )
-        return np.frombuffer(b"".join(reversed(rows)), STEP_RECORD_DTYPE), cursor
+            page = np.concatenate([page, records[records["sequence"] > after_sequence]])
+            is_oldest = int(records[-1]["sequence"]) <= max(0, after_sequence) + 1
+            cursor = None if is_oldest else int(records[-1]["previous_step_number"])
+        return page[::-1].copy(), cursor
 
     async def repair_forever(self) -> None:
         """Fill this disk's gaps from peers, and reread old records slowly to find damaged ones."""
@@ -142,6 +141,14 @@ class StepHistory:
             except OSError as error:
                 _logger.warning("cannot scrub the step history: %s", error)
             scrubbed_count = end_count if end_count == scrubbed_count + _CHUNK_RECORD_COUNT else 0
+
+    async def _read_linked_steps(self, step_number: int, max_count: int) -> StepRecords:
+        """Return a committed step and some of its device's preceding ones, newest first."""
+        if step_number <= self._ledger.step_count:
+            with contextlib.suppress(OSError):  # read_steps reports it.
+                if len(records := await self._files.read_device_records(step_number, max_count)):
+                    return records
+        return await self.read_steps(step_number, 1)
 
     async def _backfill_records(self) -> None:
         """Pass once over the steps after the complete prefix, and count those that no member sends."""

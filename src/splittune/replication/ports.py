@@ -26,6 +26,14 @@ class Disk(Protocol):
     async def read(self, name: str, offset: int, size_bytes: int) -> bytes:
         """Return up to size_bytes bytes; fewer at the end of the file and none if it is missing."""
 
+    async def read_linked(
+        self, name: str, offset: int, size_bytes: int, find_next: Callable[[bytes], int | None]
+    ) -> list[bytes]:
+        """Return the row at offset, then that at find_next(row), until it is None or a row is incomplete.
+
+        find_next may run on another thread.
+        """
+
     async def list_sizes(self) -> dict[str, int]:
         """Return the size in bytes of each file."""
 

@@ -111,3 +111,25 @@ def test_history_omits_gaps_and_damaged_records(disk, monkeypatch):
             assert (await files.read_records(8, 3))["step_number"].tolist() == [8, 10]
 
     asyncio.run(check_history())
+
+
+def test_device_records_follow_links_up_to_a_damaged_record_or_another_file(disk, monkeypatch):
+    monkeypatch.setattr("splittune.replication.storage.history_files.SEGMENT_RECORD_COUNT", 16)
+    records = create_records(list(range(1, 33))).copy()
+    records["previous_step_number"] = [max(0, number - 3) for number in range(1, 33)]
+    files = HistoryFiles(disk)
+
+    async def read_step_numbers(step_number, max_count=100):
+        return (await files.read_device_records(step_number, max_count))["step_number"].tolist()
+
+    async def check_history():
+        assert await read_step_numbers(31) == []
+        await files.write_records(records)
+        assert await read_step_numbers(31) == [31, 28, 25, 22, 19]
+        assert await read_step_numbers(16) == [16, 13, 10, 7, 4, 1]
+        assert await read_step_numbers(16, max_count=2) == [16, 13]
+        link_offset = 9 * (STEP_RECORD_DTYPE.itemsize + 8) + 8
+        await disk.write("history-00000000", link_offset, [b"\x05"])
+        assert await read_step_numbers(16) == [16, 13]
+
+    asyncio.run(check_history())

@@ -9,7 +9,7 @@ CACHE_BLOCK_ELEMENTS = 2**16
 _GEMM_BLOCK_ELEMENTS = 2**21
 # Every multiple of the quantum up to this magnitude is a float32 value.
 _EXACT_LIMIT = 2**24 * COEFFICIENT_QUANTUM
-_MIN_GEMM_STEP_COUNT = 24
+MIN_GEMM_STEP_COUNT = 24
 _MAX_INEXACT_FRACTION = 0.02
 
 
@@ -52,7 +52,7 @@ def _add_block_updates(
     block: Float32Array, coefficients: Float32Array, row_signs: Float32Array, column_signs: Float32Array
 ) -> None:
     step_count = len(coefficients)
-    if step_count < _MIN_GEMM_STEP_COUNT:
+    if step_count < MIN_GEMM_STEP_COUNT:
         for step in zip(coefficients, row_signs, column_signs, strict=True):
             add_update(block, *step)
         return

@@ -62,6 +62,21 @@ class DirectoryDisk:
 
         return await self._run_ordered(name, read_file)
 
+    async def read_linked(
+        self, name: str, offset: int, size_bytes: int, find_next: Callable[[bytes], int | None]
+    ) -> list[bytes]:
+        def read_rows(offset: int | None = offset) -> list[bytes]:
+            rows = []
+            with suppress(FileNotFoundError), (self._path / name).open("rb", buffering=0) as file:
+                while offset is not None:
+                    if len(row := os.pread(file.fileno(), size_bytes, offset)) < size_bytes:
+                        break
+                    rows.append(row)
+                    offset = find_next(row)
+            return rows
+
+        return await self._run_ordered(name, read_rows)
+
     async def list_sizes(self) -> dict[str, int]:
         def list_files() -> dict[str, int]:
             sizes = {}

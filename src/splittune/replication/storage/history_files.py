@@ -5,7 +5,9 @@ missing, so one repair path fills a new member's disk and corrects flipped bits.
 identity file carries the format version.
 """
 
+import itertools
 import re
+import struct
 from collections.abc import Iterator
 
 import numpy as np
@@ -19,6 +21,7 @@ SEGMENT_RECORD_COUNT = 1 << 20
 _WORD_COUNT = STEP_RECORD_DTYPE.itemsize // 8
 _ROW_SIZE_BYTES = STEP_RECORD_DTYPE.itemsize + 8
 _CURSOR_NAME = "cursor"
+_STEP_NUMBERS = struct.Struct("<QQ")  # A row starts with step_number and previous_step_number.
 
 
 class HistoryFiles:
@@ -49,6 +52,25 @@ class HistoryFiles:
         rows = np.frombuffer(b"".join(chunks), "<u8").reshape(-1, _WORD_COUNT + 1)
         words = rows[:, :-1]
         return np.frombuffer(words[_compute_checksums(words) == rows[:, -1]].tobytes(), STEP_RECORD_DTYPE)
+
+    async def read_device_records(self, step_number: int, max_count: int) -> StepRecords:
+        """Return a step and its device's earlier ones in that file, newest first, up to a missing one."""
+        [(name, offset, _)] = _locate_range(step_number, 1)
+        first_step_number = step_number - offset // _ROW_SIZE_BYTES
+        row_counts = itertools.count(1)
+
+        def find_previous_row(row: bytes) -> int | None:
+            number, previous_number = _STEP_NUMBERS.unpack_from(row)
+            if next(row_counts) < max_count and first_step_number <= previous_number < number <= step_number:
+                return int(previous_number - first_step_number) * _ROW_SIZE_BYTES
+            return None
+
+        content = b"".join(await self._disk.read_linked(name, offset, _ROW_SIZE_BYTES, find_previous_row))
+        rows = np.frombuffer(content, "<u8").reshape(-1, _WORD_COUNT + 1)
+        words = rows[:, :-1]
+        # The link in a damaged row may lead to another device's steps.
+        is_intact = np.logical_and.accumulate(_compute_checksums(words) == rows[:, -1])
+        return np.frombuffer(words[is_intact].tobytes(), STEP_RECORD_DTYPE)
 
     async def get_last_step_number(self) -> int:
         """Return the highest step number that has a row on this disk, or 0."""
