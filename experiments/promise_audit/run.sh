@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage, from the repository root: experiments/promise_audit/run.sh NEW_DIRECTORY SEED [REFERENCE_JOB]
-# Prepare REFERENCE_JOB with --set pool.precision=bfloat16 --set pool.max_staleness_versions=12.
+# Prepare REFERENCE_JOB with --set pool.precision=bfloat16 --set pool.max_staleness_versions=12
+# --set training.schedule=linear --token-budget 60000000: the checker reads live weights from checkpoints.
 # Runs the suites concurrently. Each writes NEW_DIRECTORY/SUITE.txt.
 # Do not update the checkout meanwhile: restarted servers would load the new code.
 set -eu
@@ -13,7 +14,7 @@ import sys
 from pathlib import Path
 from tests.support.jobs import copy_tiny_job
 
-training = {"token_budget": 4_000_000, "min_round_count": 8000, "warmup_fraction": 1e-6}
+training = {"schedule": "linear", "token_budget": 4_000_000, "min_round_count": 8000, "warmup_fraction": 1e-6}
 training |= {"update_encoding": "float32", "state_encoding": "float32"}
 copy_tiny_job(Path(sys.argv[1]), training=training, pool={"precision": "float32", "max_staleness_versions": 30})
 PYTHON
