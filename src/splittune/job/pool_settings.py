@@ -9,12 +9,15 @@ from msgspec import UNSET, UnsetType
 from splittune.common.errors import InvalidInputError
 
 _MAX_STALENESS_VERSIONS = 65_535  # Step records hold staleness as uint16.
+# Heartbeats take a fifth of the timeout. Below this, an ordinary scheduling delay expels a healthy server.
+_MIN_PEER_TIMEOUT_SECONDS = 0.2
 
 
 class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    # Duration of a round at full load. The slowest acks take about twice as long.
+    # A full round computes for 0.8 of it. The slowest acks take about twice as long.
     target_round_seconds: float = 0.7
-    # Minimum period between the starts of two rounds. Default: target_round_seconds / 7.
+    # Minimum period between the starts of two rounds. Default: target_round_seconds / 7, or divided by
+    # max_staleness_versions if that is smaller.
     min_round_seconds: float | UnsetType = UNSET
     # Time from `begin` to the end of the upload that the slowest supported device needs.
     max_upload_seconds: float = 10.0
@@ -46,6 +49,16 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise InvalidInputError(
                 f"pool.min_round_seconds={self.min_round_seconds} must not exceed "
                 f"target_round_seconds={self.target_round_seconds}"
+            )
+        if self.peer_timeout_seconds < _MIN_PEER_TIMEOUT_SECONDS:
+            raise InvalidInputError(
+                f"pool.peer_timeout_seconds={self.peer_timeout_seconds} must be at least "
+                f"{_MIN_PEER_TIMEOUT_SECONDS}"
+            )
+        if self.get_lag_timeout_seconds() < 2 * self.target_round_seconds:
+            raise InvalidInputError(
+                f"pool.lag_timeout_seconds={self.lag_timeout_seconds} must be at least twice "
+                f"target_round_seconds={self.target_round_seconds}, or a full round would count as lagging"
             )
 
     def get_min_round_seconds(self) -> float:

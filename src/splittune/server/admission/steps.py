@@ -15,6 +15,7 @@ from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
 from splittune.server.admission.device_states import DeviceState, DeviceStates
 from splittune.server.admission.scheduler import StepScheduler, build_default_refusal
+from splittune.server.admission.shared_call import SharedCall
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.interface import (
     Caller,
@@ -45,6 +46,7 @@ class StepService:
         self._pending_steps: dict[tuple[int, int], QueuedStep] = {}  # By (device key, sequence).
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
+        self._current_ledger = SharedCall(member.wait_until_current, _POLL_SECONDS)  # It reads etcd.
         self._last_serving_time = -math.inf
         self._server_list_hash = 0
         scheduler.round_observers.append(self._record_round)
@@ -135,7 +137,7 @@ class StepService:
                 raise build_default_refusal(RefusalCause.UNAVAILABLE)
             if result is not None:
                 # The device may hold an ack from a member that applied the last commit before this one.
-                await member.wait_until_current()
+                await self._current_ledger.wait_for_call()
             result = member.check_sequence(caller.device_key, sequence, chain_hash)
         if isinstance(result, Ack):
             self._statistics.counters.duplicate_count += 1
