@@ -149,6 +149,7 @@ class Simulation:
         self.processes = {}
         first_record = PoolRecord(pool_id="simulated-pool", job_id=JOB_ID, base_digest=b"")
         self.metadata_values = {POOL_KEY: encode_record(first_record)}
+        self.metadata_write_count = 0
         self.errors = []
         self.peak_member_count = 0
         self.round_members = {}  # The members of each committed round, by version.
@@ -196,6 +197,18 @@ class Simulation:
     def stop_clients(self):
         for task in self._client_tasks:
             task.cancel()
+
+    def kill_process(self, name):
+        """Unlike after a power loss, the machine then refuses connections."""
+        self.processes[name].kill()
+        for observer in self.names:
+            self.report_failure(observer, name)
+
+    def report_failure(self, observer_name, name):
+        observer = self.processes[observer_name]
+        if observer.is_alive and (name, observer_name) not in self.cut_links:
+            handle = observer.network.handle_failure
+            self.loop.call_later(0.01 + self.rng.random() * 0.02, handle, name, context=observer.context)
 
     def cut_power(self, names):
         for name in names:

@@ -212,6 +212,9 @@ class SimulatedNetwork:
     def set_receiver(self, receive):
         self.receive = receive
 
+    def set_failure_handler(self, handle):
+        self.handle_failure = handle
+
     def send(self, address, header, body=b""):
         simulation, rng = self.simulation, self.process.rng
         if isinstance(message := _decoder.decode(header).message, RoundMessage):
@@ -238,12 +241,14 @@ class SimulatedMetadata:
         self.values = simulation.metadata_values
 
     async def get(self, key):
+        self.simulation.metadata_write_count += 1  # In etcd it passes through the Raft log.
         return await self._call(lambda: self.values.get(key))
 
     async def get_prefix(self, prefix):
         return await self._call(lambda: {k: v for k, v in self.values.items() if k.startswith(prefix)})
 
     async def put(self, key, value):
+        self.simulation.metadata_write_count += 1
         await self._call(lambda: self.values.update({key: value}))
 
     async def delete(self, key):

@@ -40,7 +40,7 @@ def restart_later(simulation, names):
 def kill_processes(simulation):
     names = draw_servers(simulation)
     for name in names:
-        simulation.processes[name].kill()
+        simulation.kill_process(name)
     restart_later(simulation, names)
 
 
@@ -51,6 +51,21 @@ def cut_power_at_crash_point(simulation):
         restart_later(simulation, names)
 
     simulation.crash_triggers[simulation.rng.choice(CRASH_POINTS)] = cut_power
+
+
+def kill_process_at_crash_point(simulation):
+    def kill_process(name):
+        simulation.kill_process(name)
+        restart_later(simulation, [name])
+
+    simulation.crash_triggers[simulation.rng.choice(CRASH_POINTS)] = kill_process
+
+
+def refuse_connections(simulation):
+    """Report live servers as failed, as a firewall or a late report about their previous process does."""
+    for name in draw_servers(simulation):
+        for observer in draw_servers(simulation):
+            simulation.report_failure(observer, name)
 
 
 def pause_processes(simulation):
@@ -137,6 +152,7 @@ def damage_disk(simulation):
 FAULTS = [
     *[cut_power_at_crash_point] * 4,
     *[partition_servers] * 2,
+    *(kill_process_at_crash_point, refuse_connections),
     *(kill_processes, pause_processes, stop_servers, cut_random_links, cut_metadata_links, delay_commits),
     *(lose_messages, delay_messages, send_non_finite_steps, fill_disk, slow_down_disk, damage_disk),
 ]
@@ -170,7 +186,7 @@ def run_schedule(seed):
             disk.is_full = False
         await simulation.wait_until(
             lambda: all(
-                p.is_alive and not p.member._supervisor.is_leaving for p in simulation.processes.values()
+                p.is_alive and not p.member._lifecycle.state.is_leaving for p in simulation.processes.values()
             )
         )
         await simulation.check_promises()

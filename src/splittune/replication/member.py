@@ -29,6 +29,7 @@ from splittune.replication.interface import (
     StepSource,
 )
 from splittune.replication.ledger import Ledger
+from splittune.replication.lifecycle import Lifecycle, Phase
 from splittune.replication.optimizer_states import OptimizerStates
 from splittune.replication.peers import Peers
 from splittune.replication.pool_view import POLL_INTERVAL_SECONDS, PoolView
@@ -43,8 +44,7 @@ from splittune.replication.storage.history_files import HistoryFiles
 from splittune.replication.storage.round_log import RoundLog
 from splittune.replication.storage.spilled_tiles import SpilledTiles
 from splittune.replication.supervisor import Supervisor
-from splittune.replication.transaction import RoundAbortedError, StateDigestError
-from splittune.replication.waiting import ChangeSignal, cancel_tasks, get_time, run_until_first
+from splittune.replication.waiting import ChangeSignal, get_time, run_until_first
 
 _logger = logging.getLogger(__name__)
 
@@ -91,8 +91,8 @@ class Member:
         self._committed_log = CommittedLog(self._context.log)
         self._transfer = StateTransfer(self._context, self._committed_log)
         self._runner = EpochRunner(self._context, self._transfer)
-        self._supervisor = Supervisor(self._context, self._runner, self._transfer, rng)
-        self._has_stopped = False
+        self._lifecycle = Lifecycle(self._context, self._runner, self._transfer, self._committed_log, rng)
+        self._supervisor = Supervisor(self._context, self._runner, self._transfer, self._lifecycle)
 
     @property
     def is_serving(self) -> bool:
@@ -108,22 +108,21 @@ class Member:
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
         finally:
-            self._has_stopped = True
+            self._lifecycle.stop()
             self._supervisor.unavailable_reason = "stopped"
             self._runner.refuse_pending_work()
 
     def leave(self) -> None:
         """Leave at a round boundary. `run` returns once the others hold this member's copies."""
-        self._supervisor.is_leaving = True
-        self._context.signal.notify()
+        self._lifecycle.request_leave()
 
     def get_status(self) -> MemberStatus:
         context = self._context
         record = context.view.record
-        if self._has_stopped:
+        if self._lifecycle.state.phase is Phase.STOPPED:
             state = MemberState.LEFT
         elif context.info not in record.members:
-            state = MemberState.JOINING if self._supervisor.is_caught_up else MemberState.CATCHING_UP
+            state = MemberState.JOINING if self._lifecycle.state.is_caught_up else MemberState.CATCHING_UP
         elif self.is_serving and record.commit_epoch == record.epoch:
             state = MemberState.SERVING
         else:
@@ -139,7 +138,7 @@ class Member:
             members=list(record.members),
             registered_members=context.view.get_registered_members(),
             copy_count=min(self._count_tile_copies()),
-            has_full_history=self._supervisor.is_caught_up and self.history.is_complete,
+            has_full_history=self._lifecycle.state.is_caught_up and self.history.is_complete,
             aborted_round_count=self._runner.aborted_round_count,
         )
 
@@ -155,7 +154,7 @@ class Member:
     async def wait_until_current(self) -> int:
         """Return this member's version once it includes every step acked before the call."""
         context = self._context
-        if not self._supervisor.is_caught_up:
+        if not self._lifecycle.state.is_caught_up:
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
         try:
             version = (await context.view.read_record()).version
@@ -180,7 +179,7 @@ class Member:
         """Keep the weights and the ledger unchanged. The whole pool waits meanwhile."""
         async with self._context.replica.lock:
             version = self._context.replica.version
-            if version is None or not self._supervisor.is_caught_up:
+            if version is None or not self._lifecycle.state.is_caught_up:
                 raise PoolUnavailableError("this server is copying the committed state")
             yield version
 
@@ -205,7 +204,7 @@ class Member:
     async def _run_tasks(self) -> None:
         await self._open_pool()
         await run_until_first(
-            self._context.view.poll_forever(),
+            self._context.view.poll_forever(self._supervisor.get_connectivity),
             self._context.peers.serve_requests(self._transfer.answer_query),
             self._supervisor.send_heartbeats_forever(),
             self._supervisor.regroup_forever(),
@@ -213,7 +212,7 @@ class Member:
             self._flush_history_forever(),
             self._truncate_log_forever(),
             spill_tiles_forever(self._context, self._count_tile_copies),
-            self._follow_pool(),
+            self._lifecycle.follow_pool(self._supervisor.update_availability),
         )
 
     async def _open_pool(self) -> None:
@@ -240,65 +239,6 @@ class Member:
                 self._supervisor.update_availability()
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def _follow_pool(self) -> None:
-        """Run each epoch that includes this member, and copy committed state outside them."""
-        context, supervisor = self._context, self._supervisor
-        while True:
-            record = context.view.record
-            context.peers.discard_mailboxes_before(record.epoch, 0)
-            await self._runner.resolve_attempt(record)
-            if (
-                self._runner.logged_epoch != record.commit_epoch
-                and self._is_holder()
-                and await self._committed_log.has_committed_rounds(record)
-            ):
-                self._runner.logged_epoch = record.commit_epoch
-            if context.info in record.members and supervisor.failed_epoch != record.epoch:
-                if supervisor.is_caught_up and not supervisor.disk_error:
-                    await self._run_epoch(record)
-                    continue
-                supervisor.failed_epoch = record.epoch  # It was formed from an outdated heartbeat.
-            supervisor.is_caught_up = await self._transfer.catch_up(record)
-            await self._wait_for_record_change(record, RETRY_INTERVAL_SECONDS)
-            if supervisor.disk_error:
-                with suppress(OSError):
-                    await context.log.probe_disk()
-                    supervisor.disk_error = ""
-
-    async def _wait_for_record_change(self, record: PoolRecord, timeout_seconds: float | None) -> None:
-        await self._context.signal.wait_until(
-            lambda: self._context.view.record is not record, timeout_seconds
-        )
-
-    async def _run_epoch(self, record: PoolRecord) -> None:
-        context, supervisor = self._context, self._supervisor
-        member_ids = ", ".join(member.member_id for member in record.members)
-        _logger.info("epoch %d starts at version %d with %s", record.epoch, record.version, member_ids)
-        supervisor.update_availability()
-        task = asyncio.create_task(self._runner.run_epoch(record))
-        task.add_done_callback(lambda _: context.signal.notify())
-        try:
-            await context.signal.wait_until(lambda: task.done() or context.view.record.epoch > record.epoch)
-            if context.info not in context.view.record.members:
-                _logger.info("epoch %d does not include this member", context.view.record.epoch)
-                supervisor.record_eviction()
-            async with context.replica.lock:  # Cancelling a write would leave the weights torn.
-                if task.done():
-                    task.result()
-                await cancel_tasks([task])
-        except (RoundAbortedError, MetadataUnavailableError, OSError) as error:
-            _logger.warning("aborting the round in epoch %d: %s", record.epoch, error)
-            supervisor.failed_epoch = record.epoch
-            if isinstance(error, StateDigestError):
-                supervisor.record_eviction()
-                context.replica.invalidate_state()
-            elif isinstance(error, OSError):
-                supervisor.record_eviction()
-                supervisor.disk_error = f"the disk failed: {error}"
-        finally:
-            await cancel_tasks([task])
-        supervisor.update_availability()
-
     async def _flush_history_forever(self) -> None:
         """Write each round's records without waiting for the next round, which an idle pool never starts."""
         while True:
@@ -318,6 +258,10 @@ class Member:
                 await self._committed_log.delete_obsolete_entries(record)
             await self._wait_for_record_change(record, None)
 
+    async def _wait_for_record_change(self, record: PoolRecord, timeout_seconds: float | None) -> None:
+        context = self._context
+        await context.signal.wait_until(lambda: context.view.record is not record, timeout_seconds)
+
     def _count_tile_copies(self) -> list[int]:
         context = self._context
         own_heartbeat = self._supervisor.build_heartbeat()
@@ -330,13 +274,12 @@ class Member:
         return self.ledger.version + (record.lacks_copies is True) <= record.version
 
     def _is_holder(self) -> bool:
-        holders = self._context.view.record.holders
-        return any(holder.member_id == self._context.info.member_id for holder in holders)
+        return self._context.view.record.has_holder(self._context.info.member_id)
 
     async def _wait_until_released(self) -> None:
         """Return after `leave`, once the pool no longer needs this member or cannot continue without it."""
         context = self._context
-        await context.signal.wait_until(lambda: self._supervisor.is_leaving)
+        await context.signal.wait_until(lambda: self._lifecycle.state.is_leaving)
         deadline = get_time() + 3 * context.settings.lag_timeout_seconds
         while get_time() < deadline and (context.info in context.view.record.members or self._is_holder()):
             heartbeats = context.peers.get_heartbeats().values()

@@ -39,6 +39,9 @@ class MembershipChange:
     members: tuple[MemberInfo, ...]
     is_planned: bool  # The open round can still commit, so the change waits for a round boundary.
     reason: str
+    # Set if the removed members are silent to all the others, so that waiting cannot select better ones.
+    is_unanimous: bool = False
+    has_overdue_member: bool = False  # One of members is about to count as failed too.
 
 
 def decide_membership(observation: Observation) -> MembershipChange | None:
@@ -82,7 +85,13 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
         return MembershipChange(members=members, is_planned=True, reason="a member joins or leaves")
     else:
         return None
-    return MembershipChange(members=members, is_planned=False, reason=reason)
+    return MembershipChange(
+        members=members,
+        is_planned=False,
+        reason=reason,
+        is_unanimous=all(heartbeats[key].heard_member_ids.isdisjoint(failed_ids) for key in member_ids),
+        has_overdue_member=not observation.overdue_ids.isdisjoint(member_ids),
+    )
 
 
 def _has_quorum(observation: Observation) -> bool:

@@ -44,6 +44,8 @@ class Peers:
         activity: ActivityMonitor,
         signal: ChangeSignal,
     ) -> None:
+        # Notified at once of changes that can end an epoch. Others take effect with the periodic checks.
+        self.membership_signal = ChangeSignal()
         self._network = network
         self._info = info
         self._settings = settings
@@ -57,11 +59,18 @@ class Peers:
         self._replies: dict[str, asyncio.Future[Buffer | None]] = {}
         self._request_count = 0
         network.set_receiver(self._receive_message)
+        network.set_failure_handler(self._expire_heartbeats)
 
     def get_heartbeats(self, timeout_fraction: float = 1.0) -> dict[str, Heartbeat]:
         """Return the last heartbeat of each peer heard within timeout_fraction of the peer timeout."""
         oldest_time = get_time() - timeout_fraction * self._settings.peer_timeout_seconds
         return {key: heartbeat for key, (time, heartbeat) in self._heartbeats.items() if time > oldest_time}
+
+    def get_next_expiry_time(self) -> float:
+        """Return when the next peer counts as failed unless it is heard again."""
+        now, timeout_seconds = get_time(), self._settings.peer_timeout_seconds
+        times = (time for time, _ in self._heartbeats.values() if time > now - timeout_seconds)
+        return min(times, default=now) + timeout_seconds
 
     def send_message(self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"") -> None:
         header = msgspec.msgpack.encode(Envelope(self._view.record.pool_id, message))
@@ -112,6 +121,12 @@ class Peers:
 
         await run_all(run_worker() for _ in range(_REQUEST_WORKER_COUNT))
 
+    def _expire_heartbeats(self, address: str) -> None:
+        for member_id, heartbeat in self.get_heartbeats().items():
+            if heartbeat.info.peer_address == address:
+                del self._heartbeats[member_id]
+                self.membership_signal.notify()
+
     def _receive_message(self, header: bytes, body: Buffer) -> None:
         try:
             envelope = _decoder.decode(header)
@@ -132,7 +147,10 @@ class Peers:
                     slot.set_result((message.value, body))
                     self._activity.record_progress()
             case Heartbeat() if message.info.member_id != self._info.member_id:
+                _, previous = self._heartbeats.get(message.info.member_id, (0.0, message))
                 self._heartbeats[message.info.member_id] = (get_time(), message)
+                if message.reports_failure_since(previous):
+                    self.membership_signal.notify()
                 self._view.observe_epoch(message.epoch)
             case Request() if not self._requests.full():
                 self._requests.put_nowait(message)

@@ -1,17 +1,32 @@
-"""A member's view of the metadata store: the pool record and the registry of servers."""
+"""A member's view of the metadata store: the pool record and the registry of servers.
+
+A registration's heartbeat only shows that a server which its peers cannot hear is alive. So the servers of
+a healthy pool, who all hear each other, write it rarely (journal/0148).
+"""
 
 import logging
+import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
 
 from splittune.replication.interface import MemberInfo, PoolMismatchError
 from splittune.replication.ports import MetadataFullError, MetadataStore, MetadataUnavailableError
-from splittune.replication.records import POOL_KEY, REGISTRY_PREFIX, PoolRecord, decode_record, encode_record
+from splittune.replication.records import (
+    FORMAT_VERSION,
+    POOL_KEY,
+    PROBE_PREFIX,
+    REGISTRY_PREFIX,
+    PoolRecord,
+    decode_record,
+    encode_record,
+)
 from splittune.replication.waiting import ChangeSignal, get_time
 
 POLL_INTERVAL_SECONDS = 0.5
 _CONTACT_TIMEOUT_SECONDS = 3.0
+_MAX_PUBLISH_INTERVAL_SECONDS = 60.0  # Reveals a store that can only be read.
 # Expiry counts this member's successful polls, so an outage of the store expires nobody.
 _EXPIRY_POLL_COUNT = 5
 _SETTLED_POLL_COUNT = 3
@@ -21,12 +36,20 @@ _logger = logging.getLogger(__name__)
 class Registration(msgspec.Struct, frozen=True):
     info: MemberInfo
     heartbeat_count: int
+    format_version: int = 1  # Of the pool records that the server writes. Release 0.1.0 omits the field.
+
+
+@dataclass(frozen=True, kw_only=True)
+class Connectivity:
+    heard_member_ids: frozenset[str]
+    is_healthy: bool  # The epoch works, and this server is connected to its members and to all live servers.
 
 
 @dataclass
 class _RegistryEntry:
     registration: Registration
-    changed_at_poll_count: int
+    changed_at_poll_count: int  # Also advances while the server is heard.
+    change_count: int = 0
 
 
 class PoolView:
@@ -43,6 +66,8 @@ class PoolView:
         self._connected_at_poll_count = 0
         self._contact_time: float | None = None
         self._announced_epoch = 0
+        self._next_publish_time = -math.inf
+        self._probe: bytes | None = None
 
     @property
     def is_connected(self) -> bool:
@@ -57,7 +82,7 @@ class PoolView:
         return [entry.registration.info for entry in self._registry.values()]
 
     def get_live_member_ids(self) -> frozenset[str]:
-        """Return the servers whose heartbeat in the store has not expired."""
+        """Return the servers that were recently heard, or whose heartbeat in the store has not expired."""
         return frozenset(
             member_id
             for member_id, entry in self._registry.items()
@@ -99,7 +124,7 @@ class PoolView:
         await self.read_record()
         return False
 
-    async def poll_forever(self) -> None:
+    async def poll_forever(self, get_connectivity: Callable[[], Connectivity]) -> None:
         """Publish this member's heartbeat, and follow the registry and the record."""
         next_poll_time = get_time()
         while True:
@@ -108,9 +133,10 @@ class PoolView:
                 await self._poll_record()
                 if get_time() >= next_poll_time:
                     next_poll_time = get_time() + POLL_INTERVAL_SECONDS
-                    await self._poll_registry()
+                    await self._poll_registry(get_connectivity())
                     self.full_store_error = ""
             except MetadataUnavailableError as error:
+                self._next_publish_time = -math.inf
                 self.full_store_error = str(error) if isinstance(error, MetadataFullError) else ""
                 next_poll_time = get_time() + POLL_INTERVAL_SECONDS
                 if self.is_connected:
@@ -138,9 +164,13 @@ class PoolView:
         else:
             await self.read_record()
 
-    async def _poll_registry(self) -> None:
-        heartbeat = msgspec.json.encode(Registration(self._info, self._poll_count))
-        await self._metadata.put(REGISTRY_PREFIX + self._info.member_id, heartbeat)
+    async def _poll_registry(self, connectivity: Connectivity) -> None:
+        member_id = self._info.member_id
+        probe = (await self._metadata.get_prefix(PROBE_PREFIX)).get(PROBE_PREFIX + member_id)
+        if not connectivity.is_healthy or probe != self._probe or get_time() >= self._next_publish_time:
+            registration = Registration(self._info, self._poll_count, FORMAT_VERSION)
+            await self._metadata.put(REGISTRY_PREFIX + member_id, msgspec.json.encode(registration))
+            self._probe, self._next_publish_time = probe, get_time() + _MAX_PUBLISH_INTERVAL_SECONDS
         values = await self._metadata.get_prefix(REGISTRY_PREFIX)
         if not self.is_connected:
             self._connected_at_poll_count = self._poll_count
@@ -149,7 +179,20 @@ class PoolView:
         previous_registry, self._registry = self._registry, {}
         for _, value in sorted(values.items()):
             registration = msgspec.json.decode(value, type=Registration)
-            entry = previous_registry.get(registration.info.member_id)
-            if entry is None or entry.registration != registration:
-                entry = _RegistryEntry(registration, self._poll_count)
-            self._registry[registration.info.member_id] = entry
+            key = registration.info.member_id
+            entry = previous_registry.get(key) or _RegistryEntry(registration, self._poll_count)
+            if entry.registration != registration:
+                entry = _RegistryEntry(registration, self._poll_count, entry.change_count + 1)
+                self._check_release(entry)
+            elif key == member_id or key in connectivity.heard_member_ids:
+                entry.changed_at_poll_count = self._poll_count
+            self._registry[key] = entry
+
+    def _check_release(self, entry: _RegistryEntry) -> None:
+        """Raise PoolMismatchError if entry is a running server of release 0.1.0 that is not yet fenced."""
+        # One change may be a delayed write of a process that has ended.
+        if entry.change_count > 1 and entry.registration.format_version == self.record.format_version == 1:
+            raise PoolMismatchError(
+                f"member_id={entry.registration.info.member_id} runs release 0.1.0, which cannot form a pool "
+                "with this release; stop all servers of that release before starting an upgraded one"
+            )

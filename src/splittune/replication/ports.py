@@ -51,6 +51,9 @@ class Network(Protocol):
     def set_receiver(self, receive: Callable[[bytes, Buffer], None]) -> None:
         """Register receive(header, body), which is called on the event loop for each message."""
 
+    def set_failure_handler(self, handle: Callable[[str], None]) -> None:
+        """Register handle(address), which is called soon after no process listens at a peer's address."""
+
     def send(self, address: str, header: bytes, body: Buffer = b"") -> None:
         """Queue a message without blocking. One with no body never waits behind one with a body."""
 

@@ -9,9 +9,11 @@ from splittune.replication.interface import MemberInfo, MemberSettings, PoolMism
 from splittune.replication.placement import COPY_COUNT
 from splittune.replication.storage.round_log import LogEntry
 
-FORMAT_VERSION = 1
+# Version 1 has the same fields. Servers of release 0.1.0 read no other, so they cannot join or fence a pool.
+FORMAT_VERSION = 2
 POOL_KEY = "pool/record"
 REGISTRY_PREFIX = "pool/members/"
+PROBE_PREFIX = "pool/probes/"  # A change of a member's key asks it to publish its registration.
 
 # The replicated state is split into parts: the tiles, numbered from 0, and the ledger.
 LEDGER_PART = -1
@@ -83,6 +85,9 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Increases with every change."""
         return self.epoch, self.version
 
+    def has_holder(self, member_id: str) -> bool:
+        return any(holder.member_id == member_id for holder in self.holders)
+
     def get_peak_member_count(self) -> int:
         """Return the size of the largest epoch since the pool was created or an operator shrank it."""
         if self.peak_member_count is msgspec.UNSET:
@@ -110,7 +115,11 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":
         peak_count = max(self.get_peak_member_count(), len(members))
         return msgspec.structs.replace(
-            self, epoch=self.epoch + 1, members=members, peak_member_count=peak_count
+            self,
+            format_version=FORMAT_VERSION,
+            epoch=self.epoch + 1,
+            members=members,
+            peak_member_count=peak_count,
         )
 
     def shrink_pool(self, member_count: int) -> "PoolRecord":
@@ -131,8 +140,8 @@ def encode_record(record: PoolRecord) -> bytes:
 
 def decode_record(value: bytes) -> PoolRecord:
     format_version = msgspec.json.decode(value).get("format_version")
-    if format_version != FORMAT_VERSION:
+    if format_version not in range(1, FORMAT_VERSION + 1):
         raise PoolMismatchError(
-            f"the pool record has format_version={format_version}; this release reads {FORMAT_VERSION}"
+            f"the pool record has format_version={format_version}; this release reads 1 to {FORMAT_VERSION}"
         )
     return msgspec.json.decode(value, type=PoolRecord)

@@ -7,7 +7,14 @@ import msgspec
 from splittune.replication.interface import MemberInfo, PoolMismatchError
 from splittune.replication.pool_view import POLL_INTERVAL_SECONDS, Registration
 from splittune.replication.ports import MetadataStore
-from splittune.replication.records import POOL_KEY, REGISTRY_PREFIX, PoolRecord, decode_record, encode_record
+from splittune.replication.records import (
+    POOL_KEY,
+    PROBE_PREFIX,
+    REGISTRY_PREFIX,
+    PoolRecord,
+    decode_record,
+    encode_record,
+)
 from splittune.replication.storage.history_files import HistoryFiles
 from splittune.replication.storage.round_log import RoundLog
 
@@ -70,7 +77,8 @@ async def check_member_id_unused(info: MemberInfo, metadata: MetadataStore) -> N
     if address == info.peer_address:
         return
     # One change may be a delayed write of a process that has ended.
-    for _ in range(2):
+    for index in range(2):
+        await metadata.put(PROBE_PREFIX + info.member_id, f"{info.incarnation}/{index}".encode())
         await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
         previous_value, value = value, await metadata.get(key)
         if value in (None, previous_value):

@@ -2,56 +2,53 @@
 
 import asyncio
 import logging
-import random
 from contextlib import suppress
 
 from splittune.replication.catch_up import StateTransfer
 from splittune.replication.context import MemberContext
 from splittune.replication.epoch import EpochRunner
+from splittune.replication.lifecycle import Lifecycle
 from splittune.replication.membership import MembershipChange, Observation, decide_membership
 from splittune.replication.peer_messages import Heartbeat
+from splittune.replication.pool_view import Connectivity
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.waiting import get_time
 
 _HEARTBEATS_PER_TIMEOUT = 5
-_MAX_JOIN_BACKOFF_SECONDS = 60.0
+_MIN_INTERVAL_SECONDS = 0.005  # Combines the reactions to a burst of failure reports.
 _MAX_TIMEOUT_FACTOR = 8
 _logger = logging.getLogger(__name__)
 
 
 class Supervisor:
     def __init__(
-        self, context: MemberContext, runner: EpochRunner, transfer: StateTransfer, rng: random.Random
+        self, context: MemberContext, runner: EpochRunner, transfer: StateTransfer, lifecycle: Lifecycle
     ) -> None:
-        self.is_caught_up = False
-        self.is_leaving = False
-        self.failed_epoch: int | None = None
-        self.disk_error = ""
         self.unavailable_reason = "starting"  # Empty while this member may accept steps.
         self._context = context
         self._runner = runner
         self._transfer = transfer
-        self._rng = rng
+        self._lifecycle = lifecycle
         self._interval_seconds = context.settings.peer_timeout_seconds / _HEARTBEATS_PER_TIMEOUT
-        self._join_time = 0.0
-        self._join_backoff_seconds = 0.0
-
-    def record_eviction(self) -> None:
-        """Delay the next request to join, exponentially longer after each recent eviction."""
-        if get_time() > self._join_time + _MAX_JOIN_BACKOFF_SECONDS:
-            self._join_backoff_seconds = 0.0
-        # A lagging member has stalled the pool, and may do so again. busy_seconds also counts a pause,
-        # for most of which the pool did not wait.
-        stall_seconds = min(self._context.activity.busy_seconds, self._context.settings.lag_timeout_seconds)
-        backoff_seconds = max(2 * self._join_backoff_seconds, 2 * stall_seconds, 0.5)
-        self._join_backoff_seconds = min(backoff_seconds, _MAX_JOIN_BACKOFF_SECONDS)
-        self._join_time = get_time() + self._join_backoff_seconds * self._rng.uniform(0.75, 1.0)
-        self.is_caught_up = False
 
     def update_availability(self) -> None:
         self.unavailable_reason = self._find_unavailable_reason()
         if self.unavailable_reason:
             self._runner.refuse_pending_work()
+
+    def get_connectivity(self) -> Connectivity:
+        context = self._context
+        record, own_id = context.view.record, context.info.member_id
+        heartbeats = context.peers.get_heartbeats()
+        expected_ids = context.view.get_live_member_ids() | {member.member_id for member in record.members}
+        connected_ids = {key for key, peer in heartbeats.items() if own_id in peer.heard_member_ids}
+        return Connectivity(
+            heard_member_ids=frozenset(heartbeats),
+            is_healthy=expected_ids <= connected_ids | {own_id}
+            and record.commit_epoch == record.epoch
+            and self._lifecycle.state.failed_epoch != record.epoch
+            and all(peer.failed_epoch != record.epoch for peer in heartbeats.values()),
+        )
 
     def decide_change(self) -> MembershipChange | None:
         context = self._context
@@ -72,10 +69,21 @@ class Supervisor:
         )
 
     async def send_heartbeats_forever(self) -> None:
+        """Send periodically, and at once if this member aborts a round or stops hearing a peer."""
+        peers = self._context.peers
         while True:
-            self._send_heartbeat()
+            previous = self._send_heartbeat()
             self.update_availability()
-            await asyncio.sleep(self._interval_seconds)
+            deadline = get_time() + self._interval_seconds
+            while (
+                get_time() < deadline
+                and previous.failed_epoch == self._lifecycle.state.failed_epoch
+                and previous.heard_member_ids <= peers.get_heartbeats().keys()
+            ):
+                timeout_seconds = min(deadline, peers.get_next_expiry_time()) - get_time()
+                await peers.membership_signal.wait(max(timeout_seconds, _MIN_INTERVAL_SECONDS))
+            if get_time() < deadline:
+                peers.membership_signal.notify()
 
     async def regroup_forever(self) -> None:
         context, runner = self._context, self._runner
@@ -97,9 +105,7 @@ class Supervisor:
             else:
                 if failure_epoch != record.epoch:
                     failure_epoch, failure_time = record.epoch, get_time()
-                # The lowest survivor acts first. The delay lets the others' heartbeats confirm the failure.
-                delay_count = 0.5 if change.members[0] == context.info else 3
-                is_due = get_time() - failure_time >= delay_count * self._interval_seconds
+                is_due = get_time() - failure_time >= self._get_delay_seconds(change)
             if change is not None and is_due:
                 with suppress(MetadataUnavailableError):
                     if await context.view.swap_record(record, record.raise_epoch(change.members)):
@@ -109,42 +115,57 @@ class Supervisor:
             if is_boundary_needed and not is_due:
                 await context.signal.wait_until(lambda: runner.is_between_rounds, self._interval_seconds)
             else:
-                await asyncio.sleep(self._interval_seconds * 0.6)
+                await context.peers.membership_signal.wait(self._interval_seconds * 0.6)
+                await asyncio.sleep(_MIN_INTERVAL_SECONDS)
 
     def build_heartbeat(self) -> Heartbeat:
-        context = self._context
+        context, state = self._context, self._lifecycle.state
         return Heartbeat(
             info=context.info,
             epoch=context.view.record.epoch,
             state_version=context.replica.version,
             heard_member_ids=frozenset(context.peers.get_heartbeats()),
-            is_eligible=self.is_caught_up and not self.disk_error and context.view.is_connected,
-            is_backing_off=get_time() < self._join_time,
-            is_leaving=self.is_leaving,
-            failed_epoch=self.failed_epoch,
+            is_eligible=state.is_caught_up and not state.disk_error and context.view.is_connected,
+            is_backing_off=get_time() < state.join_time,
+            is_leaving=state.is_leaving,
+            failed_epoch=state.failed_epoch,
             busy_seconds=context.activity.busy_seconds,
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,
             missing_data=self._transfer.missing_data,
-            logged_epoch=0 if self.disk_error else self._runner.logged_epoch,
+            logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
             load_report=context.step_source.get_load_report(),
         )
 
-    def _send_heartbeat(self) -> None:
+    def _get_delay_seconds(self, change: MembershipChange) -> float:
+        """Return how long a failure must last before this member raises the epoch (journal/0147)."""
+        context = self._context
+        if change.members[0] != context.info:
+            return 4 * self._interval_seconds  # The lowest survivor acts first.
+        if change.has_overdue_member:
+            return 2 * self._interval_seconds  # Machines that fail together expire up to one interval apart.
+        # Without a commit in this epoch, the failure may recur at once, and must not cause a busy loop.
+        if change.is_unanimous and context.view.record.commit_epoch == context.view.record.epoch:
+            return 0.0
+        return 0.5 * self._interval_seconds  # Lets the others' heartbeats confirm the failure.
+
+    def _send_heartbeat(self) -> Heartbeat:
         context = self._context
         live_ids = context.view.get_live_member_ids()
         recipients = [info for info in context.view.get_registered_members() if info.member_id in live_ids]
         recipients += [heartbeat.info for heartbeat in context.peers.get_heartbeats().values()]
         addresses = sorted({info.peer_address for info in recipients})
-        context.peers.send_message(addresses, self.build_heartbeat())
+        heartbeat = self.build_heartbeat()
+        context.peers.send_message(addresses, heartbeat)
+        return heartbeat
 
     def _find_unavailable_reason(self) -> str:
         context = self._context
         members = context.view.record.members
         if not context.view.is_connected:
             return context.view.full_store_error or "the metadata store is unreachable"
-        if reason := self.disk_error or self._transfer.missing_data:
+        if reason := self._lifecycle.state.disk_error or self._transfer.missing_data:
             return reason
-        if not self.is_caught_up:
+        if not self._lifecycle.state.is_caught_up:
             return "copying the committed state"
         min_count = context.view.record.get_min_member_count(context.settings)
         remedy = ""

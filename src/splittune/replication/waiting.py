@@ -22,6 +22,12 @@ class ChangeSignal:
         self._event.set()
         self._event.clear()
 
+    async def wait(self, timeout_seconds: float) -> None:
+        """Return at the next `notify`, or after the timeout."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._event.wait()
+
     async def wait_until(self, condition: Callable[[], object], timeout_seconds: float | None = None) -> bool:
         """Return whether condition became true before the timeout."""
         with suppress(TimeoutError):
