@@ -46,6 +46,7 @@ class Verdict(IntEnum):
 class RoundPlan:
     verdicts: list[npt.NDArray[np.uint8]]  # For each rank, the verdict on each step that it proposed.
     admitted: npt.NDArray[np.void]  # Identities in step-number order: by rank, then as proposed.
+    previous_step_numbers: npt.NDArray[np.uint64]  # Of each admitted step's device; 0 for none.
 
     @property
     def token_count(self) -> int:
@@ -131,9 +132,11 @@ def plan_round(
     is_within_limit = np.cumsum(token_counts) - token_counts < token_limit
     verdicts[candidates] = np.where(is_within_limit, Verdict.ADMITTED.value, Verdict.DEFERRED.value)
 
+    is_admitted = verdicts == Verdict.ADMITTED.value
     return RoundPlan(
         verdicts=np.split(verdicts, list(accumulate(step_counts[:-1]))),
-        admitted=steps[verdicts == Verdict.ADMITTED.value],
+        admitted=steps[is_admitted],
+        previous_step_numbers=sessions["record"]["step_number"][is_admitted],
     )
 
 
@@ -161,7 +164,7 @@ def build_sessions(plan: RoundPlan, encoded_scores: Sequence[bytes], ledger: Led
         records[name] = steps[name]
     records["scalar"], records["loss"] = scores["scalar"], scores["loss"]
     records["step_number"] = ledger.step_count + 1 + np.arange(len(steps))
-    records["previous_step_number"] = ledger.get_sessions(steps["device_key"])["record"]["step_number"]
+    records["previous_step_number"] = plan.previous_step_numbers
     records["scored_version"] = ledger.version
     admitted_counts = [np.count_nonzero(verdicts == Verdict.ADMITTED.value) for verdicts in plan.verdicts]
     records["member_rank"] = np.repeat(np.arange(len(admitted_counts)), admitted_counts)

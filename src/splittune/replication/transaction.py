@@ -137,9 +137,8 @@ class RoundAttempt:
     ) -> None:
         computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
         ledger = self._context.replica.ledger
-        previous_records = ledger.get_sessions(plan.admitted["device_key"])["record"]
         progress = build_round_progress(
-            ledger, ledger.control.token_budget, plan.token_count, previous_records["step_number"].tolist()
+            ledger, ledger.control.token_budget, plan.token_count, plan.previous_step_numbers.tolist()
         )
         resets = ledger.list_resets_with(self.reset_tiles)
         reductions = [
