@@ -34,17 +34,15 @@ from splittune.common.secrets import SecretsDirectory
 from splittune.replication.ports import Network
 from splittune.replication.transport.network import TcpNetwork, parse_address
 
-TILE_SIZE_BYTES = 512 * 512 * 2
-REFERENCE_TILE_COUNT = 56
 HEADER = struct.Struct("<BId")  # Kind, tile index or sender rank, send time.
 GRADIENT, UPDATE, PING, PONG = range(4)
 
 
 class MessageExchange:
-    def __init__(self, network: Network, rank: int, addresses: list[str], tile_count: int) -> None:
+    def __init__(self, network: Network, rank: int, addresses: list[str], tiles: list[bytes]) -> None:
         self.round_trip_seconds: list[float] = []
         self._network, self._rank, self._addresses = network, rank, addresses
-        self._tiles = [os.urandom(TILE_SIZE_BYTES) for _ in range(tile_count)]
+        self._tiles = tiles
         self._gradients: dict[int, list[Buffer]] = collections.defaultdict(list)
         self._updates: asyncio.Queue[Buffer] = asyncio.Queue()
         network.set_receiver(self._receive_message)
@@ -55,7 +53,7 @@ class MessageExchange:
         ping = HEADER.pack(PING, self._rank, time.perf_counter())
         self._send_message((self._rank + 1) % len(self._addresses), ping)
         updates = [await self._updates.get() for _ in self._tiles]
-        assert all(len(update) == TILE_SIZE_BYTES for update in updates)
+        assert all(len(update) == len(self._tiles[0]) for update in updates)
 
     def _send_message(self, rank: int, header: bytes, body: Buffer = b"") -> None:
         if rank == self._rank:
@@ -80,10 +78,10 @@ class MessageExchange:
 
 
 class GlooExchange:
-    def __init__(self, group: dist.ProcessGroupGloo, tile_count: int) -> None:
+    def __init__(self, group: dist.ProcessGroupGloo, tiles: list[bytes]) -> None:
         self.round_trip_seconds: list[float] = []
         self._group = group
-        self._sent = torch.randn(tile_count * TILE_SIZE_BYTES // 2).bfloat16()
+        self._sent = torch.randn(sum(map(len, tiles)) // 2).bfloat16()
         self._received = torch.empty_like(self._sent)
 
     async def exchange_tiles(self) -> None:
@@ -92,7 +90,8 @@ class GlooExchange:
 
 
 class ComputeLoad:
-    def __init__(self, thread_count: int, nice_value: int) -> None:
+    def __init__(self, thread_count: int, nice_value: int, row_count: int) -> None:
+        self._row_count = row_count
         self._nice_value = nice_value
         self.enabled = threading.Event()
         self.call_counts = [0] * thread_count
@@ -102,7 +101,7 @@ class ComputeLoad:
     def _run_gemms(self, index: int) -> None:
         os.nice(self._nice_value)  # Per thread on Linux.
         torch.set_num_threads(1)
-        inputs, weight = torch.randn(256, 512).bfloat16(), torch.randn(512, 512).bfloat16()
+        inputs, weight = torch.randn(self._row_count, 512).bfloat16(), torch.randn(512, 512).bfloat16()
         output = torch.empty_like(inputs)
         while self.enabled.is_set() or self.enabled.wait():
             torch.mm(inputs, weight, out=output).add_(inputs)
@@ -163,24 +162,25 @@ async def measure_trial(
 
 async def run_member(arguments: argparse.Namespace) -> None:
     rank, member_count = arguments.rank, len(arguments.addresses)
-    tile_count = round(REFERENCE_TILE_COUNT / member_count) * member_count
+    tile_count = round(arguments.tiles / member_count) * member_count
+    tiles = [os.urandom(arguments.tile_bytes) for _ in range(tile_count)]
     secrets = SecretsDirectory(arguments.secrets_directory)
     group = create_gloo_group(rank, arguments.addresses)
-    exchanges: dict[str, MessageExchange | GlooExchange] = {"gloo": GlooExchange(group, tile_count)}
+    exchanges: dict[str, MessageExchange | GlooExchange] = {"gloo": GlooExchange(group, tiles)}
     addresses = offset_ports(arguments.addresses, 1)
     network = TcpNetwork(listen_address=addresses[rank], secrets=secrets, job_id="exchange")
     await network.start()
-    exchanges["tcp_network"] = MessageExchange(network, rank, addresses, tile_count)
+    exchanges["tcp_network"] = MessageExchange(network, rank, addresses, tiles)
     for offset, name, contexts in ((2, "loop_tls", secrets.create_peer_contexts()), (3, "loop_plain", None)):
         addresses = offset_ports(arguments.addresses, offset)
         stream_network = StreamNetwork(contexts)
-        exchanges[name] = MessageExchange(stream_network, rank, addresses, tile_count)
+        exchanges[name] = MessageExchange(stream_network, rank, addresses, tiles)
         await stream_network.start_listening(addresses[rank])
         await asyncio.to_thread(group.barrier().wait)
         await stream_network.connect_peers(addresses)
     await asyncio.to_thread(group.barrier().wait)
 
-    load = ComputeLoad(arguments.compute_threads, arguments.compute_nice)
+    load = ComputeLoad(arguments.compute_threads, arguments.compute_nice, arguments.gemm_rows)
     for cores in ("idle", "busy"):
         if cores == "busy":
             load.enabled.set()
@@ -201,6 +201,9 @@ if __name__ == "__main__":
     parser.add_argument("--transport", action="append", help="default: all")
     parser.add_argument("--compute-threads", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--compute-nice", type=int, default=0)
+    parser.add_argument("--gemm-rows", type=int, default=256, help="more rows take the GIL less often")
+    parser.add_argument("--tiles", type=int, default=56)
+    parser.add_argument("--tile-bytes", type=int, default=512 * 512 * 2)
     parser.add_argument("--rounds", type=int, default=15)
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--switch-interval-seconds", type=float, default=sys.getswitchinterval())

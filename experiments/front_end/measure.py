@@ -1,0 +1,296 @@
+"""CPU time of a step's requests, and the delay that they cause on the round protocol's event loop.
+
+    python experiments/front_end/measure.py JOB DESIGN --server-cores 8-11 --client-cores 12-15
+
+The pool is a stub that acks every 0.5 s. Threads multiply matrices on every server core, without the GIL.
+The designs are:
+
+- process: the front-end process, as shipped.
+- loop: the same listener, parser and routes on the round protocol's event loop, calling the gateway directly.
+- thread: as `loop`, on a second event loop in a thread.
+- aiohttp: aiohttp handlers on the round protocol's event loop, as in release 0.1.0 without its pacing.
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import multiprocessing
+import os
+import random
+import resource
+import socket
+import sys
+import threading
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+import msgspec
+import numpy as np
+import psutil
+import uvloop
+from aiohttp import web
+
+from splittune.common.credentials import Role, create_client_context
+from splittune.common.secrets import SecretsDirectory
+from splittune.job.settings import JobDirectory
+from splittune.protocol.messages import Ack, BeginRequest, Grant, StepPayload, SubmitRequest
+from splittune.server.api.responses import authenticate_request, encode_response
+from splittune.server.frontend.link import Start
+from splittune.server.frontend.listener import HttpsListener
+from splittune.server.frontend.routes import Router
+from splittune.server.frontend.steps import StepRequests
+from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
+from splittune.server.interface import Permit, Receipt, build_caller
+from splittune.server.monitoring.statistics import ServerStatistics
+from splittune.server.replies import decode_message
+
+ROUND_SECONDS = 0.5
+INTERVAL_SECONDS = 2.6
+WARM_UP_SECONDS = 4.0
+PERMIT = Permit(version=0, upload_url=None, server_list_hash=0, ack_timeout_seconds=5.0)
+
+
+class StubGateway:
+    def __init__(self):
+        self.step_count = 0
+        self._commit = asyncio.Event()
+
+    async def run_rounds(self):
+        while True:
+            await asyncio.sleep(ROUND_SECONDS)
+            commit, self._commit = self._commit, asyncio.Event()
+            commit.set()
+
+    async def begin_step(self, caller, sequence, chain_hash):
+        return PERMIT
+
+    async def submit_step(self, caller, upload):
+        assert upload.payload_error is None
+        await self._commit.wait()
+        self.step_count += 1
+        fields = {"step_number": 1, "seed": 1, "scalar": 0.5, "scored_version": 0, "staleness": 0}
+        ack = Ack(sequence=upload.sequence, payload_hash=upload.payload_hash, **fields)
+        return Receipt(ack=ack, next_permit=PERMIT if upload.requests_next_grant else None)
+
+
+async def serve_in_process(settings, secrets, port, gateway):
+    listener = HttpsListener(socket.create_server(("127.0.0.1", port)), secrets.create_server_context())
+    router = Router(
+        settings=settings,
+        signer=secrets.signer,
+        gateway=gateway,
+        api_address="",
+        record_authentication=listener.record_authentication,
+    )
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(listener.serve_requests(router.handle_request))
+        while True:
+            await asyncio.sleep(0.1)
+            router.send_heartbeats()
+
+
+async def serve_in_thread(settings, secrets, port, gateway):
+    loop = asyncio.get_running_loop()
+
+    def wrap_method(method):
+        return lambda *values: asyncio.wrap_future(asyncio.run_coroutine_threadsafe(method(*values), loop))
+
+    proxy = SimpleNamespace(
+        begin_step=wrap_method(gateway.begin_step), submit_step=wrap_method(gateway.submit_step)
+    )
+    await asyncio.to_thread(uvloop.run, serve_in_process(settings, secrets, port, proxy))
+
+
+async def serve_with_aiohttp(settings, secrets, port, gateway):
+    """Sends no heartbeats, which favors it."""
+    steps = StepRequests(settings, secrets.signer, gateway)
+
+    def create_route(path, method, message_type):
+        async def handle_request(request):
+            caller = build_caller(authenticate_request(request, secrets.signer, Role.DEVICE))
+            return encode_response(
+                await method(caller, decode_message(await request.content.read(), message_type))
+            )
+
+        return web.post(path, handle_request)
+
+    application = web.Application()
+    application.add_routes([create_route("/v1/begin", steps.begin_step, BeginRequest)])
+    application.add_routes([create_route("/v1/submit", steps.submit_step, SubmitRequest)])
+    runner = web.AppRunner(application, access_log=None)
+    await runner.setup()
+    await web.TCPSite(
+        runner, "127.0.0.1", port, ssl_context=secrets.create_server_context(), backlog=4096
+    ).start()
+    await asyncio.Event().wait()
+
+
+async def serve_in_child(settings, secrets, port, gateway):
+    start, statistics = Start(settings, str(secrets.path), ""), ServerStatistics(settings.pool)
+    backend = Backend(start=start, gateway=gateway, describe_job=None, statistics=statistics)
+    await FrontEndSupervisor(f"127.0.0.1:{port}").serve_calls(backend)
+
+
+DESIGNS = {
+    "process": serve_in_child,
+    "loop": serve_in_process,
+    "thread": serve_in_thread,
+    "aiohttp": serve_with_aiohttp,
+}
+
+
+async def run_device(arguments, settings, secrets, context, payloads, index, delay_seconds, grant_seconds):
+    async def send_request(path, message):
+        body = msgspec.msgpack.encode(message)
+        head = f"POST {path} HTTP/1.1\r\nHost: pool\r\nAccept-Encoding: identity\r\nPrefer: processing\r\n"
+        head += f"Authorization: {credential.authorization}\r\nContent-Type: application/msgpack\r\n"
+        writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode())
+        part_bytes = -(-len(body) // arguments.upload_parts) if len(body) > 2_000 else len(body)
+        for offset in range(0, len(body), part_bytes):
+            await asyncio.sleep(0.02 * bool(offset))
+            writer.write(body[offset : offset + part_bytes])
+        while b" 102 " in (response_head := await reader.readuntil(b"\r\n\r\n"))[:16]:
+            pass
+        size_bytes = int(response_head.partition(b"Content-Length: ")[2].split()[0])
+        return msgspec.msgpack.decode(await reader.readexactly(size_bytes), type=Grant | Ack)
+
+    credential = secrets.issue_credential(f"device-{index}")
+    await asyncio.sleep(delay_seconds)
+    due_time = time.monotonic()
+    reader, writer = await asyncio.open_connection("127.0.0.1", arguments.port, ssl=context)
+    identity = {"job_id": settings.job_id, "base_digest": settings.base_digest, "device_id": credential.id}
+    begin = BeginRequest(sequence=1, chain_hash=bytes(16), **identity)
+    grant = await send_request("/v1/begin", begin)
+    grant_seconds.append(time.monotonic() - due_time)
+    while index < arguments.rate * INTERVAL_SECONDS:
+        grant = grant or await send_request("/v1/begin", begin)
+        await asyncio.sleep(0.15)
+        submit = SubmitRequest(
+            ticket=grant.ticket, payload=random.choice(payloads), requests_next_grant=arguments.next_grant
+        )
+        grant = (await send_request("/v1/submit", submit)).next_grant
+        due_time += INTERVAL_SECONDS
+        await asyncio.sleep(due_time - time.monotonic())
+    await asyncio.Event().wait()
+
+
+def run_clients(arguments, settings, secrets, shard_index, results):
+    async def run_devices():
+        device_count, tasks = round(arguments.rate * INTERVAL_SECONDS), []
+        for index in range(shard_index, device_count + arguments.storm, len(arguments.client_cores)):
+            is_storm = index >= device_count
+            delay_seconds = 2 + random.uniform(0, INTERVAL_SECONDS) + is_storm * WARM_UP_SECONDS
+            times = grant_seconds if is_storm else []
+            device = run_device(arguments, settings, secrets, context, payloads, index, delay_seconds, times)
+            tasks.append(asyncio.create_task(device))
+        await asyncio.sleep(2 + WARM_UP_SECONDS + arguments.seconds)
+        results.put(grant_seconds)
+        await asyncio.Event().wait()
+
+    os.sched_setaffinity(0, arguments.client_cores)
+    gc.disable()
+    context, grant_seconds, payloads = create_client_context(secrets.ca_certificate), [], []
+    for count in (
+        np.random.lognormal(np.log(arguments.tokens) - 0.18, 0.6, 200).clip(1, 256).round().astype(int)
+    ):
+        rows = np.random.randn(count, settings.architecture.hidden_size).astype("<f2").tobytes()
+        lengths = np.array([count], "<u2").tobytes()
+        payloads.append(StepPayload(note_lengths=lengths, labels=bytes(4 * count), plus=rows, minus=rows))
+    uvloop.run(run_devices())
+
+
+def multiply_matrices():
+    left, right = np.ones((4096, 1024), np.float32), np.ones((1024, 2048), np.float32)
+    output = left @ right
+    while True:
+        np.matmul(left, right, out=output)
+
+
+async def measure_server(arguments, settings, secrets, client_ids):
+    def read_counters():
+        children = [child for child in psutil.Process().children() if child.pid not in client_ids]
+        thread_ids = [thread.ident for thread in threading.enumerate() if thread not in compute_threads]
+        seconds = sum(time.clock_gettime(time.pthread_getcpuclockid(ident)) for ident in thread_ids)
+        seconds += sum(sum(child.cpu_times()[:2]) for child in children)
+        return np.array([gateway.step_count, time.thread_time(), seconds])
+
+    gateway = StubGateway()
+    compute_threads = [
+        threading.Thread(target=multiply_matrices, daemon=True) for _ in arguments.server_cores
+    ]
+    for thread in compute_threads:
+        thread.start()
+    coroutines = gateway.run_rounds(), DESIGNS[arguments.design](settings, secrets, arguments.port, gateway)
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    await asyncio.sleep(2 + WARM_UP_SECONDS)
+    before, lags, end_time = read_counters(), [], time.monotonic() + arguments.seconds
+    while (start_time := time.monotonic()) < end_time:
+        await asyncio.sleep(0.02)
+        lags.append(time.monotonic() - start_time - 0.02)
+    assert not any(task.done() for task in tasks)
+    step_count, loop_seconds, total_seconds = read_counters() - before
+    return {
+        "design": arguments.design,
+        "steps_per_second": round(step_count / arguments.seconds),
+        "total_ms_per_step": round(1e3 * total_seconds / step_count, 3),
+        "round_loop_ms_per_step": round(1e3 * loop_seconds / step_count, 3),
+        "lag_ms_p50_p99_max": (1e3 * np.quantile(lags, [0.5, 0.99, 1])).round(1).tolist(),
+    }
+
+
+def parse_cores(text):
+    first, last = map(int, text.split("-"))
+    return list(range(first, last + 1))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("job_directory", type=Path)
+    parser.add_argument("design", choices=DESIGNS)
+    parser.add_argument("--server-cores", type=parse_cores, required=True)
+    parser.add_argument("--client-cores", type=parse_cores, required=True)
+    parser.add_argument("--port", type=int, default=9443)
+    parser.add_argument("--rate", type=int, default=460, help="steps per second")
+    parser.add_argument("--tokens", type=int, default=32, help="mean per step, in float16")
+    parser.add_argument("--upload-parts", type=int, default=3, help="an upload arrives in parts, 20 ms apart")
+    parser.add_argument("--next-grant", action="store_true", help="one request per step")
+    parser.add_argument("--storm", type=int, default=0, help="further devices that connect and call begin")
+    parser.add_argument("--seconds", type=float, default=5)
+    arguments = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    job = JobDirectory(arguments.job_directory)
+    settings, secrets = job.load_settings(), SecretsDirectory(job.secrets_directory)
+    results = multiprocessing.Queue()
+    clients = [
+        multiprocessing.Process(target=run_clients, args=(arguments, settings, secrets, index, results))
+        for index in range(len(arguments.client_cores))
+    ]
+    for client in clients:
+        client.start()
+    try:
+        os.sched_setaffinity(0, arguments.server_cores)
+        sys.setswitchinterval(0.0005)
+        gc.freeze()
+        gc.set_threshold(700, 10, 100)
+        client_ids = [client.pid for client in clients]
+        row = uvloop.new_event_loop().run_until_complete(
+            measure_server(arguments, settings, secrets, client_ids)
+        )
+        if grant_seconds := [seconds for _ in clients for seconds in results.get()]:
+            row |= {
+                "storm_grant_count": len(grant_seconds),
+                "max_grant_seconds": round(max(grant_seconds), 2),
+            }
+        print(json.dumps(row), flush=True)
+    finally:
+        for client in clients:
+            client.kill()
+    os._exit(0)  # The threads never return.
+
+
+if __name__ == "__main__":
+    main()
