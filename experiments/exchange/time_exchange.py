@@ -187,7 +187,8 @@ async def run_member(arguments: argparse.Namespace) -> None:
         for _ in range(arguments.trials):
             for name in arguments.transport or exchanges:
                 result = await measure_trial(exchanges[name], group, load, arguments.rounds)
-                print(json.dumps({"cores": cores, "transport": name} | result), flush=True)
+                row = json.dumps({"cores": cores, "transport": name} | result)
+                os.write(1, f"{row}\n".encode())  # One write, so that ranks can share a pipe.
     await asyncio.to_thread(group.barrier().wait)
     await network.close()
     os._exit(0)  # The compute threads never return.

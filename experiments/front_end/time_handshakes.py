@@ -1,6 +1,6 @@
-"""CPU time of one TLS 1.3 handshake on each side, by key type, and with a resumed session.
+"""CPU time of one TLS 1.3 handshake on each side, by key type and key exchange, and with a resumed session.
 
-    python experiments/front_end/time_handshakes.py
+python experiments/front_end/time_handshakes.py
 """
 
 import contextlib
@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 HANDSHAKE_COUNT = 300
 
 
-def create_contexts(key, ticket_count):
+def create_contexts(key, ticket_count, curve):
     name = x509.Name.from_rfc4514_string("CN=pool")
     dates = datetime.datetime(2000, 1, 1), datetime.datetime(2100, 1, 1)
     builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *dates)
@@ -30,6 +30,7 @@ def create_contexts(key, ticket_count):
         server.load_cert_chain(file.name)
     server.num_tickets, client.check_hostname = ticket_count, False
     client.load_verify_locations(cadata=certificate.decode())
+    client.set_ecdh_curve(curve)
     return client, server
 
 
@@ -54,13 +55,16 @@ keys = {
     "Ed25519": ed25519.Ed25519PrivateKey.generate(),
     "RSA-2048": rsa.generate_private_key(65537, 2048),
 }
-for key_name, ticket_count, is_resumed in [
-    ("P-256", 2, False),
-    ("P-256", 1, False),
-    ("P-256", 0, False),
-    ("P-256", 1, True),
-    ("Ed25519", 1, False),
-    ("RSA-2048", 1, False),
+for key_name, curve, ticket_count, is_resumed in [
+    ("P-256", "secp384r1", 2, False),
+    ("P-256", "secp384r1", 2, True),
+    ("P-256", "prime256v1", 2, False),
+    ("P-256", "prime256v1", 1, False),
+    ("P-256", "prime256v1", 0, False),
+    ("P-256", "prime256v1", 1, True),
+    ("P-256", "X25519", 1, False),
+    ("Ed25519", "prime256v1", 1, False),
+    ("RSA-2048", "prime256v1", 1, False),
 ]:
-    client_ms, server_ms = time_handshakes(*create_contexts(keys[key_name], ticket_count), is_resumed)
-    print(f"{key_name:9} {ticket_count=} {is_resumed=} {server_ms=} {client_ms=}")
+    client_ms, server_ms = time_handshakes(*create_contexts(keys[key_name], ticket_count, curve), is_resumed)
+    print(f"{key_name:9} {curve:10} {ticket_count=} {is_resumed=} {server_ms=} {client_ms=}")

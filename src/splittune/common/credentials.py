@@ -94,6 +94,10 @@ def create_client_context(ca_certificate: str) -> ssl.SSLContext:
     """
     context = _PoolClientContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # A system's OpenSSL may prefer P-384, which makes a handshake several times as costly (journal/0152).
+    # P-256 is the certificates' curve. From 3.5 on, selecting it would disable post-quantum key exchange.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(cadata=ca_certificate)
     except (ssl.SSLError, TypeError, ValueError) as error:

@@ -113,6 +113,7 @@ class SecretsDirectory:
         """Return the context of the HTTPS listener, whose clients authenticate with tokens."""
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.minimum_version = ssl.TLSVersion.TLSv1_2  # Android 9 and older lack TLS 1.3.
+        context.num_tickets = 1  # A device has one connection.
         self.load_server_certificate(context)
         return context
 
