@@ -41,6 +41,7 @@ def job_settings(tmp_path_factory):
         ({"plus": bytes(2 * 8 * 32)}, "plus has 512 bytes"),
         ({"minus": b""}, "minus has 0 bytes"),
         ({"encoding": Encoding.INT8}, "expected 544 for int8"),
+        ({"pass_marker": bytes(16)}, "pass_marker has 16 bytes"),
         ({"unseen_token_count": 9}, "unseen_token_count=9"),
         ({"unseen_token_count": -1}, "unseen_token_count=-1"),
     ],

@@ -25,11 +25,12 @@ _FRAME_PREFIX = struct.Struct("<II")
 logger = logging.getLogger(__name__)
 
 
-class AckRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class AckRecord(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     step_number: int
     seed: int
     scalar: float
     segment_keys: tuple[int, ...]  # The notes that the step used; empty if they are unknown.
+    pass_marker: bytes = b""  # The end of the payload hash; absent from logs of release 0.1.
 
 
 class AckLog:

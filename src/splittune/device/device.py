@@ -285,7 +285,8 @@ class Device:
         directory = self._directory.get_state_directory(runtime.manifest.job_id)
 
         def open_state() -> DeviceState:
-            return state or JobState(directory, runtime, self._credential.id, self._options, self._notes)
+            device_id, secret = self._credential.id, self._credential.token.encode()
+            return state or JobState(directory, runtime, device_id, self._options, self._notes, secret)
 
         self._session = JobSession(
             open_state, runtime, self._credential, self._client, self._recorder, self._options

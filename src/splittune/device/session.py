@@ -33,6 +33,7 @@ from splittune.protocol.events import (
 )
 from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_payload, hash_steps
 from splittune.protocol.messages import (
+    PASS_MARKER_SIZE_BYTES,
     Ack,
     BeginRequest,
     Encoding,
@@ -242,15 +243,16 @@ class JobSession:
         self._client.accept_grant(grant)
 
     def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _Upload:
-        payload_hash = hash_payload(step.payload)
-        self._recorder.record_payload(payload_hash, step.payload)
-        sent_step = _SentStep(step.payload.token_count, step.segment_keys)
+        payload = step.payload
+        if not grant.accepts_pass_marker:
+            payload = msgspec.structs.replace(payload, pass_marker=b"")
+        payload_hash = hash_payload(payload)
+        self._recorder.record_payload(payload_hash, payload)
+        sent_step = _SentStep(payload.token_count, step.segment_keys)
         self._pending.sent_steps[payload_hash] = sent_step
         # A grant that expires unused would take capacity from other devices.
         requests_next_grant = self._idle_seconds < grant.lifetime_seconds
-        request = SubmitRequest(
-            ticket=grant.ticket, payload=step.payload, requests_next_grant=requests_next_grant
-        )
+        request = SubmitRequest(ticket=grant.ticket, payload=payload, requests_next_grant=requests_next_grant)
         return _Upload(sent_step, grant.version, payload_hash, msgspec.msgpack.encode(request))
 
     def _submit_upload(self, upload: _Upload) -> Ack:
@@ -300,7 +302,11 @@ class JobSession:
                 raise SplittuneError(
                     f"the pool sent {ack}; expected {sequence=}, {seed=} and a finite scalar"
                 )
-            records.append(AckRecord(ack.step_number, seed, ack.scalar, step.segment_keys if step else ()))
+            segment_keys, marker = (
+                step.segment_keys if step else (),
+                ack.payload_hash[-PASS_MARKER_SIZE_BYTES:],
+            )
+            records.append(AckRecord(ack.step_number, seed, ack.scalar, segment_keys, marker))
 
         self._state = None  # An exception in the next call, KeyboardInterrupt too, can tear the front.
         state.commit_records(records)

@@ -92,6 +92,7 @@ class JobState(DeviceState):
         device_id: str,
         options: DeviceOptions,
         notes: NoteSource | None = None,
+        marker_secret: bytes = b"",
     ) -> None:
         directory.mkdir(exist_ok=True)
         manifest = runtime.manifest
@@ -112,8 +113,13 @@ class JobState(DeviceState):
         while records := list(itertools.islice(later_records, _REPLAY_BATCH_SIZE)):
             self._apply_records(records)
         self.step_count = self.front.step_count
-        self.packer = NotePacker(runtime.tokenizer, manifest.device, temporary_directory=directory)
+        self.packer = NotePacker(runtime.tokenizer, manifest.device, (), directory, marker_secret)
         self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
+        # The passes of downloaded steps are in no record's keys. Later markers cover them and what followed.
+        records_since_download = itertools.dropwhile(
+            lambda record: record.segment_keys, self._log.read_records()
+        )
+        self.packer.restore_passes(record.pass_marker for record in records_since_download)
 
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
         if (step := self.packer.pack_step(seed)) is None:
@@ -143,6 +149,7 @@ class JobState(DeviceState):
         super().commit_records(records)
         self._apply_records(records)
         self.packer.record_passes(key for record in records for key in record.segment_keys)
+        self.packer.restore_passes(record.pass_marker for record in records if not record.segment_keys)
 
     def save_snapshot_if_due(self) -> str | None:
         step_count = self.front.step_count

@@ -19,6 +19,7 @@ import msgspec
 
 PROTOCOL_VERSION = 1
 CONTENT_TYPE = "application/msgpack"
+PASS_MARKER_SIZE_BYTES = 8
 
 
 class Encoding(StrEnum):
@@ -41,6 +42,8 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     minus: bytes  # One row per token. In the int8 encoding, the difference minus - plus.
     encoding: Encoding = Encoding.FLOAT16
     unseen_token_count: int = 0  # This many leading tokens belong to notes on their first pass.
+    # Empty, or 8 opaque bytes that become the end of the payload hash, and so return in the history.
+    pass_marker: bytes = b""
 
     @property
     def token_count(self) -> int:
@@ -86,6 +89,7 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     # An upload that starts within this time of the grant is not expected to be stale. 0 means unknown.
     lifetime_seconds: float = 0.0
     encodings: tuple[str, ...] = (Encoding.FLOAT16,)  # What `submit` accepts. Clients skip unknown names.
+    accepts_pass_marker: bool = False
 
 
 class Ack(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="ack"):

@@ -5,7 +5,7 @@ import numpy as np
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobSettings
 from splittune.protocol.activations import MIN_SCALE, decode_passes, get_row_size, view_int8_rows
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.messages import PASS_MARKER_SIZE_BYTES, Encoding, StepPayload
 
 _FLOAT16_MAGNITUDE_MASK = 0x7FFF
 _ENVELOPE_SIZE_BYTES = 1024
@@ -46,6 +46,10 @@ class PayloadValidator:
         if not 0 <= payload.unseen_token_count <= token_count:
             raise InvalidInputError(
                 f"unseen_token_count={payload.unseen_token_count} must be between 0 and {token_count=}"
+            )
+        if len(payload.pass_marker) not in (0, PASS_MARKER_SIZE_BYTES):
+            raise InvalidInputError(
+                f"pass_marker has {len(payload.pass_marker)} bytes; expected 0 or {PASS_MARKER_SIZE_BYTES}"
             )
         self._validate_size("plus", payload.plus, payload.encoding, token_count)
         self._validate_size("minus", payload.minus, payload.encoding, token_count)

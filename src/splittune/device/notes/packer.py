@@ -16,6 +16,7 @@ import numpy.typing as npt
 from tokenizers import Tokenizer
 
 from splittune.device.notes.compact import BlobList, KeyCounter, TextList
+from splittune.device.notes.pass_markers import PassMarkers
 from splittune.device.notes.schedule import SegmentSchedule
 from splittune.job.device_settings import DeviceSettings
 
@@ -62,6 +63,7 @@ class PackedStep:
     note_lengths: npt.NDArray[np.uint16]  # [note_count]; the sum is token_count
     segment_keys: tuple[int, ...]  # [note_count]
     unseen_token_count: int = 0  # Of the leading notes that are on their first pass.
+    pass_marker: bytes = b""
 
     @property
     def token_count(self) -> int:
@@ -84,11 +86,13 @@ class NotePacker:
         settings: DeviceSettings,
         texts: Iterable[str] = (),
         temporary_directory: Path | None = None,
+        marker_secret: bytes = b"",
     ) -> None:
         self._tokenizer = tokenizer
         self._settings = settings
         self._temporary_directory = temporary_directory
         self._schedule = SegmentSchedule(settings.max_passes_per_note, settings.max_step_tokens)
+        self._markers = PassMarkers(self._schedule, marker_secret)
         self._texts: Sequence[str] | TextList = ()
         self.set_notes(list(texts))
 
@@ -107,8 +111,10 @@ class NotePacker:
             # By segment index: an index into _texts, or the complement of one into _tokenized_segments.
             self._locations = array("i")
             self._schedule.clear_segments()
+            self._markers.reset_progress()
         while self._indexed_count < len(texts):
             self._index_notes(min(len(texts), self._indexed_count + _INDEX_BATCH_SIZE))
+        self._markers.raise_pass_counts()
 
     def pack_step(self, seed: int) -> PackedStep | None:
         """Return the next step, or None if every note has reached the pass limit.
@@ -127,18 +133,27 @@ class NotePacker:
             segments.append(segment)
             token_count += len(segment) - 1
         keys = tuple(self._schedule.keys[index] for index in indexes[: len(segments)])
-        note_lengths = np.array([len(segment) - 1 for segment in segments], np.uint16)
+        lengths = [len(segment) - 1 for segment in segments]
+        get_pass_count = self._schedule.get_pass_count
         return PackedStep(
             input_ids=np.concatenate([segment[:-1] for segment in segments]),
             labels=np.concatenate([segment[1:] for segment in segments]),
-            note_lengths=note_lengths,
+            note_lengths=np.array(lengths, np.uint16),
             segment_keys=keys,
-            unseen_token_count=int(note_lengths[self._schedule.get_pass_counts(keys).cumsum() == 0].sum()),
+            unseen_token_count=sum(
+                length for index, length in enumerate(lengths) if not get_pass_count(index)
+            ),
+            pass_marker=self._markers.create_marker(len(segments)),
         )
 
     def record_passes(self, segment_keys: Iterable[int]) -> None:
         """Count one pass over each segment of an acked step."""
         self._schedule.record_passes(segment_keys)
+
+    def restore_passes(self, markers: Iterable[bytes]) -> None:
+        """Count the passes that the markers of earlier steps imply, now and when their notes arrive."""
+        self._markers.add_markers(markers)
+        self._markers.raise_pass_counts()
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:
         """Stop selecting the segments of a step that the pool rejected."""

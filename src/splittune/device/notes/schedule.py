@@ -10,6 +10,7 @@ import numpy.typing as npt
 
 from splittune.device.notes.compact import KeyCounter, Keys
 
+PASS_COUNT_SHIFT = 32
 _MIN_QUEUE_LENGTH = 2048
 _SCAN_BATCH_SIZE = 2**16
 
@@ -19,12 +20,13 @@ _Entry = tuple[int, int]  # A segment's priority and index.
 def compute_priorities(keys: Keys, pass_counts: npt.NDArray[np.int64]) -> Keys:
     """Choose the next segment: the lowest value goes first. Fewest passes, then a pseudorandom order.
 
-    A segment's priority may change only when its pass count does.
+    A segment's priority may change only when its pass count does. Pass markers rely on the pass count being
+    `priority >> PASS_COUNT_SHIFT`.
     """
     counts = pass_counts.astype(np.uint64)
     mixed = (keys ^ counts * 0x9E3779B97F4A7C15) * 0xBF58476D1CE4E5B9
     mixed = (mixed ^ mixed >> 31) * 0x94D049BB133111EB
-    return np.asarray(counts << 32 | mixed >> 32, np.uint64)
+    return np.asarray(counts << PASS_COUNT_SHIFT | mixed >> 32, np.uint64)
 
 
 class SegmentSchedule:
@@ -34,7 +36,7 @@ class SegmentSchedule:
     """
 
     def __init__(self, max_pass_count: int, lookahead_count: int) -> None:
-        self._max_pass_count = max_pass_count
+        self.max_pass_count = max_pass_count
         self._lookahead_count = lookahead_count
         self._queue_length = max(_MIN_QUEUE_LENGTH, 2 * lookahead_count)
         self._pass_counts = KeyCounter()
@@ -43,12 +45,14 @@ class SegmentSchedule:
     def clear_segments(self) -> None:
         """Remove every segment. Pass counts stay."""
         self.keys = array("Q")  # By segment index.
+        self.key_sum = 0
         self._excluded_keys: set[int] = set()
         self._clear_queue()
 
     def add_segments(self, keys: Iterable[int]) -> None:
         start_index = len(self.keys)
         self.keys.extend(keys)
+        self.key_sum += sum(self.keys[start_index:])
         self._scan_segments(start_index)
 
     def get_next_indexes(self) -> list[int]:
@@ -58,8 +62,26 @@ class SegmentSchedule:
             self._scan_segments(0)
         return [index for _, index in self._queue[: self._lookahead_count]]
 
-    def get_pass_counts(self, segment_keys: Iterable[int]) -> npt.NDArray[np.int64]:
-        return self._pass_counts.get_counts(np.fromiter(segment_keys, np.uint64))
+    def get_pass_count(self, position: int) -> int:
+        """Return the pass count of the segment at position in `get_next_indexes`."""
+        return self._queue[position][0] >> PASS_COUNT_SHIFT
+
+    def compute_threshold(self, taken_count: int) -> int:
+        """Return a lower bound of every priority after a pass over the next taken_count segments."""
+        next_entry = self._queue[taken_count] if taken_count < len(self._queue) else self._last_entry
+        return int(min(next_entry[0], self.get_pass_count(0) + 1 << PASS_COUNT_SHIFT))
+
+    def raise_priorities(self, thresholds: Keys) -> None:
+        """Count passes over the first segments, until each has a priority of at least its threshold."""
+        for start in range(0, len(thresholds), _SCAN_BATCH_SIZE):
+            batch = thresholds[start : start + _SCAN_BATCH_SIZE]
+            keys = np.frombuffer(self.keys[start : start + len(batch)], np.uint64)
+            pass_counts = self._pass_counts.get_counts(keys)
+            while (is_below := compute_priorities(keys, pass_counts) < batch).any():
+                self._pass_counts.add_keys(keys[is_below])
+                pass_counts += is_below
+        self._clear_queue()
+        self._scan_segments(0)
 
     def record_passes(self, segment_keys: Iterable[int]) -> None:
         keys = np.fromiter(segment_keys, np.uint64)
@@ -92,7 +114,7 @@ class SegmentSchedule:
 
     def _enqueue_segments(self, keys: Keys, indexes: npt.NDArray[np.int64]) -> None:
         pass_counts = self._pass_counts.get_counts(keys)
-        is_available = pass_counts < self._max_pass_count
+        is_available = pass_counts < self.max_pass_count
         priorities = compute_priorities(keys, pass_counts)[is_available]
         indexes = indexes[is_available]
         order = np.lexsort((indexes, priorities))[: self._queue_length + len(self._excluded_keys) + 1]

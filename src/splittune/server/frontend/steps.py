@@ -64,6 +64,7 @@ class StepRequests:
             ack_timeout_seconds=permit.ack_timeout_seconds,
             heartbeat_seconds=self.heartbeat_seconds,
             lifetime_seconds=permit.lifetime_seconds,
+            accepts_pass_marker=True,
         )
 
     def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:

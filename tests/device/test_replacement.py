@@ -1,0 +1,76 @@
+"""Pass counts of a device that starts in an empty directory with an existing credential."""
+
+from collections import Counter
+
+import pytest
+
+from splittune.device import StepStatus
+
+OLD_NOTES = [f"pallet {index} short" for index in range(40)]
+NEW_NOTES = [f"label {index} torn" for index in range(20)]
+PASS_COUNT = 2
+
+
+def count_passes(payloads):
+    """Return how many of the uploaded notes have each pass count."""
+    notes = Counter()
+    for payload in payloads:
+        labels = memoryview(payload.labels).cast("i").tolist()
+        for length in memoryview(payload.note_lengths).cast("H"):
+            notes[tuple(labels[:length])] += 1
+            labels = labels[length:]
+    return Counter(notes.values())
+
+
+@pytest.mark.parametrize("step_count", [2, 9, 14, 1000])
+def test_replacement_continues_the_passes(pool, open_device, step_count):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(step_count)
+    with open_device("replacement", OLD_NOTES) as device:
+        device.train(3)
+    with open_device("replacement", OLD_NOTES) as device:
+        device.train(1000)
+        assert device.run_step().status is StepStatus.IDLE
+
+    note_counts = count_passes(pool.payloads)
+    assert note_counts[PASS_COUNT] + note_counts[PASS_COUNT + 1] == len(OLD_NOTES)
+    # A marker omits the later notes of a step that spans two passes.
+    assert note_counts[PASS_COUNT + 1] <= (0 if step_count in (2, 1000) else 3)
+
+
+def test_notes_that_were_appended_before_and_after_the_swap_get_all_their_passes(pool, open_device):
+    with open_device(notes=()) as device:
+        for start in range(0, len(OLD_NOTES), 10):
+            device.add_notes(OLD_NOTES[start : start + 10])
+            device.train(1000)
+    with open_device("replacement", OLD_NOTES + NEW_NOTES) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
+def test_notes_may_arrive_after_the_history(pool, open_device):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+    with open_device("replacement", ()) as device:
+        device.synchronize()
+    with open_device("replacement", OLD_NOTES[:7]) as device:
+        device.add_notes(OLD_NOTES[7:])
+        assert device.train(1000) == 0
+
+
+def test_replacement_with_other_notes_trains_on_all_of_them(pool, open_device):
+    with open_device(notes=OLD_NOTES) as device:
+        step_count = device.train(1000)
+    with open_device("replacement", NEW_NOTES) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads[step_count:]) == {PASS_COUNT: len(NEW_NOTES)}
+
+
+def test_pool_that_does_not_accept_markers_gets_none(pool, open_device):
+    pool.grant_fields.clear()
+    with open_device() as device:
+        device.run_step()
+
+    assert pool.payloads[0].pass_marker == b""
