@@ -1,9 +1,10 @@
+import msgspec
 import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.device.ack_log import AckLog, AckRecord
 
-RECORDS = [AckRecord(index, 2**52 + index, index / 4, (2**63 + index,)) for index in range(1, 5)]
+RECORDS = [AckRecord(index, 2**52 + index, index / 4, (2**63 + index,), b"8 bytes.") for index in range(1, 5)]
 
 
 def open_log(path, device_id="device"):
@@ -41,3 +42,8 @@ def test_log_of_another_device_is_rejected_and_unchanged(tmp_path):
     with pytest.raises(InvalidInputError, match="device_id='device'; expected 'other'"):
         open_log(path, "other")
     assert list(open_log(path).read_records()) == RECORDS
+
+
+def test_record_without_a_pass_marker_decodes():
+    released_record = msgspec.msgpack.encode([1, 2, 0.5, [3]])
+    assert msgspec.msgpack.decode(released_record, type=AckRecord) == AckRecord(1, 2, 0.5, (3,), b"")

@@ -25,7 +25,7 @@ _FRAME_PREFIX = struct.Struct("<II")
 logger = logging.getLogger(__name__)
 
 
-class AckRecord(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+class AckRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     step_number: int
     seed: int
     scalar: float
