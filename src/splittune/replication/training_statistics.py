@@ -25,6 +25,8 @@ _MIN_BEST_TOKENS = 4096  # Fewer give a minimum that is mostly noise.
 _INITIAL_TOKENS = 1024
 _MIN_REFERENCE_TOKENS = 256
 _OUTLIER_MARGIN_NATS = 2.0
+# One rare token can have a loss above 1,000, so a step's mean is limited before it enters a recent mean.
+_MAX_LOSS_NATS = 16.0
 _MAX_SAMPLE_COUNT = 2048
 _MAX_SAMPLES_PER_ROUND = 256
 
@@ -105,11 +107,12 @@ class TrainingStatistics:
             sums[POOL_INDEX] = sums.cumsum()[-1]  # Unlike `sum`, it adds in a fixed order.
             return sums
 
-        losses, token_counts = records["loss"].astype(np.float64), records["token_count"].astype(np.float64)
+        token_counts = records["token_count"].astype(np.float64)
+        step_losses = np.minimum(records["loss"], _MAX_LOSS_NATS) * token_counts
         is_ordinary = ~rows["is_outlying"]
         reference_sums = (
             sum_by_site(token_counts * is_ordinary),
-            sum_by_site(losses * token_counts * is_ordinary),
+            sum_by_site(step_losses * is_ordinary),
         )
         _add_tokens(sites["reference"], *reference_sums, 0.0, version, unix_time)
         is_kept = ~self._add_suspects(records, rows, site_indexes, parts, unix_time)
@@ -117,10 +120,10 @@ class TrainingStatistics:
             sum_by_site(values * is_kept)
             for values in (
                 rows["unseen_token_count"],
-                rows["unseen_loss_sum"],
+                np.minimum(rows["unseen_loss_sum"], _MAX_LOSS_NATS * rows["unseen_token_count"]),
                 rows["unseen_correct_count"],
                 token_counts,
-                losses * token_counts,
+                step_losses,
             )
         )
         _add_tokens(sites["unseen"], unseen_tokens, unseen_losses, correct_counts, version, unix_time)
