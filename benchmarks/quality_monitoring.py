@@ -80,7 +80,9 @@ def print_status(status: PoolStatus) -> None:
         print(f"  {item}", flush=True)
 
 
-def run_phases(pool: LocalPool, notes: Sequence[str], other_notes: Sequence[str], step_count: int) -> None:
+def run_phases(
+    pool: LocalPool, notes: Sequence[str], other_notes: Sequence[str], step_count: int, scenario: str
+) -> None:
     honest_runtime = FrontRuntime(pool.job.bundle_directory)
     with contextlib.ExitStack() as stack:
 
@@ -90,6 +92,12 @@ def run_phases(pool: LocalPool, notes: Sequence[str], other_notes: Sequence[str]
             device = Device(pool.urls, credential, directory, texts, runtime=runtime, options=_OPTIONS)
             return stack.enter_context(device)
 
+        if scenario != "outliers":
+            texts, fault = (other_notes[:100], "") if scenario == "few-notes" else (other_notes, "scalars")
+            devices = [create_device(f"device-{index}", "first", texts, fault) for index in range(32)]
+            for index in range(6):
+                run_phase(pool, f"{scenario}, part {index + 1}", dict.fromkeys(devices, step_count))
+            return
         first = [create_device(f"first-{index}", "first", notes[index::110]) for index in range(99)]
         faulty = [
             create_device(f"faulty-{fault}", "first", notes[100 + index :: 110], fault)
@@ -119,6 +127,7 @@ def main() -> None:
     for name in ("--job-directory", "--notes", "--other-notes"):
         parser.add_argument(name, type=Path, required=True)
     parser.add_argument("--steps", type=int, default=16, help="per device, in a typical phase")
+    parser.add_argument("--scenario", choices=("outliers", "few-notes", "noisy-scalars"), default="outliers")
     arguments = parser.parse_args()
     corpora = [[note.text for note in read_notes(path)] for path in (arguments.notes, arguments.other_notes)]
     for corpus in corpora:
@@ -129,11 +138,13 @@ def main() -> None:
         LocalPool(job, Path(directory), thread_count=2, is_temporary=True) as pool,
     ):
         heldout_path = Path(directory, "heldout.txt")
-        heldout_path.write_text("\n".join(corpora[0][99::110]))
+        heldout_path.write_text(
+            "\n".join(corpora[0][99::110] if arguments.scenario == "outliers" else corpora[1][-100:])
+        )
         pool.servers[0].extra_arguments = [f"--heldout={heldout_path}"]
         pool.start_servers()
         print(pool.describe_dashboard(), flush=True)
-        run_phases(pool, *corpora, arguments.steps)
+        run_phases(pool, *corpora, arguments.steps, arguments.scenario)
 
 
 if __name__ == "__main__":

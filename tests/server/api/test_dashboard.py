@@ -111,6 +111,9 @@ def test_figures_match_the_status_and_names_stay_text(pool, operator, browser):
         ("requests", "paused 1"),
         ("servers", f"serving {status.version} 3"),
         ("sites", f"{site} paused"),
+        ("warnings", "every site is paused"),
+        ("quality", f"{status.sites[0].recent_loss:.3f}"),
+        ("loss", "Learning rate"),
     ):
         wait_for_text(browser, element_id, expected)
     for selector in ("#loss circle", "#scalars circle", "#latency rect", "#staleness rect", "#phases .bar"):
@@ -119,7 +122,15 @@ def test_figures_match_the_status_and_names_stay_text(pool, operator, browser):
     text = look_up_device(browser, device_id)
     assert "Acked steps 41" in text and "revoked" in text and f"41 {ack.step_number} {ack.seed}" in text
     assert count_elements(browser, "#injected") == 0
+    operator.execute_command(SetRevoked([device_id], is_revoked=False))
+    WebDriverWait(browser, TIMEOUT_SECONDS, 0.1).until(lambda _: "revoked" not in get_text(browser, "device"))
     assert "No acked steps" in look_up_device(browser, "unknown-device")
+
+    browser.set_window_size(500, 900)
+    scrolling_script = (
+        "return [...document.querySelectorAll('html, .scrollable')].some(e => e.scrollWidth > e.clientWidth)"
+    )
+    WebDriverWait(browser, TIMEOUT_SECONDS, 0.1).until_not(lambda _: browser.execute_script(scrolling_script))
     assert browser.get_log("browser") == []
     with pytest.raises(JavascriptException, match="TrustedHTML"):
         browser.execute_script("document.body.innerHTML = '<b>text</b>'")
@@ -132,8 +143,20 @@ def test_new_pool_and_server_outage_are_shown(browser, tmp_path):
         sign_in(browser, pool.secrets.operator_credential_path)
         wait_for_text(browser, "loss", "No steps yet")
 
-        for index in (1, 2):
-            pool.kill_server(index)
+        assert count_elements(browser, "#job .healthy") == 1
+
+        pool.stop_server(2)
+        wait_for_text(browser, "warnings", "server-2 is stopped")
+        wait_for_text(browser, "summary", "2 of 3")
+        assert count_elements(browser, "#job .healthy") == 0
+
+        pool.pause_server(0)
+        wait_for_text(browser, "error", "Out of date. No status from this server (no answer yet)")
+        assert [link.text for link in browser.find_elements(By.CSS_SELECTOR, "#error a")] == [pool.urls[1]]
+        assert get_text(browser, "job").endswith("unknown")
+        pool.resume_server(0)
+
+        pool.kill_server(1)
         wait_for_text(browser, "servers", "unreachable")
         wait_for_text(browser, "job", "unavailable")
         wait_for_text(browser, "warnings", "server-0 is")

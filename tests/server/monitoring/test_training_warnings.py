@@ -124,6 +124,12 @@ def test_occasional_outlying_steps_name_no_device(training):
     assert training.get_warnings() == {}
 
 
+def test_one_extreme_loss_is_limited(training):
+    training.commit_steps([ScoredStep("rare-token", "second", 1500.0)])
+    assert training.build_status().sites[1].first_pass.loss == 16
+    assert training.get_warnings() == {}
+
+
 def test_new_site_with_unfamiliar_text_is_not_named(training):
     for loss in np.linspace(9.5, 5, 40):
         training.commit_steps(training.build_steps(loss, "second", 20))

@@ -3,7 +3,6 @@
 Counters come from the schedule and the devices' event logs, so the steps of a crashed device are misses.
 """
 
-import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -11,6 +10,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from splittune.common.errors import InvalidInputError
+from splittune.common.histogram import compute_bucket_indexes, compute_upper_bounds, find_quantile
 from splittune.emulation.fleet.workload import LATENCY_TARGET_SECONDS, Workload
 from splittune.protocol.events import AckEvent, Event, RefusalEvent, RejectionEvent, SubmitEvent, TimeoutEvent
 
@@ -82,7 +82,9 @@ class StageCounters(msgspec.Struct, kw_only=True):
         _increment(self.ack_timeline, int(ack.time - self.start_time))
         _increment(self.on_time_timeline, int(ack.due_time - self.start_time), is_on_time)
         if self._is_measured(ack.due_time):
-            _increment(self.latency_buckets, math.ceil(math.log2(latency_seconds) * _BUCKETS_PER_DOUBLING))
+            _increment(
+                self.latency_buckets, int(compute_bucket_indexes(latency_seconds, _BUCKETS_PER_DOUBLING))
+            )
             _increment(self.staleness_counts, ack.staleness)
             _increment(self.site_on_time_counts, site, is_on_time)
 
@@ -160,7 +162,7 @@ def _summarize_stage(stage: StageCounters) -> dict[str, Any]:
     acked_count = sum(stage.latency_buckets.values())
     on_time_count = sum(stage.site_on_time_counts.values())
     latencies = {
-        round(2 ** (bucket / _BUCKETS_PER_DOUBLING), 4): count
+        round(float(compute_upper_bounds(bucket, _BUCKETS_PER_DOUBLING)), 4): count
         for bucket, count in stage.latency_buckets.items()
     }
     # Acks arrive a round at a time, so a window can contain more acks than steps were due in it.
@@ -178,11 +180,11 @@ def _summarize_stage(stage: StageCounters) -> dict[str, Any]:
         "worst_window_on_time_fraction": _find_worst_window(stage),
         # An unacked step has infinite latency. A percentile that falls on one is None.
         **{
-            f"ack_{name}_seconds": _find_quantile(latencies, value, due_count)
+            f"ack_{name}_seconds": find_quantile(latencies, value, due_count)
             for name, value in quantiles.items()
         },
         "staleness_versions": {
-            name: _find_quantile(stage.staleness_counts, value, acked_count)
+            name: find_quantile(stage.staleness_counts, value, acked_count)
             for name, value in quantiles.items()
         },
         "refusal_counts": stage.refusal_counts,
@@ -255,12 +257,3 @@ def _increment(counts: dict[_Key, int], key: _Key, amount: int = 1) -> None:
 
 def _divide(numerator: float, denominator: float) -> float:
     return numerator / denominator if denominator else 0.0
-
-
-def _find_quantile(counts: Mapping[Any, int], quantile: float, total_count: int) -> float | None:
-    remaining_count = math.ceil(quantile * total_count)
-    for value in sorted(counts):
-        remaining_count -= counts[value]
-        if remaining_count <= 0:
-            return value  # type: ignore[no-any-return]
-    return None

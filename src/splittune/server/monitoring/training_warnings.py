@@ -1,4 +1,4 @@
-"""Derives the warnings about the model from a status document. One device alone raises only its own."""
+"""Derives the warnings about the model from a status document."""
 
 import math
 from collections.abc import Iterator, Sequence

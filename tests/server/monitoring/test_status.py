@@ -1,0 +1,151 @@
+"""The status of real pools whose servers stop, crash and are replaced."""
+
+import contextlib
+import importlib.metadata
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from benchmarks.quality_monitoring import FaultyRuntime
+from splittune.cli._status_text import format_pool_status
+from splittune.device import Device, FrontRuntime
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.operations.client import OperatorClient
+from splittune.protocol.control import SetSiteLimit
+from splittune.server.monitoring.metrics import encode_metrics
+from tests.server.monitoring.test_metrics import get_values
+from tests.server.test_process import wait_until
+from tests.support.etcd import EtcdCluster
+from tests.support.jobs import copy_tiny_job
+from tests.support.raw_devices import RawDevice, retry_refusals
+
+
+def get_states(client):
+    return {server.member_id: server.state for server in client.get_status().servers}
+
+
+def get_warnings(client):
+    return {warning.kind: warning.message for warning in client.get_status().warnings}
+
+
+def get_durable_figures(client):
+    status = client.get_status()
+    first_passes = [status.health.first_pass, *(site.first_pass for site in status.sites)]
+    return (
+        [entry and msgspec.structs.replace(entry, age_seconds=0, age_versions=0) for entry in first_passes],
+        [
+            (site.site, site.acked_step_count, site.acked_token_count, site.recent_loss)
+            for site in status.sites
+        ],
+        [(device.device_id, device.site, device.step_count) for device in status.health.outlying_devices],
+    )
+
+
+def test_quality_figures_of_real_devices_survive_crashes(tmp_path):
+    job = copy_tiny_job(
+        tmp_path / "job",
+        pool={"min_round_seconds": 0.01},
+        training={"learning_rate": 0.003, "head_learning_rate": 0.01},
+    )
+    honest_runtime = FrontRuntime(job.bundle_directory)
+    with LocalPool(job, tmp_path / "pool", thread_count=1) as pool, pool.create_client() as client:
+
+        def train_device(device_id, site="north", note_count=200, step_count=40, runtime=honest_runtime):
+            notes = PickNoteGenerator().generate_notes(sum(device_id.encode()), note_count)
+            credential = pool.secrets.issue_credential(device_id, site)
+            with Device(pool.urls, credential, tmp_path / device_id, notes, runtime=runtime) as device:
+                return device.train(step_count)
+
+        pool.start_servers()
+        with ThreadPoolExecutor(16) as executor:
+            assert sum(executor.map(train_device, [f"honest-{index}" for index in range(16)])) == 640
+        assert train_device("faulty", step_count=20, runtime=FaultyRuntime(job, "random")) == 20
+        south_step_count = train_device("few-notes", "south", note_count=3)
+
+        status = client.get_status()
+        north, south = status.sites
+        assert (north.acked_step_count, south.acked_step_count) == (660, south_step_count)
+        assert (
+            south.acked_token_count
+            == job.load_settings().device.max_passes_per_note * south.first_pass.token_count
+        )
+        assert north.first_pass.loss < north.initial_loss - 1 and 5 < north.first_pass.accuracy < 100
+        assert [device.device_id for device in status.health.outlying_devices] == ["faulty"]
+        assert list(get_warnings(client)) == ["outlying_device"]
+        assert f"{north.first_pass.accuracy:.1f}%" in format_pool_status(status)
+        metrics = encode_metrics(status).decode()
+        assert get_values(metrics, "site_first_pass_loss", site="north") == [north.first_pass.loss]
+        assert get_values(metrics, "learning_rate") == [status.health.learning_rate]
+        assert (get_values(metrics, "outlying_devices"), get_values(metrics, "token_budget")) == ([1], [])
+
+        expected_figures = get_durable_figures(client)
+        for index in (0, 1):
+            pool.kill_server(index)
+            assert get_durable_figures(client) == expected_figures
+        pool.kill_server(2)
+        pool.start_servers()
+        assert get_durable_figures(client) == expected_figures
+
+
+def test_absent_server_is_listed_until_it_is_replaced_or_the_pool_is_shrunk(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    with (
+        LocalPool(job, tmp_path / "pool", thread_count=1) as pool,
+        OperatorClient(pool.urls[:1], pool.operator_credential) as client,
+    ):
+        pool.start_servers()
+        client.execute_command(SetSiteLimit("dock", 0))
+        device = RawDevice(job, pool.urls[2], "device", "dock")
+        with contextlib.closing(device.connection):
+            assert retry_refusals(device.begin_step, "paused").cause == "paused"
+        [site] = client.get_status().sites
+        time.sleep(5)  # A server stores its refusal counts every 3 s.
+
+        pool.kill_server(2)
+        wait_until(lambda: client.get_status().serving_server_count == 2)
+        assert get_states(client)["server-2"] == "unreachable"
+        pool.start_server(pool.add_server())
+        wait_until(lambda: get_states(client) == {f"server-{index}": "serving" for index in (0, 1, 3)})
+        assert "server_down" not in get_warnings(client)
+        assert client.get_status().sites[0].refusal_count == site.refusal_count > 0
+
+        assert pool.stop_server(1) == 0
+        wait_until(
+            lambda: (
+                get_states(client) == {"server-0": "serving", "server-1": "stopped", "server-3": "serving"}
+            )
+        )
+        assert get_warnings(client)["server_down"].startswith("server-1 is stopped")
+        assert {server.release for server in client.get_status().servers} == {
+            importlib.metadata.version("splittune")
+        }
+        client.shrink_pool(2)
+        wait_until(lambda: get_states(client) == {"server-0": "serving", "server-3": "serving"})
+
+
+def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_pool(tmp_path):
+    with (
+        EtcdCluster(tmp_path / "etcd", member_count=3) as etcd,
+        LocalPool(
+            copy_tiny_job(tmp_path / "job"), tmp_path / "pool", thread_count=1, etcd_endpoints=etcd.endpoints
+        ) as pool,
+        OperatorClient(pool.urls[:1], pool.operator_credential) as client,
+    ):
+        pool.servers[0].etcd_endpoints = etcd.endpoints[:1]
+        pool.start_servers()
+        member_id = etcd.post_request(0, "/v3/maintenance/status", {})["header"]["member_id"]
+        alarm = {"memberID": member_id, "alarm": "NOSPACE"}
+        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "ACTIVATE"})
+        wait_until(lambda: client.get_status().pool_state == "unavailable")
+        message = get_warnings(client)["server_down"]
+        assert "NOSPACE" in message and "etcdctl alarm disarm" in message
+
+        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        wait_until(lambda: not client.get_status().warnings)
+
+        etcd.kill_member(0)
+        wait_until(
+            lambda: (status := client.get_status()).state == "unavailable" and status.pool_state == "training"
+        )
