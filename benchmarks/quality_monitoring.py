@@ -104,12 +104,16 @@ def run_phases(
             for index, fault in enumerate(("random", "shuffled", "scalars"))
         ]
         run_phase(pool, "Healthy", dict.fromkeys(first, step_count // 2))
-        run_phase(pool, "One in 100 has random labels", dict.fromkeys([*first, faulty[0]], step_count))
-        stranger = create_device("honest-other-text", "first", other_notes[40::41])
+        first[-1] = create_device("honest-other-text", "first", other_notes[40::41])
         run_phase(
             pool,
-            "Shuffled labels, wrong scalars, and an honest device with other text",
-            dict.fromkeys(first[:30], step_count) | dict.fromkeys([*faulty[1:], stranger], 2 * step_count),
+            "One in 100 has random labels, and one has other text",
+            dict.fromkeys([*first, faulty[0]], step_count),
+        )
+        run_phase(
+            pool,
+            "One has shuffled labels, and one has wrong scalars",
+            dict.fromkeys(first[:30], step_count) | dict.fromkeys(faulty[1:], 2 * step_count),
         )
         run_phase(pool, "The faulty devices train alone", dict.fromkeys(faulty[::2], 2 * step_count))
         second = [create_device(f"second-{index}", "second", other_notes[index::41]) for index in range(40)]
