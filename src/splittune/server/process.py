@@ -29,6 +29,7 @@ from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.curves import HeldoutEvaluator
 from splittune.server.monitoring.metrics import build_metrics_route
+from splittune.server.rehearsal import RehearsalService
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings
 from splittune.server.tasks import run_until_first_exit, watch_certificate
@@ -81,6 +82,9 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             _run_member(services),
             services.steps.poll_member(),
             services.checkpoints.maintain_files(),
+            RehearsalService(
+                config.job, settings, services.member, services.reader, services.scheduler
+            ).submit_steps(),
             services.status.publish_roster_entry(),
             _drain_server(services, stop),
         ]

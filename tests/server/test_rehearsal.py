@@ -1,0 +1,48 @@
+"""Rehearsal with real server processes and real devices."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from splittune.device import Device, DeviceOptions
+from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.engine.rehearsal import REHEARSAL_DEVICE_KEYS
+from splittune.operations.verification.pool_evidence import fetch_pool_evidence
+from splittune.operations.verification.report import Verdict
+from splittune.operations.verification.verifier import verify_run
+from tests.support.jobs import copy_tiny_job
+
+
+def test_pool_rehearses_an_absent_site_and_deep_verification_repeats_it(tmp_path):
+    job = copy_tiny_job(
+        tmp_path / "job",
+        device={"mean_step_tokens": 100, "max_step_tokens": 128, "max_passes_per_note": 100},
+        pool={"min_round_seconds": 0.01, "peer_timeout_seconds": 5.0},
+    )
+    (tmp_path / "history").mkdir()
+
+    def train_site(site, step_count):
+        def train_device(index):
+            device_id = f"{site}-{index}"
+            options = DeviceOptions(
+                event_path=tmp_path / "history" / f"{device_id}.jsonl", keep_payloads=True
+            )
+            credential = pool.secrets.issue_credential(device_id, site)
+            notes = PickNoteGenerator().generate_notes(index, 50)
+            with Device(pool.urls, credential, tmp_path / device_id, notes, options=options) as device:
+                assert device.train(step_count) == step_count
+
+        with ThreadPoolExecutor(2) as executor:
+            list(executor.map(train_device, range(2)))
+        steps = fetch_pool_evidence(client).steps
+        return steps[steps["device_key"] >= REHEARSAL_DEVICE_KEYS.start]
+
+    with (
+        LocalPool(job, tmp_path / "pool", server_count=2, thread_count=1) as pool,
+        pool.create_client() as client,
+    ):
+        pool.start_servers()
+        assert len(train_site("day", 70)) == 0
+        assert any(len(set(train_site("night", 30)["member_rank"])) == 2 for _ in range(40))
+        report = verify_run(tmp_path, job.path, client=client, is_deep=True)
+
+    assert set(report.verdicts.values()) == {Verdict.PASSED}, report
