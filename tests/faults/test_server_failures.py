@@ -25,7 +25,7 @@ def test_pool_recovers_after_all_servers_are_killed(deployment: Deployment) -> N
     deployment.assert_promises_hold()
 
 
-@pytest.mark.parametrize("crash_point", ["before_commit", "after_commit"])
+@pytest.mark.parametrize("crash_point", ["during_overlap", "before_commit", "after_commit"])
 def test_coordinator_dies_at_the_commit(deployment: Deployment, crash_point: str) -> None:
     deployment.server_faults[0].set_faults(crash_point=crash_point)
     deployment.wait_for_server_crash(0, crash_point)

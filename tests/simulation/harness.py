@@ -3,7 +3,7 @@
 import asyncio
 import contextvars
 import random
-from collections import Counter
+from collections import Counter, deque
 
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayload
@@ -41,6 +41,8 @@ class StepQueue:
     def __init__(self):
         self.steps = []
         self.has_steps = asyncio.Event()
+        self.scored_version = 0
+        self.last_takes = deque(maxlen=2)
 
     async def wait_for_steps(self):
         await self.has_steps.wait()
@@ -48,6 +50,8 @@ class StepQueue:
     def take_steps(self, scored_version):
         steps, self.steps = self.steps, []
         self.has_steps.clear()
+        self.scored_version = scored_version
+        self.last_takes.append(steps)
         return steps
 
     def return_steps(self, steps):

@@ -1,6 +1,7 @@
 """Removes each safety mechanism in turn, and checks that the schedules of the test suite detect it."""
 
 import asyncio
+import copy
 from itertools import product
 
 import pytest
@@ -8,14 +9,17 @@ from msgspec.structs import replace
 
 from splittune.protocol.control import SetPaused, SetRevoked
 from splittune.replication import membership, transaction
+from splittune.replication.catch_up import StateTransfer
+from splittune.replication.computation import Computation
 from splittune.replication.epoch import EpochRunner
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.ledger import Ledger
 from splittune.replication.member import Member
 from splittune.replication.peer_messages import RoundMessage
 from splittune.replication.peers import Peers
-from splittune.replication.records import POOL_KEY, PoolRecord, encode_record
-from splittune.replication.storage.round_log import EntryKind
+from splittune.replication.records import LEDGER_PART, POOL_KEY, PoolRecord, encode_record
+from splittune.replication.replica import Replica
+from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.schedules import run_schedule
@@ -90,6 +94,41 @@ def skip_snapshot_after_regrouping(monkeypatch):
     wrap_method(monkeypatch, transaction.RoundAttempt, "run", run_attempt)
 
 
+def keep_staged_weights_after_abort(monkeypatch):
+    monkeypatch.setattr(Replica, "discard_staged", lambda _: asyncio.sleep(0))
+
+
+def trust_predicted_verdicts(monkeypatch):
+    monkeypatch.setattr(Computation, "confirm_steps", lambda *_: asyncio.sleep(0))
+
+
+def ack_before_commit(monkeypatch):
+    async def commit_round(original, attempt, manifest):
+        ledger = copy.deepcopy(attempt._context.replica.ledger)
+        ledger.apply_update(attempt.updates[LEDGER_PART])
+        for step in attempt.admitted_steps:
+            step.set_outcome(ledger.check_sequence(step.device_key, step.sequence, step.chain_hash))
+        await original(attempt, manifest)
+
+    wrap_method(monkeypatch, transaction.RoundAttempt, "_commit_round", commit_round)
+
+
+def write_next_snapshot_before_commit(monkeypatch):
+    async def commit_round(original, attempt, manifest):
+        entry = LogEntry(EntryKind.SNAPSHOT, attempt.epoch, attempt.version + 1)
+        await attempt._context.log.write_entry(entry, {})
+        await original(attempt, manifest)
+
+    wrap_method(monkeypatch, transaction.RoundAttempt, "_commit_round", commit_round)
+
+
+def reset_optimizer_state_without_asking(monkeypatch):
+    async def fetch_states(original, transfer, record, *arguments):
+        return bool(record.version) or await original(transfer, record, *arguments)
+
+    wrap_method(monkeypatch, StateTransfer, "fetch_optimizer_states", fetch_states)
+
+
 def read_without_the_metadata_store(monkeypatch):
     monkeypatch.setattr(Member, "wait_until_current", lambda _: asyncio.sleep(0))
 
@@ -105,6 +144,11 @@ def read_without_the_metadata_store(monkeypatch):
         truncate_before_history_is_durable,
         vote_before_round_is_durable,
         skip_snapshot_after_regrouping,
+        keep_staged_weights_after_abort,
+        trust_predicted_verdicts,
+        ack_before_commit,
+        write_next_snapshot_before_commit,
+        reset_optimizer_state_without_asking,
         read_without_the_metadata_store,
     ],
 )

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from splittune.replication.catch_up import StateTransfer
 from splittune.replication.context import MemberContext
 from splittune.replication.epoch import EpochRunner
@@ -133,7 +135,6 @@ class Supervisor:
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,
             missing_data=self._transfer.missing_data,
             logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
-            load_report=context.step_source.get_load_report(),
         )
 
     def _get_delay_seconds(self, change: MembershipChange) -> float:
@@ -154,7 +155,7 @@ class Supervisor:
         recipients = [info for info in context.view.get_registered_members() if info.member_id in live_ids]
         recipients += [heartbeat.info for heartbeat in context.peers.get_heartbeats().values()]
         addresses = sorted({info.peer_address for info in recipients})
-        heartbeat = self.build_heartbeat()
+        heartbeat = replace(self.build_heartbeat(), load_report=context.step_source.get_load_report())
         context.peers.send_message(addresses, heartbeat)
         return heartbeat
 

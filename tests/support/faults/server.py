@@ -102,10 +102,21 @@ def inject_round_faults(injector: Injector) -> None:
             await asyncio.sleep(delay_seconds)
         return await original(*arguments)
 
+    computed_versions = set()
+
+    @wrap_function(EngineTrainer, "compute_steps")
+    async def compute_steps(original, trainer, version, *arguments):
+        computed_versions.add(version)
+        return await original(trainer, version, *arguments)
+
     @wrap_function(RoundAttempt, "_commit_round")
     async def commit_round(original, attempt, *arguments):
         if attempt._record.commit_epoch != attempt.epoch:
             injector.crash_at("during_regrouping")
+        if injector.faults.crash_point == "during_overlap" and attempt.admitted_steps:
+            await asyncio.sleep(0.5)  # Every member starts computing the next round meanwhile.
+            if attempt.version in computed_versions:
+                injector.crash_at("during_overlap")
         await original(attempt, *arguments)
 
     @wrap_function(EtcdMetadataStore, "compare_and_swap")

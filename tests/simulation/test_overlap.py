@@ -1,0 +1,59 @@
+"""Rounds whose computation starts before the previous round has committed, in virtual time."""
+
+import asyncio
+
+import pytest
+
+from splittune.protocol.control import SetPaused
+from splittune.protocol.messages import Ack
+from tests.simulation.harness import Simulation
+from tests.simulation.test_scenarios import run_after_warm_up
+
+
+def create_busy_pool(seed):
+    return Simulation(seed, device_count=24, min_round_seconds=0.02, max_staleness_versions=20)
+
+
+def test_most_rounds_are_computed_on_staged_weights():
+    simulation = create_busy_pool(40)
+
+    @run_after_warm_up(simulation)
+    async def count_overlaps():
+        version = simulation.record.version
+        simulation.fault_counts.clear()
+        await simulation.wait_until(lambda: simulation.record.version >= version + 50)
+        assert simulation.fault_counts["overlapped computations"] > 50 * len(simulation.names) / 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_abort_returns_the_steps_of_both_rounds(seed):
+    simulation = create_busy_pool(seed)
+
+    @run_after_warm_up(simulation)
+    async def abort_open_round():
+        simulation.disks["s2"].latency_seconds = 3.0
+        process = simulation.processes["s0"]
+        while process.queue.scored_version <= simulation.committed_version:
+            await asyncio.sleep(0.001)
+        steps = [step for steps in process.queue.last_takes for step in steps]
+        version = simulation.record.version
+        simulation.kill_process("s2")
+        simulation.disks["s2"].latency_seconds = 0.01
+        await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.6)
+        assert process.member.get_status().aborted_round_count == 1
+        outcomes = [step.outcome.result() for step in steps]  # Delayed duplicates are rejected.
+        assert max(ack.scored_version for ack in outcomes if isinstance(ack, Ack)) == version
+
+
+def test_no_step_commits_after_a_pause_that_an_open_round_contains():
+    simulation = create_busy_pool(41)
+
+    @run_after_warm_up(simulation)
+    async def pause_job():
+        member = simulation.processes["s1"].member
+        for _ in range(5):
+            version = await member.execute_command(SetPaused(True))
+            await asyncio.sleep(0.5)
+            assert member.ledger.last_records["scored_version"].max() < version
+            await member.execute_command(SetPaused(False))
+            await simulation.wait_for_acks(1)
