@@ -31,10 +31,10 @@ def test_abort_returns_the_steps_of_both_rounds(seed):
 
     @run_after_warm_up(simulation)
     async def abort_open_round():
-        simulation.disks["s2"].latency_seconds = 3.0
+        simulation.disks["s2"].latency_seconds = 1000.0
         process = simulation.processes["s0"]
-        while process.queue.scored_version <= simulation.committed_version:
-            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.5)
+        assert process.queue.scored_version == simulation.record.version + 1
         steps = [step for steps in process.queue.last_takes for step in steps]
         version = simulation.record.version
         simulation.kill_process("s2")
