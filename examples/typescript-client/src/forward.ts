@@ -1,10 +1,10 @@
 /** "Notes" and "ONNX graph": from text to the payload of a step. */
 
 import { Tokenizer } from "@huggingface/tokenizers";
-import { setFloat16 } from "@petamoriken/float16";
 import type { InferenceSession, Tensor } from "onnxruntime-node";
 import type { Bundle } from "./bundle.js";
-import type { Front, Payload } from "./replay.js";
+import { encodePasses } from "./encodings.js";
+import type { Encoding, Front, Payload } from "./replay.js";
 
 // The variable must be set before the native library loads.
 process.env.ORT_DISABLE_TELEMETRY = "1";
@@ -56,6 +56,7 @@ export async function computePayload(
   front: Front,
   batch: Batch,
   seed: number,
+  encoding: Encoding,
 ): Promise<Payload> {
   const inputs = batch.flatMap((note) => note.inputs);
   const positions = batch.flatMap((note) => note.inputs.map((_, position) => BigInt(position)));
@@ -71,14 +72,9 @@ export async function computePayload(
     feeds[name] = new runtime.Tensor(usesBaseWeights ? base : weights, shape);
   }
   const activations = (await session.run(feeds)).activations.data as Float32Array;
-
-  const halves = new DataView(new ArrayBuffer(2 * activations.length));
-  activations.forEach((value, index) => setFloat16(halves, 2 * index, value, true));
-  const passBytes = halves.byteLength / 2;
   return {
     note_lengths: new Uint8Array(Uint16Array.from(batch, (note) => note.inputs.length).buffer),
     labels: new Uint8Array(Int32Array.from(batch.flatMap((note) => note.labels)).buffer),
-    plus: new Uint8Array(halves.buffer, 0, passBytes),
-    minus: new Uint8Array(halves.buffer, passBytes),
+    ...encodePasses(activations, bundle.manifest.hidden_size, encoding),
   };
 }

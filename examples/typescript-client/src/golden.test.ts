@@ -1,8 +1,9 @@
-/** Checks replay.ts against the golden vectors in docs/protocol.md. */
+/** Checks replay.ts and encodings.ts against the golden vectors in docs/protocol.md. */
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { encodePasses } from "./encodings.js";
 import { type BaseTensor, computePayloadHash, computeSha256, Front, type Payload } from "./replay.js";
 
 const page = readFileSync(new URL("../../../docs/protocol.md", import.meta.url), "utf8");
@@ -43,4 +44,17 @@ test("replay matches each step and the long run", () => {
 test("the payload hash matches", () => {
   const entries = Object.entries<string>(vectors.payload).map(([key, hex]) => [key, Buffer.from(hex, "hex")]);
   assert.equal(computePayloadHash(Object.fromEntries(entries) as Payload).toString("hex"), vectors.payload_hash);
+});
+
+test("the int8 payload matches", () => {
+  const plus = Array.from({ length: 66 }, (_, index) => (((index * 37) % 101) - 50) / 16);
+  const minus = plus.map((value, index) => (index < 64 ? value + (((index * 7) % 11) - 5) / 1024 : value));
+  const payload = {
+    note_lengths: Buffer.from(vectors.int8_payload.note_lengths, "hex"),
+    labels: Buffer.from(vectors.int8_payload.labels, "hex"),
+    ...encodePasses(Float32Array.from([...plus, ...minus]), 66, "int8"),
+  };
+  assert.equal(Buffer.from(payload.plus).toString("hex"), vectors.int8_payload.plus);
+  assert.equal(Buffer.from(payload.minus).toString("hex"), vectors.int8_payload.minus);
+  assert.equal(computePayloadHash(payload).toString("hex"), vectors.int8_payload_hash);
 });

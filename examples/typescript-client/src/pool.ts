@@ -26,7 +26,7 @@ export interface Job {
 export type Message =
   | ({ type: "job" } & Job)
   | ({ type: "ack"; payload_hash: Uint8Array } & Ack)
-  | { type: "grant"; seed: number; ticket: Uint8Array; upload_url?: string | null }
+  | { type: "grant"; seed: number; ticket: Uint8Array; upload_url?: string | null; encodings?: string[] }
   | { type: "history"; acks: Ack[]; next_cursor?: number | null; chain_hash?: Uint8Array | null }
   | { type: "refusal"; cause: string; retry_after_seconds: number }
   | { type: "rejection"; cause: string; message: string };

@@ -38,7 +38,8 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
       if (isDone) return front;
       if (response.upload_url) pool.switchServer(response.upload_url);
       const batch = batches[front.sequence % batches.length];
-      const payload = await computePayload(session, bundle, front, batch, response.seed);
+      const encoding = response.encodings?.includes("int8") ? "int8" : "float16";
+      const payload = await computePayload(session, bundle, front, batch, response.seed, encoding);
       response = await pool.sendMessage("submit", { ticket: response.ticket, payload });
       submittedSequence = step.sequence;
       if (response.type === "ack" && !computePayloadHash(payload).equals(response.payload_hash)) {

@@ -10,7 +10,8 @@ from splittune.device.replay.front import replay_front
 from splittune.device.replay.step_rule import StepRule
 from splittune.job.device_settings import DeviceSettings
 from splittune.protocol import identifiers
-from splittune.protocol.messages import PROTOCOL_VERSION, StepPayload
+from splittune.protocol.activations import encode_passes
+from splittune.protocol.messages import PROTOCOL_VERSION, Encoding, StepPayload
 from tests.device.replay.bundles import write_bundle
 
 PAGE = (Path(__file__).parents[3] / "docs" / "protocol.md").read_text(encoding="utf-8")
@@ -24,6 +25,19 @@ def test_page_names_protocol_version():
 def test_payload_hash():
     payload = StepPayload(**{name: bytes.fromhex(value) for name, value in VECTORS["payload"].items()})
     assert identifiers.hash_payload(payload).hex() == VECTORS["payload_hash"]
+
+
+def test_int8_payload():
+    indexes = np.arange(66)
+    plus = (indexes * 37 % 101 - 50) / 16
+    minus = plus + np.where(indexes < 64, (indexes * 7 % 11 - 5) / 1024, 0)
+    fields = {name: bytes.fromhex(value) for name, value in VECTORS["int8_payload"].items()}
+    payload = StepPayload(**fields, encoding=Encoding.INT8)
+    marked = StepPayload(**fields, encoding=Encoding.INT8, pass_marker=bytes.fromhex(VECTORS["pass_marker"]))
+
+    assert encode_passes(np.float32([[plus], [minus]]), Encoding.INT8) == (payload.plus, payload.minus)
+    assert identifiers.hash_payload(payload).hex() == VECTORS["int8_payload_hash"]
+    assert identifiers.hash_payload(marked).hex() == VECTORS["marked_int8_payload_hash"]
 
 
 def test_steps(tmp_path):
