@@ -21,6 +21,8 @@ _FEATURES = (codegen.get_host_cpu_features() if config.CPU_FEATURES is None else
 )
 HAS_AVX2 = "+avx2" in _FEATURES
 HAS_AVX512 = "+avx512f" in _FEATURES
+HAS_AVX512_BYTES = "+avx512bw" in _FEATURES
+HAS_VNNI = "+avx512vnni" in _FEATURES or ("+avxvnni" in _FEATURES and not HAS_AVX512_BYTES)
 HAS_NATIVE_BFLOAT16 = "+avx512bf16" in _FEATURES
 
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}

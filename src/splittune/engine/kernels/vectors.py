@@ -110,21 +110,22 @@ def keep_lanes(builder: Any, value: Vector, lane_count: Any, fill: Vector) -> Ve
     return builder.select(emit_lane_mask(builder, lane_count), value, fill)
 
 
-def _emit_reduction(builder: Any, value: Vector, combine: Callable[[Any, Vector, Vector], Vector]) -> Any:
+def emit_reduction(builder: Any, value: Vector, combine: Callable[[Any, Vector, Vector], Vector]) -> Vector:
+    """Emit the combination of all lanes, in every lane."""
     for distance in (8, 4, 2, 1):
         swapped = emit_shuffle(builder, value, value, (lane ^ distance for lane in range(LANE_COUNT)))
         value = combine(builder, value, swapped)
-    return builder.extract_element(value, INT32(0))
+    return value
 
 
 @define_intrinsic(types.float32(VECTOR))
 def reduce_sum(builder: Any, value: Vector) -> Any:
-    return _emit_reduction(builder, value, ir.IRBuilder.fadd)
+    return builder.extract_element(emit_reduction(builder, value, ir.IRBuilder.fadd), INT32(0))
 
 
 @define_intrinsic(types.float32(VECTOR))
 def reduce_maximum(builder: Any, value: Vector) -> Any:
-    return _emit_reduction(builder, value, select_maximum)
+    return builder.extract_element(emit_reduction(builder, value, select_maximum), INT32(0))
 
 
 @define_intrinsic(VECTOR(VECTOR))

@@ -1,0 +1,58 @@
+"""The memory layouts of the products' operands.
+
+A packed matrix is a sequence of panels of 64 columns. A panel is a sequence of rows of 64 words (see
+`microkernel`), so a product reads it sequentially. Packed weights repeat that layout for each
+DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. See `quantization` for int8.
+"""
+
+from splittune.engine.kernels.compilation import compile_inline
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, INT8_BYTES, Matrix, round_up
+from splittune.engine.kernels.vectors import VECTOR_BYTES
+
+PANEL_WIDTH = 64
+DEPTH_BLOCK_SIZE = 512
+WORD_BYTES = 4
+PANEL_STRIDE = PANEL_WIDTH * WORD_BYTES
+# The rows of an int8 panel: float32 scales, int32 initial totals, float32 terms, and then the words.
+OFFSETS_OFFSET, TERMS_OFFSET, WORDS_OFFSET = PANEL_STRIDE, 2 * PANEL_STRIDE, 3 * PANEL_STRIDE
+
+_ROW_MULTIPLE = 12  # Of the height of every microkernel's block, and of the values in a word.
+
+
+@compile_inline
+def get_row_capacity(row_count: int) -> int:
+    """Return the rows to allocate for an operand. They cover whole blocks, or an int8 panel's header."""
+    return round_up(row_count, _ROW_MULTIPLE) + WORDS_OFFSET // PANEL_WIDTH
+
+
+def get_row_stride(column_count: int, item_size: int) -> int:
+    """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
+    scale_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE if item_size == INT8_BYTES else 1
+    return round_up(column_count, PANEL_WIDTH) * item_size + round_up(scale_count * FLOAT32_BYTES, VECTOR_BYTES)
+
+
+@compile_inline
+def get_scale_address(matrix: Matrix, row: int, column: int) -> int:
+    """Return the address of the scale of a value in an int8 row."""
+    scales_address = matrix.address + row * matrix.row_stride + round_up(matrix.column_count, PANEL_WIDTH)
+    return scales_address + column // DEPTH_BLOCK_SIZE * FLOAT32_BYTES
+
+
+@compile_inline
+def count_words(depth: int, item_size: int) -> int:
+    return (depth * item_size + WORD_BYTES - 1) // WORD_BYTES
+
+
+@compile_inline
+def get_packed_size(row_count: int, column_count: int, item_size: int) -> int:
+    """Return the size in bytes of a packed matrix."""
+    panel_bytes = count_words(row_count, item_size) * PANEL_STRIDE + (WORDS_OFFSET if item_size == INT8_BYTES else 0)
+    return round_up(column_count, PANEL_WIDTH) // PANEL_WIDTH * panel_bytes
+
+
+@compile_inline
+def get_weights_size(depth: int, column_count: int, item_size: int) -> int:
+    """Return the size in bytes of packed weights. In int8, the depth is padded to whole groups."""
+    block_count, remainder = divmod(round_up(depth, PANEL_WIDTH if item_size == INT8_BYTES else 1), DEPTH_BLOCK_SIZE)
+    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, item_size)
+    return size_bytes + (get_packed_size(remainder, column_count, item_size) if remainder else 0)
