@@ -13,8 +13,10 @@ from splittune.engine.kernels.clipping import SEGMENT_LENGTH
 from splittune.engine.kernels.interpreter import RESULT_COUNT
 from splittune.engine.kernels.matrices import round_up
 from splittune.engine.kernels.task_graph import Int64Array, Tokens
+from splittune.engine.kernels.uploads import IS_INT8
 from splittune.job.architecture import Architecture
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.activations import get_row_size
+from splittune.protocol.messages import Encoding, StepPayload
 
 # The split depends on the notes alone, so results do not depend on thread_count.
 _MIN_MEAN_TOKEN_COUNT = 48  # Below this, reading the weights takes longer than multiplying by them.
@@ -38,9 +40,11 @@ def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architectur
     addresses = [
         np.frombuffer(data, np.uint8).ctypes.data for step in payloads for data in (step.plus, step.minus)
     ]
-    upload_addresses = np.array(addresses, np.int64).reshape(-1, 2).repeat(token_counts, axis=0)
+    row_sizes = np.array([get_row_size(step.encoding, architecture.hidden_size) for step in payloads])
+    is_int8 = [step.encoding == Encoding.INT8 for step in payloads]
+    upload_addresses = np.column_stack([np.reshape(addresses, (-1, 2)), is_int8]).repeat(token_counts, axis=0)
     rows = np.arange(len(labels)) - (token_counts.cumsum() - token_counts).repeat(token_counts)
-    upload_addresses += rows[:, None] * (2 * architecture.hidden_size)
+    upload_addresses[:, :IS_INT8] += (rows * row_sizes.repeat(token_counts))[:, None]
     return Tokens(
         note_lengths,
         labels,
@@ -70,7 +74,7 @@ def _check_sizes(payload: StepPayload, architecture: Architecture) -> None:
             f"note_lengths={lengths} must be from 1 to max_position_count={architecture.max_position_count}"
         )
     sizes = len(payload.note_lengths), len(payload.labels), len(payload.plus), len(payload.minus)
-    upload_bytes = 2 * sum(lengths) * architecture.hidden_size
+    upload_bytes = sum(lengths) * get_row_size(payload.encoding, architecture.hidden_size)
     if sizes != (2 * len(lengths), 4 * sum(lengths), upload_bytes, upload_bytes):
         raise InvalidInputError(f"payload fields of {sizes} bytes do not match note_lengths={lengths}")
 

@@ -6,6 +6,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size
 from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
     FLOAT32_BYTES,
@@ -20,10 +21,7 @@ from splittune.engine.kernels.matrices import (
 )
 from splittune.engine.kernels.memory import load_scalar, store_float32
 from splittune.engine.kernels.products import (
-    DEPTH_BLOCK_SIZE,
-    PANEL_WIDTH,
     compute_gram,
-    get_packed_size,
     multiply_packed,
     pack_panels,
 )

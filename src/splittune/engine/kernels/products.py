@@ -1,15 +1,11 @@
-"""Matrix products of the linear layers, and the packed layout of their operands.
-
-A packed matrix is a sequence of panels of 64 columns. A panel is a sequence of rows of 64 words (see
-`microkernel`), so a product reads it sequentially. Packed weights repeat that layout for each
-DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the L2 cache.
-"""
+"""Matrix products in float32 and bfloat16."""
 
 import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import HAS_AVX512, compile_inline, compile_kernel
+from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_STRIDE, PANEL_WIDTH, WORD_BYTES, count_words
 from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
     BFLOAT16_BYTES,
@@ -24,40 +20,21 @@ from splittune.engine.kernels.matrices import (
     slice_rows,
     transpose_matrix,
 )
-from splittune.engine.kernels.microkernel import build_microkernel
+from splittune.engine.kernels.microkernel import BLOCK_WIDTH, build_microkernel
 from splittune.engine.kernels.vectors import LANE_COUNT, VECTOR_BYTES, broadcast_scalar
 
-PANEL_WIDTH = 64
-DEPTH_BLOCK_SIZE = 512
-BLOCK_HEIGHT = 6  # Products read and write rows up to the next multiple of this.
-
-_WORD_BYTES = 4
-_PANEL_STRIDE = PANEL_WIDTH * _WORD_BYTES
-_BLOCK_WIDTH = PANEL_WIDTH if HAS_AVX512 else LANE_COUNT  # Totals fill three quarters of the registers.
+_BLOCK_HEIGHT = 6  # Products read and write rows up to the next multiple of this.
 _GRADIENT_BLOCK_HEIGHT = 4  # Divides PANEL_WIDTH.
 _GRADIENT_STRIP_HEIGHT = 256  # Half of a tile's float32 total fits the L2 cache beside the operands.
-_STAGING_STRIDE = DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES
-PACKING_WORKSPACE_BYTES = 2 * PANEL_WIDTH * _STAGING_STRIDE
 
-_multiply_block = build_microkernel(BLOCK_HEIGHT, _BLOCK_WIDTH)
-_multiply_gradient_block = build_microkernel(_GRADIENT_BLOCK_HEIGHT, _BLOCK_WIDTH)
-
-
-@compile_inline
-def _count_words(depth: int, item_size: int) -> int:
-    return (depth * item_size + _WORD_BYTES - 1) // _WORD_BYTES
-
-
-@compile_inline
-def get_packed_size(row_count: int, column_count: int, item_size: int) -> int:
-    """Return the size in bytes of a packed matrix."""
-    return _count_words(row_count, item_size) * round_up(column_count, PANEL_WIDTH) * _WORD_BYTES
+_multiply_block = build_microkernel(_BLOCK_HEIGHT, BLOCK_WIDTH)
+_multiply_gradient_block = build_microkernel(_GRADIENT_BLOCK_HEIGHT, BLOCK_WIDTH)
 
 
 @compile_kernel
 def pack_panels(source: Matrix, address: int, item_size: int, bypasses_caches: bool) -> None:
     """Write source at address as a packed matrix, padded with zeros."""
-    word_count = _count_words(source.row_count, item_size)
+    word_count = count_words(source.row_count, item_size)
     for word_index in range(word_count):
         for column in range(0, round_up(source.column_count, PANEL_WIDTH), LANE_COUNT):
             if item_size == BFLOAT16_BYTES:
@@ -72,26 +49,10 @@ def pack_panels(source: Matrix, address: int, item_size: int, bypasses_caches: b
                 words = load_vector(source, word_index, column)
             offset = (column // PANEL_WIDTH * word_count + word_index) * PANEL_WIDTH + column % PANEL_WIDTH
             if bypasses_caches:
-                memory.store_nontemporal(address + offset * _WORD_BYTES, words)
+                memory.store_nontemporal(address + offset * WORD_BYTES, words)
             else:
-                memory.store_full_vector(address + offset * _WORD_BYTES, words)
+                memory.store_full_vector(address + offset * WORD_BYTES, words)
     memory.fence_stores()
-
-
-@compile_kernel
-def pack_weights(
-    weights: Matrix, address: int, transposed_address: int, item_size: int, workspace: int
-) -> None:
-    """Pack at most 512 x 512 float32 weights and their transpose, using PACKING_WORKSPACE_BYTES bytes."""
-    pack_panels(weights, address, item_size, True)
-    for row in range(0, weights.row_count, PANEL_WIDTH):
-        strip = slice_rows(weights, row, PANEL_WIDTH)
-        height, width = strip.row_count, strip.column_count
-        padded = Matrix(workspace, _STAGING_STRIDE, height, width, FLOAT32_BYTES)
-        transposed = Matrix(get_address(padded, PANEL_WIDTH, 0), _PANEL_STRIDE, width, height, FLOAT32_BYTES)
-        copy_matrix(strip, padded)
-        transpose_matrix(padded, transposed)
-        pack_panels(transposed, transposed_address + get_packed_size(width, row, item_size), item_size, True)
 
 
 @compile_inline
@@ -108,21 +69,21 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
     is_bfloat16 = inputs.item_size == BFLOAT16_BYTES
     _clear_word_padding(inputs)
     # The blocks of one panel together prefetch the next panel, at an even rate.
-    block_count = (inputs.row_count + BLOCK_HEIGHT - 1) // BLOCK_HEIGHT
-    prefetch_stride = min(VECTOR_BYTES, (_PANEL_STRIDE + block_count - 1) // block_count)
+    block_count = (inputs.row_count + _BLOCK_HEIGHT - 1) // _BLOCK_HEIGHT
+    prefetch_stride = min(VECTOR_BYTES, (PANEL_STRIDE + block_count - 1) // block_count)
     for depth_start in range(0, inputs.column_count, DEPTH_BLOCK_SIZE):
         left = slice_columns(inputs, depth_start, DEPTH_BLOCK_SIZE)
-        word_count = _count_words(left.column_count, left.item_size)
+        word_count = count_words(left.column_count, left.item_size)
         for panel_start in range(0, outputs.column_count, PANEL_WIDTH):
-            next_panel = weights + word_count * _PANEL_STRIDE
-            for column in range(panel_start, panel_start + PANEL_WIDTH, _BLOCK_WIDTH):
+            next_panel = weights + word_count * PANEL_STRIDE
+            for column in range(panel_start, panel_start + PANEL_WIDTH, BLOCK_WIDTH):
                 for block_index in range(block_count):
-                    row = block_index * BLOCK_HEIGHT
+                    row = block_index * _BLOCK_HEIGHT
                     _multiply_block(
                         is_bfloat16,
                         word_count,
-                        (left.address + row * left.row_stride, left.row_stride, _WORD_BYTES),
-                        (weights + (column - panel_start) * _WORD_BYTES, _PANEL_STRIDE),
+                        (left.address + row * left.row_stride, left.row_stride, WORD_BYTES),
+                        (weights + (column - panel_start) * WORD_BYTES, PANEL_STRIDE),
                         bias + column * FLOAT32_BYTES if bias else 0,
                         (get_address(addend, row, column) if addend.address else 0, addend.row_stride),
                         (get_address(outputs, row, column), outputs.row_stride),
@@ -136,12 +97,12 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
 def compute_gram(inputs: Matrix, gram: Matrix, panel_address: int) -> None:
     """Set gram = inputs @ inputs.T, using one panel at panel_address. Upper blocks are copied by symmetry."""
     _clear_word_padding(inputs)
-    word_count = _count_words(inputs.column_count, inputs.item_size)
+    word_count = count_words(inputs.column_count, inputs.item_size)
     for start in range(0, inputs.row_count, PANEL_WIDTH):
         rows, stop = slice_rows(inputs, start, inputs.row_count), min(start + PANEL_WIDTH, inputs.row_count)
         transpose_matrix(  # Transposing words, instead of values, gives the packed layout directly.
-            Matrix(rows.address, rows.row_stride, stop - start, word_count, _WORD_BYTES),
-            Matrix(panel_address, _PANEL_STRIDE, word_count, stop - start, _WORD_BYTES),
+            Matrix(rows.address, rows.row_stride, stop - start, word_count, WORD_BYTES),
+            Matrix(panel_address, PANEL_STRIDE, word_count, stop - start, WORD_BYTES),
         )
         columns = slice_columns(gram, start, PANEL_WIDTH)
         multiply_packed(rows, panel_address, 0, ABSENT_MATRIX, slice_rows(columns, start, gram.row_count))
@@ -161,19 +122,19 @@ def accumulate_gradient(
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
         for index in range(len(operands)):
-            word_count = _count_words(operands[index, 2], item_size)
-            panel_bytes = word_count * _PANEL_STRIDE
+            word_count = count_words(operands[index, 2], item_size)
+            panel_bytes = word_count * PANEL_STRIDE
             left, right = operands[index, 0] + strip_start // PANEL_WIDTH * panel_bytes, operands[index, 1]
-            for column in range(0, strip.column_count, _BLOCK_WIDTH):
-                right_block = right + column // PANEL_WIDTH * panel_bytes + column % PANEL_WIDTH * _WORD_BYTES
+            for column in range(0, strip.column_count, BLOCK_WIDTH):
+                right_block = right + column // PANEL_WIDTH * panel_bytes + column % PANEL_WIDTH * WORD_BYTES
                 for row in range(0, strip.row_count, _GRADIENT_BLOCK_HEIGHT):
-                    left_block = left + row // PANEL_WIDTH * panel_bytes + row % PANEL_WIDTH * _WORD_BYTES
+                    left_block = left + row // PANEL_WIDTH * panel_bytes + row % PANEL_WIDTH * WORD_BYTES
                     address = get_address(strip, row, column)
                     _multiply_gradient_block(
                         item_size == BFLOAT16_BYTES,
                         word_count,
-                        (left_block, _WORD_BYTES, _PANEL_STRIDE),
-                        (right_block, _PANEL_STRIDE),
+                        (left_block, WORD_BYTES, PANEL_STRIDE),
+                        (right_block, PANEL_STRIDE),
                         0,
                         (address if is_initialized or index else 0, strip.row_stride),
                         (address, strip.row_stride),

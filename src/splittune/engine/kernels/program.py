@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from splittune.engine.kernels.interpreter import MAX_OPERAND_COUNT, OPERAND_DTYPE, Opcode, Region
 from splittune.engine.kernels.matrices import FLOAT32_BYTES, round_up
-from splittune.engine.kernels.products import PANEL_WIDTH
+from splittune.engine.kernels.layouts import get_row_stride
 from splittune.engine.kernels.vectors import VECTOR_BYTES
 
 
@@ -48,8 +48,8 @@ def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
     saved_operands = set()
     for stage_index, stage in enumerate(stages):
         for instruction in stage:
-            if instruction.opcode is Opcode.PACK:
-                saved_operands.add(instruction.operands[-1])
+            if instruction.opcode in (Opcode.PACK_INPUTS, Opcode.PACK_GRADIENTS):
+                saved_operands.add(instruction.operands[1])
             for operand in instruction.operands:
                 last_uses[operand] = instruction
                 if first_stages.setdefault(operand, stage_index) != stage_index:
@@ -62,8 +62,7 @@ def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
             if operand.region is not None:
                 continue
             operand.region = Region.SAVED if operand in saved_operands else Region.SCRATCH
-            # The extra cache line keeps the rows of a block out of the same cache set.
-            operand.row_stride = round_up(operand.width, PANEL_WIDTH) * operand.item_size + VECTOR_BYTES
+            operand.row_stride = get_row_stride(operand.width, operand.item_size)
             if operand.region is Region.SCRATCH and free_offsets[operand.row_stride]:
                 operand.offset_per_row = free_offsets[operand.row_stride].pop()
             else:

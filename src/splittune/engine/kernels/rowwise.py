@@ -30,7 +30,6 @@ from splittune.engine.kernels.vectors import (
 )
 from splittune.job.architecture import ActivationKind
 
-_FLOAT16_BYTES = 2
 _GELU, _GELU_TANH, _RELU, _SILU = range(4)
 ACTIVATION_CODES = {
     ActivationKind.GELU: _GELU,
@@ -40,34 +39,13 @@ ACTIVATION_CODES = {
 }
 
 
-@compile_inline
-def _load_upload(address: int, column: int, column_count: int) -> Vector:
-    return memory.load_float16(address + column * _FLOAT16_BYTES, column_count - column)
-
-
 @compile_kernel
-def average_uploads(addresses: npt.NDArray[np.int64], first: int, second: int, outputs: Matrix) -> None:
-    """Set each row of outputs to the mean of the float16 values at two of that row's addresses."""
-    width = outputs.column_count
-    for row in range(outputs.row_count):
-        for column in range(0, width, LANE_COUNT):
-            total = _load_upload(addresses[row, first], column, width)
-            total += _load_upload(addresses[row, second], column, width)
-            store_vector(outputs, row, column, total * 0.5)
-
-
-@compile_kernel
-def project_difference(
-    gradients: Matrix, addresses: npt.NDArray[np.int64], results: npt.NDArray[np.float64]
-) -> None:
-    """Set each token's result to dot(gradient, plus - minus), given the addresses of (plus, minus)."""
-    width = gradients.column_count
-    for row in range(gradients.row_count):
-        plus, minus, total = addresses[row, 0], addresses[row, 1], broadcast_scalar(0.0)
-        for column in range(0, width, LANE_COUNT):
-            difference = _load_upload(plus, column, width) - _load_upload(minus, column, width)
-            total = multiply_add(load_vector(gradients, row, column), difference, total)
-        results[row] = reduce_sum(total)
+def subtract_rows(source: Matrix, centers: Matrix, target: Matrix) -> None:
+    """Set target, in float32 or bfloat16, to source minus the optional centers."""
+    for row in range(source.row_count):
+        for column in range(0, source.column_count, LANE_COUNT):
+            value = load_vector(source, row, column)
+            store_converted(target, row, column, value - load_vector(centers, row, column) if centers.address else value)
 
 
 @compile_inline
@@ -93,7 +71,7 @@ def apply_norm(inputs: Matrix, weight: Matrix, bias: Matrix, outputs: Matrix, ep
             value = (load_vector(inputs, row, column) - mean) * scale * load_vector(weight, row, column)
             if bias.address:
                 value += load_vector(bias, row, column)
-            store_converted(outputs, row, column, value)
+            store_vector(outputs, row, column, value)
 
 
 @compile_kernel
@@ -163,7 +141,7 @@ def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code:
                     store_converted(derivatives, row, width + column, value)
                 factor = load_vector(inputs, row, width + column)
                 value, derivative = value * factor, derivative * factor
-            store_converted(outputs, row, column, value)
+            store_vector(outputs, row, column, value)
             if derivatives.address:
                 store_converted(first_derivatives, row, column, derivative)
 
@@ -179,18 +157,18 @@ def backpropagate_activation(derivatives: Matrix, output_gradients: Matrix, inpu
         for row in range(targets.row_count):
             for column in range(0, width, LANE_COUNT):
                 product = load_vector(output_gradients, row, column) * load_converted(factors, row, column)
-                store_converted(targets, row, column, product)
+                store_vector(targets, row, column, product)
 
 
 @compile_kernel
 def compute_losses(
     logits: Matrix,
-    gradients: Matrix,
+    is_plus: bool,
     labels: npt.NDArray[np.int32],
     losses: npt.NDArray[np.float64],
     is_correct: npt.NDArray[np.float64],
 ) -> None:
-    """Set each token's cross-entropy and, optionally, its gradient and top-1 result. Overwrites logits."""
+    """Set each token's cross-entropy and overwrite logits: if is_plus, with their gradients."""
     width = logits.column_count
     for row in range(logits.row_count):
         label = labels[row]
@@ -207,22 +185,9 @@ def compute_losses(
             totals += keep_lanes(exponential, width - column, 0.0)
         total = np.float64(reduce_sum(totals))
         losses[row] = math.log(total) + maximum - label_logit
-        if gradients.address:
+        if is_plus:
             is_correct[row] = label_logit == maximum
             address = get_address(logits, row, label)
             memory.store_float32(address, 1, memory.load_scalar(address) - total)
             for column in range(0, width, LANE_COUNT):
-                store_converted(gradients, row, column, load_vector(logits, row, column) * (1 / total))
-
-
-@compile_kernel
-def correct_losses(
-    exact: Matrix, rounded: Matrix, gradients: Matrix, losses: npt.NDArray[np.float64]
-) -> None:
-    """Remove from each token's loss the first-order error of computing it from rounded instead of exact."""
-    for row in range(exact.row_count):
-        total = broadcast_scalar(0.0)
-        for column in range(0, exact.column_count, LANE_COUNT):
-            error = load_vector(exact, row, column) - load_converted(rounded, row, column)
-            total = multiply_add(error, load_converted(gradients, row, column), total)
-        losses[row] += reduce_sum(total)
+                store_vector(logits, row, column, load_vector(logits, row, column) * (1 / total))

@@ -1,0 +1,46 @@
+"""Selects the type of each matrix product's operands."""
+
+import itertools
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import Literal
+
+from splittune.engine.kernels.compilation import HAS_AVX2, HAS_NATIVE_BFLOAT16
+from splittune.engine.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES, INT8_BYTES
+
+Precision = Literal["auto", "float32", "bfloat16", "int8"]
+
+
+class Product(StrEnum):
+    FORWARD = "forward"  # Of the plus pass and of the difference, which read the same weights.
+    INPUT_GRADIENT = "input_gradient"
+    WEIGHT_GRADIENT = "weight_gradient"
+
+
+LAYER_KINDS = ("attention_input", "attention_output", "mlp_input", "mlp_output", "head")
+_INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
+
+
+@dataclass(frozen=True)
+class ProductTypes:
+    float_size: int  # The item size of Muon's products, and of those that are not in int8_products.
+    int8_products: frozenset[tuple[str, Product]] = frozenset()  # By layer kind.
+
+    @property
+    def name(self) -> Precision:
+        return "int8" if self.int8_products else self.float_name
+
+    @property
+    def float_name(self) -> Literal["float32", "bfloat16"]:
+        return "bfloat16" if self.float_size == BFLOAT16_BYTES else "float32"
+
+    def get_item_size(self, matrix_name: str, product: Product) -> int:
+        return INT8_BYTES if (matrix_name.split(".")[-2], product) in self.int8_products else self.float_size
+
+
+def select_product_types(precision: Precision) -> ProductTypes:
+    """Resolve precision for the CPU that the kernels target; "auto" selects the fastest types."""
+    if precision in ("float32", "bfloat16"):
+        return ProductTypes(FLOAT32_BYTES if precision == "float32" else BFLOAT16_BYTES)
+    float_size = BFLOAT16_BYTES if HAS_NATIVE_BFLOAT16 else FLOAT32_BYTES
+    return ProductTypes(float_size, _INT8_PRODUCTS if precision == "int8" or HAS_AVX2 else frozenset())

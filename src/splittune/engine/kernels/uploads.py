@@ -1,0 +1,55 @@
+"""Reads the activations that devices upload, in the encodings of `protocol.activations`."""
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.engine.kernels import memory
+from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, load_vector, store_vector
+from splittune.engine.kernels.vectors import LANE_COUNT, Vector, broadcast_scalar, multiply_add, reduce_sum
+from splittune.protocol.activations import GROUP_SIZE
+
+# The columns of a token's upload: the addresses of its two rows, and whether they are int8 or float16.
+PLUS_ADDRESS, MINUS_ADDRESS, IS_INT8, UPLOAD_FIELD_COUNT = range(4)
+_FLOAT16_BYTES = 2
+
+Uploads = npt.NDArray[np.int64]
+
+
+@compile_inline
+def _load_scaled(address: int, column: int, width: int) -> Vector:
+    values_address = address + (width + GROUP_SIZE - 1) // GROUP_SIZE * FLOAT32_BYTES
+    scale = memory.load_scalar(address + column // GROUP_SIZE * FLOAT32_BYTES)
+    return memory.load_int8(values_address + column, width - column) * scale
+
+
+@compile_inline
+def _load_passes(uploads: Uploads, row: int, column: int, width: int) -> tuple[Vector, Vector]:
+    plus_address, minus_address = uploads[row, PLUS_ADDRESS], uploads[row, MINUS_ADDRESS]
+    if uploads[row, IS_INT8]:
+        plus = _load_scaled(plus_address, column, width)
+        return plus, plus + _load_scaled(minus_address, column, width)
+    plus = memory.load_float16(plus_address + column * _FLOAT16_BYTES, width - column)
+    return plus, memory.load_float16(minus_address + column * _FLOAT16_BYTES, width - column)
+
+
+@compile_kernel
+def load_uploads(uploads: Uploads, plus: Matrix, minus: Matrix) -> None:
+    """Decode both passes. If minus is absent, set plus to their midpoint."""
+    for row in range(plus.row_count):
+        for column in range(0, plus.column_count, LANE_COUNT):
+            plus_value, minus_value = _load_passes(uploads, row, column, plus.column_count)
+            if minus.address:
+                store_vector(minus, row, column, minus_value)
+            store_vector(plus, row, column, plus_value if minus.address else (plus_value + minus_value) * 0.5)
+
+
+@compile_kernel
+def project_difference(gradients: Matrix, uploads: Uploads, results: npt.NDArray[np.float64]) -> None:
+    """Set each token's result to dot(gradient, plus - minus)."""
+    for row in range(gradients.row_count):
+        total = broadcast_scalar(0.0)
+        for column in range(0, gradients.column_count, LANE_COUNT):
+            plus, minus = _load_passes(uploads, row, column, gradients.column_count)
+            total = multiply_add(load_vector(gradients, row, column), plus - minus, total)
+        results[row] = reduce_sum(total)
