@@ -92,11 +92,11 @@ def measure_rounds(
 ) -> dict[str, float]:
     settings, states, is_finished = engine.settings, {}, threading.Event()
     time_round(engine, payloads, states)
-    limits = [measure_gemm_rate(settings.gemm_dtype, settings.thread_count, 0.5)]
+    limits = [measure_gemm_rate(settings.precision, settings.thread_count, 0.5)]
     threading.Thread(target=hold_gil, args=(arguments.gil_fraction, is_finished), daemon=True).start()
     rounds = [time_round(engine, payloads, states) for _ in range(arguments.rounds)]
     is_finished.set()
-    limits.append(measure_gemm_rate(settings.gemm_dtype, settings.thread_count, 0.5))
+    limits.append(measure_gemm_rate(settings.precision, settings.thread_count, 0.5))
 
     seconds = {phase: statistics.median(row[phase] for row in rounds) for phase in rounds[0]}
     token_count, limit = sum(payload.token_count for payload in payloads), statistics.mean(limits)
@@ -120,7 +120,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, nargs="+", default=[256], help="steps per round")
     parser.add_argument("--rounds", type=int, default=7)
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--precision", choices=["auto", "float32", "bfloat16"], default="auto")
+    parser.add_argument("--precision", choices=["auto", "float32", "bfloat16", "int8"], default="auto")
     parser.add_argument("--gil-fraction", type=float, default=0.0, help="emulated load of the event loop")
     parser.add_argument("--midpoint-gradient", action="store_true")
     arguments = parser.parse_args()

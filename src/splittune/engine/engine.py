@@ -39,12 +39,10 @@ class Engine:
         self.settings = settings
         self.tiles = build_tiles(settings.architecture, settings.cut_layer)
         self.workers = WorkerPool(settings.thread_count)
-        packed_weights = PackedWeights(
-            settings.architecture, settings.cut_layer, settings.gemm_dtype.itemsize
-        )
+        packed_weights = PackedWeights(settings.architecture, settings.cut_layer, settings.product_types)
         self.store = WeightStore(self.tiles, packed_weights, weights, self.workers)
         self._scheduler = RoundScheduler(settings, packed_weights, self.store, self.tiles)
-        self._calibrate_limits(weights)
+        self._calibrate_kernels(packed_weights, weights)
 
     @property
     def weights(self) -> WeightArrays:
@@ -107,7 +105,7 @@ class Engine:
             optimizer_state,
             progress,
             settings.training,
-            settings.gemm_dtype,
+            settings.product_types.float_size,
             tile.key_rows,
         )
         return attach_average_weight(update, compute_average_weight(progress, settings.training)), state
@@ -124,9 +122,12 @@ class Engine:
     def compute_digest(self) -> bytes:
         return self.store.compute_digest()
 
-    def _calibrate_limits(self, weights: WeightSource) -> None:
-        """Set the gradient limits. This calls every kernel once, so no round waits for the compiler."""
+    def _calibrate_kernels(self, packed_weights: PackedWeights, weights: WeightSource) -> None:
+        """Set the centers and gradient limits. This compiles the kernels, so that no round waits."""
         payloads = build_calibration_steps(self.settings.architecture, self.settings.cut_layer, weights)
+        with packed_weights.calibrate_centers(payloads[0].token_count):
+            self._scheduler.run_round(payloads[:1], lambda tile_index, gradient: None, RoundControl())
+        self.store.discard_staged(self.store.version)  # Forces a repacking.
         tokens = self._scheduler.run_round(payloads, lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)

@@ -2,23 +2,13 @@
 
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Literal, Self
-
-import torch
+from typing import Self
 
 from splittune.common.errors import InvalidInputError
+from splittune.engine.kernels.precision import Precision, ProductTypes, select_product_types
 from splittune.job.architecture import Architecture
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
-
-Precision = Literal["auto", "float32", "bfloat16"]
-
-
-def select_gemm_dtype(precision: Precision) -> torch.dtype:
-    """Return the input type of matrix products; "auto" selects bfloat16 on CPUs with native support."""
-    if precision == "auto":
-        return torch.bfloat16 if torch.cpu.get_capabilities().get("avx512_bf16") else torch.float32
-    return torch.bfloat16 if precision == "bfloat16" else torch.float32
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -50,8 +40,8 @@ class EngineSettings:
         )
 
     @cached_property
-    def gemm_dtype(self) -> torch.dtype:
-        return select_gemm_dtype(self.precision)
+    def product_types(self) -> ProductTypes:
+        return select_product_types(self.precision)
 
     @property
     def gradient_encoding(self) -> TensorEncoding:

@@ -8,13 +8,12 @@ from collections.abc import Sequence
 from enum import StrEnum
 
 import numpy as np
-import torch
 
 from splittune.common.buffers import Buffer
 from splittune.engine.codecs import MatrixShape, allocate_matrices, view_matrices
 from splittune.engine.interface import RoundProgress
 from splittune.engine.kernels import tile_update
-from splittune.engine.kernels.matrices import ThreadArena, build_table
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, ThreadArena, build_table
 from splittune.engine.schedule import compute_learning_rate_factor, compute_round_fraction
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
 
@@ -36,7 +35,7 @@ def compute_update(
     state: Buffer,
     progress: RoundProgress,
     settings: TrainingSettings,
-    gemm_dtype: torch.dtype = torch.float32,
+    item_size: int = FLOAT32_BYTES,
     key_rows: range = range(0),
 ) -> tuple[Buffer, Buffer]:
     """Return (encoded update, new state) without changing gradients or state.
@@ -71,7 +70,7 @@ def compute_update(
         key_stop=key_rows.stop,
         block_row_count=block_row_count,
         coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
-        item_size=gemm_dtype.itemsize,
+        item_size=item_size,
     )
 
     moment_count, state_encoding = (

@@ -23,9 +23,9 @@ from splittune.engine.codecs import allocate_matrices, view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.kernels import task_graph
 from splittune.engine.kernels.interpreter import PROJECTION
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, ThreadArena, build_table, round_up
+from splittune.engine.kernels.layouts import get_row_capacity
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, ThreadArena, build_table
 from splittune.engine.kernels.packed_weights import PackedWeights
-from splittune.engine.kernels.products import BLOCK_HEIGHT
 from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
 from splittune.engine.kernels.tracing import Trace
 from splittune.engine.optimizer import TileKind
@@ -144,16 +144,20 @@ class RoundScheduler:
 
     def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
         if tile.kind is TileKind.VECTOR:
-            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0
+            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0, 0
         operands = self._trace.gradient_operands[tile.matrix_name]
-        offsets = operands.output_gradients.offset_per_row, operands.inputs.offset_per_row
+        fields = (
+            operands.output_gradients.offset_per_row,
+            operands.inputs.offset_per_row,
+            operands.inputs.item_size,
+        )
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
-        return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *offsets
+        return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
 
     def _allocate_chunks(self, partition: Partition, memory: RoundMemory) -> Iterator[Chunk]:
         """Yield the round's chunks. Each reuses the memory of the one before."""
         token_starts, note_starts, microbatch_starts = partition
-        row_capacities = [round_up(count, BLOCK_HEIGHT) for count in np.diff(token_starts).tolist()]
+        row_capacities = [get_row_capacity(count) for count in np.diff(token_starts).tolist()]
         sizes_bytes = [capacity * self._trace.saved_bytes_per_row for capacity in row_capacities]
         chunks = list(itertools.starmap(range, itertools.pairwise(microbatch_starts.tolist())))
         offsets = np.cumsum([0, *sizes_bytes])

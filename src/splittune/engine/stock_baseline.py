@@ -18,8 +18,9 @@ from torch.nn import functional
 from torch.nn.utils.rnn import pad_sequence
 
 from splittune.common.errors import InvalidInputError
-from splittune.engine.engine_settings import select_gemm_dtype
+from splittune.engine.roofline import select_gemm_dtype
 from splittune.job.settings import JobDirectory
+from splittune.protocol.activations import decode_passes
 from splittune.protocol.messages import StepPayload
 
 _ROUND_STEP_COUNT = 256
@@ -75,14 +76,14 @@ def _build_back(job: JobDirectory) -> Any:
     return model_class.from_config(config, dtype=select_gemm_dtype(settings.pool.precision)).eval()
 
 
-def _bucket_notes(steps: Sequence[StepPayload], batch_token_count: int) -> Iterator[list[_Note]]:
+def _bucket_notes(
+    steps: Sequence[StepPayload], hidden_size: int, batch_token_count: int
+) -> Iterator[list[_Note]]:
     """Yield batches of notes of similar length, with about batch_token_count tokens including padding."""
     notes: list[_Note] = []
     for step in steps:
         lengths = np.frombuffer(step.note_lengths, "<u2").tolist()
-        arrays = [
-            np.frombuffer(data, "<f2").reshape(step.token_count, -1) for data in (step.plus, step.minus)
-        ]
+        arrays = decode_passes(step, hidden_size).astype(np.float16)
         fields = [
             torch.split(torch.tensor(array), lengths)
             for array in (*arrays, np.frombuffer(step.labels, "<i4"))

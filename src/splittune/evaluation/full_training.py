@@ -9,7 +9,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from splittune.device.notes.packer import TokenIds
-from splittune.engine.engine_settings import select_gemm_dtype
+from splittune.engine.roofline import select_gemm_dtype
 from splittune.evaluation.options import FullTrainingSettings
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer

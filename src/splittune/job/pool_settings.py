@@ -28,8 +28,8 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # Duration after which one disk or model operation counts as lagging. Default: six full rounds.
     lag_timeout_seconds: float | UnsetType = UNSET
     snapshot_interval_versions: int = 32
-    # Input type of matrix products. "auto" selects bfloat16 on CPUs with native support.
-    precision: Literal["auto", "float32", "bfloat16"] = "auto"
+    # Input type of matrix products. "auto" selects int8 on CPUs with AVX2, and float32 on others.
+    precision: Literal["auto", "float32", "bfloat16", "int8"] = "auto"
     # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
     # minus pass: about 1.3x the steps per second. Off because P2 specifies a loss difference, and because
     # scalar agreement is then not monitored. Turn it on if the pool is compute-bound (journal/0013).

@@ -34,7 +34,9 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
     # The blocks of one panel together prefetch the next panel, at an even rate.
     prefetch_stride = min(VECTOR_BYTES, PANEL_STRIDE // block_count + 1)
     for depth_start in range(0, inputs.column_count, DEPTH_BLOCK_SIZE):
-        word_count = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH) // WORD_BYTES
+        word_count = (
+            round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH) // WORD_BYTES
+        )
         left, scales = inputs.address + depth_start, get_scale_address(inputs, 0, depth_start)
         for panel_start in range(0, outputs.column_count, PANEL_WIDTH):
             next_panel = weights + WORDS_OFFSET + word_count * PANEL_STRIDE
@@ -49,7 +51,10 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
                         right,
                         right + TERMS_OFFSET if adds_terms else 0,
                         bias + offset if bias else 0,
-                        (addend.address + row * addend.row_stride + offset if addend.address else 0, addend.row_stride),
+                        (
+                            addend.address + row * addend.row_stride + offset if addend.address else 0,
+                            addend.row_stride,
+                        ),
                         (outputs.address + row * outputs.row_stride + offset, outputs.row_stride),
                         (next_panel + block_index * word_count * prefetch_stride, prefetch_stride),
                     )

@@ -6,7 +6,15 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels import attention, clipping, int8_products, products, quantization, rowwise, uploads
+from splittune.engine.kernels import (
+    attention,
+    clipping,
+    int8_products,
+    products,
+    quantization,
+    rowwise,
+    uploads,
+)
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.layouts import get_row_capacity
 from splittune.engine.kernels.matrices import INT8_BYTES, Matrix, add_rows, clear_matrix, copy_matrix
@@ -96,14 +104,22 @@ def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
     address = rows.region_addresses[operand["region"]] + operand["offset"]
     if operand["region"] != Region.ABSOLUTE:  # Rotary tables have a row for each position in a note.
         address += operand["offset_per_row"] * rows.capacity + operand["row_stride"] * rows.start
-    return Matrix(address, operand["row_stride"], rows.stop - rows.start, operand["width"], operand["item_size"])
+    return Matrix(
+        address, operand["row_stride"], rows.stop - rows.start, operand["width"], operand["item_size"]
+    )
 
 
 @compile_inline
 def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows, workspace: int) -> None:
     opcode, tokens = code.opcodes[index], slice(rows.start, rows.stop)
-    first, second = _resolve_operand(code.operands[index, 0], rows), _resolve_operand(code.operands[index, 1], rows)
-    third, fourth = _resolve_operand(code.operands[index, 2], rows), _resolve_operand(code.operands[index, 3], rows)
+    first, second = (
+        _resolve_operand(code.operands[index, 0], rows),
+        _resolve_operand(code.operands[index, 1], rows),
+    )
+    third, fourth = (
+        _resolve_operand(code.operands[index, 2], rows),
+        _resolve_operand(code.operands[index, 3], rows),
+    )
     fifth = _resolve_operand(code.operands[index, 4], rows)
     if opcode == Opcode.LOAD:
         uploads.load_uploads(microbatch.upload_addresses[tokens], first, second)
@@ -136,7 +152,9 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         losses = results[:, PLUS_LOSS if is_plus else MINUS_LOSS]
         rowwise.compute_losses(first, is_plus, microbatch.labels[tokens], losses, results[:, IS_CORRECT])
     elif opcode == Opcode.PROJECT_DIFFERENCE:
-        uploads.project_difference(first, microbatch.upload_addresses[tokens], microbatch.results[tokens, PROJECTION])
+        uploads.project_difference(
+            first, microbatch.upload_addresses[tokens], microbatch.results[tokens, PROJECTION]
+        )
     elif opcode == Opcode.MULTIPLY:
         if first.item_size == INT8_BYTES:
             int8_products.multiply_packed(first, second.address, third.address, fourth, fifth)
@@ -161,7 +179,13 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
     Consecutive instructions that work on notes run together on each note, so their operands stay cached.
     """
     row_count, capacity = len(microbatch.labels), get_row_capacity(len(microbatch.labels))
-    regions = 0, scratch, microbatch.saved_address, microbatch.vector_gradients.address, code.samples_address[0]
+    regions = (
+        0,
+        scratch,
+        microbatch.saved_address,
+        microbatch.vector_gradients.address,
+        code.samples_address[0],
+    )
     workspace = scratch + capacity * code.scratch_bytes_per_row
     if stage == 0:
         clear_matrix(microbatch.vector_gradients)

@@ -27,8 +27,12 @@ def get_row_capacity(row_count: int) -> int:
 
 def get_row_stride(column_count: int, item_size: int) -> int:
     """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
-    scale_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE if item_size == INT8_BYTES else 1
-    return round_up(column_count, PANEL_WIDTH) * item_size + round_up(scale_count * FLOAT32_BYTES, VECTOR_BYTES)
+    scale_count = (
+        round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE if item_size == INT8_BYTES else 1
+    )
+    return round_up(column_count, PANEL_WIDTH) * item_size + round_up(
+        scale_count * FLOAT32_BYTES, VECTOR_BYTES
+    )
 
 
 @compile_inline
@@ -46,13 +50,17 @@ def count_words(depth: int, item_size: int) -> int:
 @compile_inline
 def get_packed_size(row_count: int, column_count: int, item_size: int) -> int:
     """Return the size in bytes of a packed matrix."""
-    panel_bytes = count_words(row_count, item_size) * PANEL_STRIDE + (WORDS_OFFSET if item_size == INT8_BYTES else 0)
+    panel_bytes = count_words(row_count, item_size) * PANEL_STRIDE + (
+        WORDS_OFFSET if item_size == INT8_BYTES else 0
+    )
     return round_up(column_count, PANEL_WIDTH) // PANEL_WIDTH * panel_bytes
 
 
 @compile_inline
 def get_weights_size(depth: int, column_count: int, item_size: int) -> int:
     """Return the size in bytes of packed weights. In int8, the depth is padded to whole groups."""
-    block_count, remainder = divmod(round_up(depth, PANEL_WIDTH if item_size == INT8_BYTES else 1), DEPTH_BLOCK_SIZE)
+    block_count, remainder = divmod(
+        round_up(depth, PANEL_WIDTH if item_size == INT8_BYTES else 1), DEPTH_BLOCK_SIZE
+    )
     size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, item_size)
     return size_bytes + (get_packed_size(remainder, column_count, item_size) if remainder else 0)

@@ -20,7 +20,13 @@ from splittune.engine.kernels.compilation import (
     Intrinsic,
     define_intrinsic,
 )
-from splittune.engine.kernels.layouts import OFFSETS_OFFSET, PANEL_STRIDE, PANEL_WIDTH, TERMS_OFFSET, WORDS_OFFSET
+from splittune.engine.kernels.layouts import (
+    OFFSETS_OFFSET,
+    PANEL_STRIDE,
+    PANEL_WIDTH,
+    TERMS_OFFSET,
+    WORDS_OFFSET,
+)
 from splittune.engine.kernels.memory import (
     BFloatType,
     emit_address,
@@ -41,7 +47,9 @@ from splittune.engine.kernels.vectors import (
     multiply_add,
 )
 
-BLOCK_WIDTH = PANEL_WIDTH if HAS_AVX512 else LANE_COUNT  # Totals fill at most three quarters of the registers.
+BLOCK_WIDTH = (
+    PANEL_WIDTH if HAS_AVX512 else LANE_COUNT
+)  # Totals fill at most three quarters of the registers.
 # Without VNNI, the sum of two products must fit an int16: 2 * (2 * 90) * 90 < 2**15.
 MAX_CODE = 90 if HAS_AVX2 and not HAS_VNNI else 127
 
@@ -65,8 +73,14 @@ def _emit_x86_byte_products(builder: Any, left: Any, right: Any, total: Any) -> 
     """Emit `add_byte_products` for int32 vectors of one register."""
     lane_count = total.type.count
     if HAS_VNNI:
-        return emit_call(builder, f"llvm.x86.avx512.vpdpbusd.{32 * lane_count}", total.type, total, left, right)
-    names = ("avx512.pmaddubs.w.512", "avx512.pmaddw.d.512") if HAS_AVX512_BYTES else ("avx2.pmadd.ub.sw", "avx2.pmadd.wd")
+        return emit_call(
+            builder, f"llvm.x86.avx512.vpdpbusd.{32 * lane_count}", total.type, total, left, right
+        )
+    names = (
+        ("avx512.pmaddubs.w.512", "avx512.pmaddw.d.512")
+        if HAS_AVX512_BYTES
+        else ("avx2.pmadd.ub.sw", "avx2.pmadd.wd")
+    )
     codes = (builder.bitcast(words, ir.VectorType(ir.IntType(8), 4 * lane_count)) for words in (left, right))
     pairs = emit_call(builder, f"llvm.x86.{names[0]}", ir.VectorType(ir.IntType(16), 2 * lane_count), *codes)
     return builder.add(total, emit_call(builder, f"llvm.x86.{names[1]}", total.type, pairs, pairs.type(1)))
@@ -80,7 +94,9 @@ def add_byte_products(builder: Any, left: Vector, right: Vector, total: Vector) 
         total = _emit_x86_byte_products(builder, *operands)
     elif HAS_AVX2:
         low, high = (
-            _emit_x86_byte_products(builder, *(emit_shuffle(builder, value, value, half) for value in operands))
+            _emit_x86_byte_products(
+                builder, *(emit_shuffle(builder, value, value, half) for value in operands)
+            )
             for half in (lanes[:middle], lanes[middle:])
         )
         total = emit_shuffle(builder, low, high, lanes)
@@ -134,7 +150,9 @@ def build_microkernel(row_count: int, column_count: int) -> Intrinsic:
         def emit_depth_loop(accumulate: Intrinsic) -> None:
             with cgutils.for_range(builder, word_count) as loop:
                 prefetch_line(builder, _emit_cell_address(builder, prefetch, loop.index, 0))
-                addresses = [_emit_cell_address(builder, right, loop.index, index) for index in vector_indexes]
+                addresses = [
+                    _emit_cell_address(builder, right, loop.index, index) for index in vector_indexes
+                ]
                 columns = [load_full_vector(builder, address) for address in addresses]
                 for row in range(row_count):
                     address = _emit_cell_address(builder, left, row, 0)
@@ -179,12 +197,16 @@ def build_int8_microkernel(row_count: int, *, has_row_terms: bool) -> Intrinsic:
     vector_indexes = range(BLOCK_WIDTH // LANE_COUNT)
     cells = [(row, index) for row in range(row_count) for index in vector_indexes]
 
-    @define_intrinsic(void(int64, UniTuple(int64, 3), _STRIDED, int64, int64, int64, _STRIDED, _STRIDED, _STRIDED))
+    @define_intrinsic(
+        void(int64, UniTuple(int64, 3), _STRIDED, int64, int64, int64, _STRIDED, _STRIDED, _STRIDED)
+    )
     def multiply_block(builder: Any, *arguments: Any) -> None:
         word_count, left, row_scales, right, terms, bias, addend, output, prefetch = arguments
 
         def load_row(address: Any, offset: int = 0) -> list[Vector]:
-            addresses = (builder.add(address, address.type(offset + index * VECTOR_BYTES)) for index in vector_indexes)
+            addresses = (
+                builder.add(address, address.type(offset + index * VECTOR_BYTES)) for index in vector_indexes
+            )
             return [load_full_vector(builder, address) for address in addresses]
 
         def load_factor(row: int, offset: int) -> Vector:
@@ -224,7 +246,9 @@ def build_int8_microkernel(row_count: int, *, has_row_terms: bool) -> Intrinsic:
                         value = load_full_vector(builder, _emit_cell_address(builder, addend, row, index))
                     value = multiply_add(builder, builder.load(constants[index]), row_term, value)
                     product = builder.sitofp(builder.load(totals[row, index]), FLOATS)
-                    value = multiply_add(builder, builder.fmul(product, column_scales[index]), row_scale, value)
+                    value = multiply_add(
+                        builder, builder.fmul(product, column_scales[index]), row_scale, value
+                    )
                     store_full_vector(builder, _emit_cell_address(builder, output, row, index), value)
 
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))

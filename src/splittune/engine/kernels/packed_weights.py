@@ -1,31 +1,43 @@
 """The copy of the back's weights that the kernels read."""
 
+import contextlib
 import itertools
+from collections.abc import Iterator
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from splittune.engine.kernels.interpreter import Region
-from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
-    Arena,
-)
-from splittune.engine.kernels.products import (
-    PANEL_WIDTH,
-    get_packed_size,
-)
+from splittune.engine.kernels.layouts import PANEL_WIDTH, get_row_capacity, get_weights_size
+from splittune.engine.kernels.matrices import FLOAT32_BYTES, INT8_BYTES, Arena
+from splittune.engine.kernels.precision import Product, ProductTypes
 from splittune.engine.kernels.program import ABSENT, Operand
 from splittune.job.architecture import Architecture
 from splittune.model.numpy_operations import compute_rotation
 
 
-class PackedWeights:
-    """Holds each matrix packed twice: transposed for the forward pass, and as it is for the backward pass."""
+class BlockLocation(NamedTuple):
+    """The addresses and item sizes of the copies of a tile. A vector tile has only one address."""
 
-    def __init__(self, architecture: Architecture, cut_layer: int, item_size: int) -> None:
+    address: int
+    item_size: int = 0
+    transposed_address: int = 0
+    transposed_item_size: int = 0
+    centers_address: int = 0
+
+
+class PackedWeights:
+    """Holds each matrix packed twice: transposed for the forward pass, and as it is for the backward pass.
+
+    An int8 forward product subtracts a constant center from each input, and adds centers @ weights in
+    float32. Otherwise the large means of some inputs would take most of the codes' range.
+    """
+
+    def __init__(self, architecture: Architecture, cut_layer: int, types: ProductTypes) -> None:
         self.architecture = architecture
         self.cut_layer = cut_layer
-        self.item_size = item_size  # Of the operands of the linear layers' products.
+        self.types = types
         self.shapes = architecture.get_back_shapes(cut_layer)
 
         vector_sizes = {name: shape[0] for name, shape in self.shapes.items() if len(shape) == 1}
@@ -34,37 +46,82 @@ class PackedWeights:
         # All vectors, concatenated in canonical order. A product reads a bias in whole panels.
         self._vectors = np.zeros(self.vector_size + PANEL_WIDTH, np.float32)
 
+        names = [name for name, shape in self.shapes.items() if len(shape) == 2]
+        # In order of use, so that prefetching continues from one matrix into the next.
         matrix_sizes = {
-            (name, is_transposed): get_packed_size(shape[is_transposed], shape[not is_transposed], item_size)
-            for is_transposed in (True, False)
-            for name, shape in (self.shapes.items() if is_transposed else reversed(self.shapes.items()))
-            if len(shape) == 2
-        }  # In order of use, so that prefetching continues from one matrix into the next.
+            (name, product): get_weights_size(*self.shapes[name][::step], types.get_item_size(name, product))
+            for product, step in ((Product.FORWARD, -1), (Product.INPUT_GRADIENT, 1))
+            for name in names[::-step]
+        }
         self._arena = Arena()
         base_address = self._arena.reserve_bytes(sum(matrix_sizes.values()))
         addresses = itertools.accumulate(matrix_sizes.values(), initial=base_address)
         self._matrix_addresses = dict(zip(matrix_sizes, addresses, strict=False))
 
+        widths = {
+            name: self.shapes[name][1]
+            for name in names
+            if types.get_item_size(name, Product.FORWARD) == INT8_BYTES
+        }
+        *starts, center_count = itertools.accumulate(widths.values(), initial=0)
+        self._center_starts = dict(zip(widths, starts, strict=True))
+        self._centers = np.zeros(center_count, np.float32)
+        self.samples_address = np.zeros(1, np.int64)  # See `Code.samples_address`.
+
         self.max_note_length = min(architecture.max_position_count, np.iinfo(np.uint16).max)
         self._rotation = compute_rotation(architecture, np.arange(self.max_note_length))
 
-    def locate_block(self, name: str, rows: slice, columns: slice) -> tuple[int, int]:
-        """Return the addresses of the copies of a matrix's 512 x 512 block, which is smaller at an edge."""
-        (row_count, column_count), size = (
-            self.shapes[name],
-            partial(get_packed_size, item_size=self.item_size),
+    @contextlib.contextmanager
+    def calibrate_centers(self, token_count: int) -> Iterator[None]:
+        """Set the centers to the medians over the one microbatch that runs in this context.
+
+        The caller then repacks all weights. Unlike a mean, a median ignores the outliers of first tokens.
+        """
+        samples = np.zeros((get_row_capacity(token_count), len(self._centers)), np.float32)
+        self.samples_address[0] = samples.ctypes.data
+        try:
+            yield
+        finally:
+            self.samples_address[0] = 0
+        self._centers[:] = np.median(samples[:token_count], axis=0)
+
+    def locate_block(self, name: str, rows: slice, columns: slice) -> BlockLocation:
+        """Locate the copies of a matrix's 512 x 512 block, which is smaller at an edge."""
+        fields = []
+        for product, depths, others, width in (
+            (Product.INPUT_GRADIENT, rows, columns, self.shapes[name][1]),
+            (Product.FORWARD, columns, rows, self.shapes[name][0]),
+        ):
+            matrix = self.get_matrix(name, product)
+            get_size = partial(get_weights_size, item_size=matrix.item_size)
+            offset = get_size(depths.start, width) + get_size(depths.stop - depths.start, others.start)
+            fields += [matrix.offset + offset, matrix.item_size]
+        centers = self.get_centers(name)
+        return BlockLocation(
+            *fields, 0 if centers is ABSENT else centers.offset + columns.start * FLOAT32_BYTES
         )
-        offset = size(rows.start, column_count) + size(rows.stop - rows.start, columns.start)
-        transposed_offset = size(columns.start, row_count) + size(columns.stop - columns.start, rows.start)
-        addresses = self._matrix_addresses
-        return addresses[name, False] + offset, addresses[name, True] + transposed_offset
 
-    def locate_vectors(self, columns: slice) -> tuple[int, int]:
+    def locate_vectors(self, columns: slice) -> BlockLocation:
         """Like locate_block, for a part of the concatenated vectors."""
-        return self._vectors[columns].ctypes.data, 0
+        return BlockLocation(self._vectors[columns].ctypes.data)
 
-    def get_matrix(self, name: str, *, is_transposed: bool) -> Operand:
-        return Operand(0, self.item_size, Region.ABSOLUTE, self._matrix_addresses[name, is_transposed])
+    def get_matrix(self, name: str, product: Product) -> Operand:
+        item_size = self.types.get_item_size(name, product)
+        return Operand(0, item_size, Region.ABSOLUTE, self._matrix_addresses[name, product])
+
+    def get_centers(self, name: str) -> Operand:
+        """Return the centers of a matrix's inputs as one repeated row, or ABSENT if it has none."""
+        if name not in self._center_starts:
+            return ABSENT
+        address = self._centers[self._center_starts[name] :].ctypes.data
+        return Operand(self.shapes[name][1], region=Region.ABSOLUTE, offset=address)
+
+    def get_samples(self, name: str) -> Operand:
+        """Return the operand to which calibration copies a matrix's inputs."""
+        offset = self._center_starts[name] * FLOAT32_BYTES
+        return Operand(
+            self.shapes[name][1], region=Region.SAMPLES, offset=offset, row_stride=self._centers.nbytes
+        )
 
     def get_vector(self, name: str, *, is_gradient: bool = False) -> Operand:
         """Return a vector or its gradient as one repeated row, or ABSENT if the model has no such vector."""

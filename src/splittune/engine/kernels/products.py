@@ -4,14 +4,19 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels import memory
-from splittune.engine.kernels.compilation import HAS_AVX512, compile_inline, compile_kernel
-from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_STRIDE, PANEL_WIDTH, WORD_BYTES, count_words
+from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.layouts import (
+    DEPTH_BLOCK_SIZE,
+    PANEL_STRIDE,
+    PANEL_WIDTH,
+    WORD_BYTES,
+    count_words,
+)
 from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
     BFLOAT16_BYTES,
     FLOAT32_BYTES,
     Matrix,
-    copy_matrix,
     get_address,
     load_converted,
     load_vector,

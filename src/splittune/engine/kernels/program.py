@@ -5,9 +5,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from splittune.engine.kernels.interpreter import MAX_OPERAND_COUNT, OPERAND_DTYPE, Opcode, Region
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, round_up
 from splittune.engine.kernels.layouts import get_row_stride
-from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.kernels.matrices import FLOAT32_BYTES
 
 
 @dataclass(eq=False)

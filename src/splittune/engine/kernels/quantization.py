@@ -166,7 +166,10 @@ def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool
     """Set the int8 rows of target to source minus the optional centers. workspace holds one depth block."""
     for row in range(source.row_count):
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
-            size, magnitudes = min(DEPTH_BLOCK_SIZE, source.column_count - start), broadcast_scalar(_MIN_MAGNITUDE)
+            size, magnitudes = (
+                min(DEPTH_BLOCK_SIZE, source.column_count - start),
+                broadcast_scalar(_MIN_MAGNITUDE),
+            )
             for offset in range(0, size, _GROUP_SIZE):
                 group = _load_group(source, row, start + offset)
                 if centers.address:
@@ -202,7 +205,9 @@ def pack_weight_panel(columns: Matrix, centers: Matrix, address: int, workspace:
         if index < columns.row_count:
             scale = memory.load_scalar(get_scale_address(rows, index, 0))
             for column in range(0, depth if centers.address else 0, LANE_COUNT):
-                products = multiply_add(load_vector(columns, index, column), load_vector(centers, 0, column), products)
+                products = multiply_add(
+                    load_vector(columns, index, column), load_vector(centers, 0, column), products
+                )
         memory.store_float32(panel + index * FLOAT32_BYTES, 1, scale)
         memory.store_float32(panel + TERMS_OFFSET + index * FLOAT32_BYTES, 1, reduce_sum(products))
     transpose_matrix(
@@ -212,14 +217,18 @@ def pack_weight_panel(columns: Matrix, centers: Matrix, address: int, workspace:
     for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
         totals = broadcast_scalar(0.0)
         for index in range(word_count):
-            totals = _add_codes(totals, memory.load_full_vector(panel + WORDS_OFFSET + index * PANEL_STRIDE + offset))
+            totals = _add_codes(
+                totals, memory.load_full_vector(panel + WORDS_OFFSET + index * PANEL_STRIDE + offset)
+            )
         memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _compute_offsets(totals))
     for offset in range(0, WORDS_OFFSET + word_count * PANEL_STRIDE, VECTOR_BYTES):
         memory.store_nontemporal(address + offset, memory.load_full_vector(panel + offset))
 
 
 @compile_inline
-def _extend_statistics(statistics: tuple[Vector, Vector, Vector], value: Vector) -> tuple[Vector, Vector, Vector]:
+def _extend_statistics(
+    statistics: tuple[Vector, Vector, Vector], value: Vector
+) -> tuple[Vector, Vector, Vector]:
     total, minimum, maximum = statistics
     return total + value, select_less(value, minimum, value, minimum), select_maximum(maximum, value)
 
@@ -236,7 +245,10 @@ def _pack_vector_column(
     for row in range(0, row_count, 4):
         group = _load_strided(source.address + row * stride + offset, stride)
         if row + 4 > row_count:
-            second, third = group[1] if row + 1 < row_count else mean, group[2] if row + 2 < row_count else mean
+            second, third = (
+                group[1] if row + 1 < row_count else mean,
+                group[2] if row + 2 < row_count else mean,
+            )
             group = group[0], second, third, mean
         words = _encode_words(_subtract_groups(group, means), factor, is_left)
         code_totals = _add_codes(code_totals, words)
@@ -267,7 +279,9 @@ def pack_columns(source: Matrix, address: int, is_left: bool, totals: Matrix) ->
             third, fourth = _extend_statistics(third, group[2]), _extend_statistics(fourth, group[3])
         panel = address + get_packed_size(source.row_count, column, INT8_BYTES)
         for index, statistics in enumerate((first, second, third, fourth)):
-            _pack_vector_column(source, offset + index * VECTOR_BYTES, statistics, panel + index * VECTOR_BYTES, is_left)
+            _pack_vector_column(
+                source, offset + index * VECTOR_BYTES, statistics, panel + index * VECTOR_BYTES, is_left
+            )
             if totals.address:
                 start = column + index * LANE_COUNT
                 store_vector(totals, 0, start, load_vector(totals, 0, start) + statistics[0])

@@ -45,7 +45,9 @@ def subtract_rows(source: Matrix, centers: Matrix, target: Matrix) -> None:
     for row in range(source.row_count):
         for column in range(0, source.column_count, LANE_COUNT):
             value = load_vector(source, row, column)
-            store_converted(target, row, column, value - load_vector(centers, row, column) if centers.address else value)
+            store_converted(
+                target, row, column, value - load_vector(centers, row, column) if centers.address else value
+            )
 
 
 @compile_inline

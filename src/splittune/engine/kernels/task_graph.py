@@ -11,12 +11,14 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels import attention
+from splittune.engine.kernels import attention, int8_products, products
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.encodings import encode_rows
 from splittune.engine.kernels.interpreter import Code, Microbatch, run_stage
+from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size, get_row_capacity
 from splittune.engine.kernels.matrices import (
     FLOAT32_BYTES,
+    INT8_BYTES,
     Matrix,
     add_rows,
     clear_matrix,
@@ -25,13 +27,6 @@ from splittune.engine.kernels.matrices import (
     round_up,
     slice_columns,
     slice_rows,
-)
-from splittune.engine.kernels.products import (
-    BLOCK_HEIGHT,
-    DEPTH_BLOCK_SIZE,
-    PANEL_WIDTH,
-    accumulate_gradient,
-    get_packed_size,
 )
 from splittune.engine.kernels.synchronization import (
     add_atomic,
@@ -58,7 +53,7 @@ TILE_DTYPE = np.dtype(
     [(name, np.int64) for name in ("index", "first_stage")]  # first_stage is the first that reads the tile.
     + [
         (name, np.int64)
-        for name in ("last_stage", "is_vector", "row", "column", "left_offset", "right_offset")
+        for name in ("last_stage", "is_vector", "row", "column", "left_offset", "right_offset", "item_size")
     ]
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
@@ -134,7 +129,7 @@ def create_progress(tiles: npt.NDArray[np.void], stage_count: int, microbatch_co
 
 def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> int:
     """Return the number of bytes that each thread needs, for microbatches of up to max_token_count tokens."""
-    buffer_bytes = round_up(max_token_count, BLOCK_HEIGHT) * code.scratch_bytes_per_row
+    buffer_bytes = get_row_capacity(max_token_count) * code.scratch_bytes_per_row
     return max(
         ACCUMULATOR_BYTES,
         REPACKING_SCRATCH_BYTES,
@@ -194,16 +189,16 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
 
 
 @compile_kernel
-def _sum_gradient(tile: np.void, chunk: Chunk, item_size: int, total: Matrix) -> None:
+def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix) -> None:
     if tile["is_vector"]:
         clear_matrix(total)
         terms = slice_columns(chunk.vector_gradients, tile["column"], total.column_count)
         add_rows(terms, Matrix(total.address, 0, 1, total.column_count, FLOAT32_BYTES))
         return
-    operands = np.empty((len(chunk.token_starts) - 1, 3), np.int64)
+    operands, item_size = np.empty((len(chunk.token_starts) - 1, 3), np.int64), tile["item_size"]
     for index in range(len(operands)):
         token_count = chunk.token_starts[index + 1] - chunk.token_starts[index]
-        address, row_capacity = chunk.saved_addresses[index], round_up(token_count, BLOCK_HEIGHT)
+        address, row_capacity = chunk.saved_addresses[index], get_row_capacity(token_count)
         left, right = (
             address + tile["left_offset"] * row_capacity,
             address + tile["right_offset"] * row_capacity,
@@ -211,7 +206,10 @@ def _sum_gradient(tile: np.void, chunk: Chunk, item_size: int, total: Matrix) ->
         operands[index, 0] = left + get_packed_size(token_count, tile["row"], item_size)
         operands[index, 1] = right + get_packed_size(token_count, tile["column"], item_size)
         operands[index, 2] = token_count
-    accumulate_gradient(operands, item_size, total, not chunk.is_first)
+    if item_size == INT8_BYTES:
+        int8_products.accumulate_gradient(operands, total, not chunk.is_first)
+    else:
+        products.accumulate_gradient(operands, item_size, total, not chunk.is_first)
 
 
 @compile_inline
@@ -221,13 +219,13 @@ def _send_value(outputs: Outputs, value: int) -> None:
 
 
 @compile_kernel
-def _compute_gradient(code: Code, tile: np.void, chunk: Chunk, outputs: Outputs, scratch: int) -> None:
+def _compute_gradient(tile: np.void, chunk: Chunk, outputs: Outputs, scratch: int) -> None:
     index = tile["index"]
     gradient = read_matrix(outputs.gradients, index, 0)
     address = chunk.accumulators + index * ACCUMULATOR_BYTES if chunk.accumulators else scratch
     row_stride = round_up(gradient.column_count, PANEL_WIDTH) * FLOAT32_BYTES + VECTOR_BYTES
     total = Matrix(address, row_stride, gradient.row_count, gradient.column_count, FLOAT32_BYTES)
-    _sum_gradient(tile, chunk, code.item_size, total)
+    _sum_gradient(tile, chunk, total)
     if chunk.is_last:
         encode_rows(total, gradient)
         outputs.squared_norms[index] = compute_squared_norm(total)
@@ -260,7 +258,7 @@ def run_tasks(
             wait_for_event(inputs.events, event_count)
         elif task < len(tiles):
             activity = REPACKING
-            if repack_tile(inputs.weights, inputs.version, tiles[task]["index"], code.item_size, scratch):
+            if repack_tile(inputs.weights, inputs.version, tiles[task]["index"], scratch):
                 if _add_to_counter(progress.missing_tile_counts, tiles[task]["first_stage"], -1) == 0:
                     signal_event(inputs.events)
             else:
@@ -276,5 +274,5 @@ def run_tasks(
                 _send_value(outputs, WEIGHTS_RELEASED)
         else:
             activity = GRADIENTS
-            _compute_gradient(code, tiles[task - first_gradient_task], chunk, outputs, scratch)
+            _compute_gradient(tiles[task - first_gradient_task], chunk, outputs, scratch)
         _add_to_counter(progress.nanoseconds, activity, read_nanoseconds() - start_time)

@@ -60,7 +60,9 @@ class Trace:
         hidden = _Value(*(Operand(self.architecture.hidden_size) for _ in range(2 - uses_midpoint_gradient)))
         self._emit_instruction(Opcode.LOAD, *hidden.passes)
         logits = run_back(self, hidden, weights.cut_layer)
-        for opcode, operand in reversed([*zip((Opcode.PLUS_LOSS, Opcode.MINUS_LOSS), logits.passes, strict=False)]):
+        for opcode, operand in reversed(
+            [*zip((Opcode.PLUS_LOSS, Opcode.MINUS_LOSS), logits.passes, strict=False)]
+        ):
             logits.gradients = self._emit_instruction(opcode, operand)
         for emit_backward in reversed(self._backward_steps):
             emit_backward()
@@ -88,7 +90,10 @@ class Trace:
     def apply_linear(self, name: str, inputs: _Value) -> _Value:
         weights, weight_name = self._weights, f"{name}.weight"
         self.first_stage_indexes.setdefault(weight_name, len(self._stages) - 1)
-        matrix, (output_width, input_width) = weights.get_matrix(weight_name, Product.FORWARD), weights.shapes[weight_name]
+        matrix, (output_width, input_width) = (
+            weights.get_matrix(weight_name, Product.FORWARD),
+            weights.shapes[weight_name],
+        )
         packed_size = weights.types.get_item_size(weight_name, Product.WEIGHT_GRADIENT)
         if (centers := weights.get_centers(weight_name)) is not ABSENT:
             self._emit_instruction(Opcode.SAMPLE, inputs.plus, weights.get_samples(weight_name))
@@ -96,9 +101,15 @@ class Trace:
             self._emit_rounding(operand, subtrahend, matrix.item_size)
             for operand, subtrahend in zip(inputs.passes, (centers, inputs.plus), strict=False)
         ]
-        packed_inputs = self._emit_instruction(Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_size))
-        plus = self._emit_product(factors[0], matrix, weights.get_vector(f"{name}.bias"), ABSENT, output_width)
-        outputs = _Value(plus, *(self._emit_product(factor, matrix, ABSENT, plus, output_width) for factor in factors[1:]))
+        packed_inputs = self._emit_instruction(
+            Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_size)
+        )
+        plus = self._emit_product(
+            factors[0], matrix, weights.get_vector(f"{name}.bias"), ABSENT, output_width
+        )
+        outputs = _Value(
+            plus, *(self._emit_product(factor, matrix, ABSENT, plus, output_width) for factor in factors[1:])
+        )
         self._stage_weight_count += input_width * output_width
 
         def emit_backward() -> None:
@@ -110,12 +121,17 @@ class Trace:
                 term = self._emit_product(factor, matrix, ABSENT, ABSENT, input_width)
             if name.endswith(("head", "attention_input")):
                 self._emit_clipping(outputs.gradients, is_propagated=False)
-            packed, bias_gradient = Operand(output_width, packed_size), weights.get_vector(f"{name}.bias", is_gradient=True)
+            packed, bias_gradient = (
+                Operand(output_width, packed_size),
+                weights.get_vector(f"{name}.bias", is_gradient=True),
+            )
             self._emit_instruction(Opcode.PACK_GRADIENTS, outputs.gradients, packed, bias_gradient)
             if not is_product_first:
                 term = self._emit_product(factor, matrix, ABSENT, ABSENT, input_width)
             self._add_gradient(inputs, term)
-            self.gradient_operands[weight_name] = GradientOperands(packed, packed_inputs, len(self._stages) - 1)
+            self.gradient_operands[weight_name] = GradientOperands(
+                packed, packed_inputs, len(self._stages) - 1
+            )
             self._stage_weight_count += input_width * output_width
 
         self._backward_steps.append(emit_backward)
@@ -125,7 +141,10 @@ class Trace:
         self._limit_stage(_FORWARD_STAGE_WEIGHT_COUNT)
         weight, bias = self._weights.get_vector(f"{name}.weight"), self._weights.get_vector(f"{name}.bias")
         outputs = _Value(
-            *(self._emit_instruction(Opcode.NORM, operand, weight, bias, Operand(operand.width)) for operand in inputs.passes)
+            *(
+                self._emit_instruction(Opcode.NORM, operand, weight, bias, Operand(operand.width))
+                for operand in inputs.passes
+            )
         )
 
         def emit_backward() -> None:
@@ -135,7 +154,9 @@ class Trace:
                 bias_gradient = self._weights.get_vector(f"{name}.bias", is_gradient=True)
                 self._emit_instruction(Opcode.ADD, outputs.gradients, bias_gradient)
             weight_gradient = self._weights.get_vector(f"{name}.weight", is_gradient=True)
-            self._emit_instruction(Opcode.NORM_BACKWARD, inputs.plus, weight, bias, outputs.gradients, weight_gradient)
+            self._emit_instruction(
+                Opcode.NORM_BACKWARD, inputs.plus, weight, bias, outputs.gradients, weight_gradient
+            )
             self._add_gradient(inputs, outputs.gradients)
             # The gradient of a parallel block's input is complete only after its attention norm.
             if not (self.architecture.has_parallel_residual and name.endswith("mlp_norm")):
@@ -145,14 +166,22 @@ class Trace:
         return outputs
 
     def apply_attention(self, projections: _Value) -> _Value:
-        rotation, width = self._weights.get_rotation(), self.architecture.head_count * self.architecture.head_size
+        rotation, width = (
+            self._weights.get_rotation(),
+            self.architecture.head_count * self.architecture.head_size,
+        )
         context = _Value(
-            *(self._emit_instruction(Opcode.ATTENTION, *rotation, operand, Operand(width)) for operand in projections.passes)
+            *(
+                self._emit_instruction(Opcode.ATTENTION, *rotation, operand, Operand(width))
+                for operand in projections.passes
+            )
         )
 
         def emit_backward() -> None:
             operands = projections.plus, context.gradients, Operand(projections.plus.width)
-            self._add_gradient(projections, self._emit_instruction(Opcode.ATTENTION_BACKWARD, *rotation, *operands))
+            self._add_gradient(
+                projections, self._emit_instruction(Opcode.ATTENTION_BACKWARD, *rotation, *operands)
+            )
 
         self._backward_steps.append(emit_backward)
         return context
@@ -196,7 +225,9 @@ class Trace:
             return source
         return self._emit_instruction(Opcode.ROUND, source, centers, Operand(source.width, item_size))
 
-    def _emit_product(self, inputs: Operand, matrix: Operand, bias: Operand, addend: Operand, width: int) -> Operand:
+    def _emit_product(
+        self, inputs: Operand, matrix: Operand, bias: Operand, addend: Operand, width: int
+    ) -> Operand:
         return self._emit_instruction(Opcode.MULTIPLY, inputs, matrix, bias, addend, Operand(width))
 
     def _emit_clipping(self, gradients: Operand, *, is_propagated: bool) -> None:

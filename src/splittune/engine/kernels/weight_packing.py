@@ -42,7 +42,11 @@ def pack_weights(
     """
     depth = weights.column_count if is_transposed else weights.row_count
     for start in range(0, weights.row_count if is_transposed else weights.column_count, PANEL_WIDTH):
-        strip = slice_rows(weights, start, PANEL_WIDTH) if is_transposed else slice_columns(weights, start, PANEL_WIDTH)
+        strip = (
+            slice_rows(weights, start, PANEL_WIDTH)
+            if is_transposed
+            else slice_columns(weights, start, PANEL_WIDTH)
+        )
         if is_transposed != (item_size == INT8_BYTES):  # Quantization reads the depth along rows.
             strip = _transpose_strip(strip, workspace)
         panel = address + get_weights_size(depth, start, item_size)

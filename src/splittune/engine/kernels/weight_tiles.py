@@ -7,6 +7,7 @@ import numpy.typing as npt
 
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.encodings import add_encoded
+from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.kernels.matrices import (
     FLOAT32_BYTES,
     Matrix,
@@ -16,7 +17,6 @@ from splittune.engine.kernels.matrices import (
     read_matrix,
     store_vector,
 )
-from splittune.engine.kernels.products import DEPTH_BLOCK_SIZE, PACKING_WORKSPACE_BYTES, pack_weights
 from splittune.engine.kernels.synchronization import (
     MUTEX_BYTES,
     get_element_address,
@@ -26,6 +26,7 @@ from splittune.engine.kernels.synchronization import (
     unlock_mutex,
 )
 from splittune.engine.kernels.vectors import LANE_COUNT, extend_hashes
+from splittune.engine.kernels.weight_packing import PACKING_WORKSPACE_BYTES, pack_weights
 
 Int64Array = npt.NDArray[np.int64]
 
@@ -33,15 +34,14 @@ NO_VERSION = -1
 MUTEX_DTYPE = np.dtype([("bytes", np.uint8, MUTEX_BYTES)])
 REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPACE_BYTES
 
-# The offsets of four matrices within a row of `WeightTiles.locations`. Two addresses follow them.
+# The offsets of four matrices within a row of `WeightTiles.locations`. A `BlockLocation` follows them.
 _WEIGHTS, _AVERAGE, _HASHES, _AVERAGE_HASHES, _ADDRESSES = (index * len(Matrix._fields) for index in range(5))
 
 
 class WeightTiles(NamedTuple):
     """Arrays by tile index. Those of staged updates have one block of tiles for each stageable version."""
 
-    # The float32 weights, their average, the hashes of the columns of each, and the addresses of the packed
-    # and the packed transposed weights. The last is 0 for vectors, whose one copy is not packed.
+    # The float32 weights, their average, the hashes of the columns of each, and the location of the copies.
     locations: Int64Array
     mutexes: npt.NDArray[np.void]  # Each guards a tile's weights and its committed version.
     committed_versions: Int64Array
@@ -76,7 +76,7 @@ def is_tile_available(tiles: WeightTiles, version: int, index: int) -> bool:
 
 
 @compile_kernel
-def repack_tile(tiles: WeightTiles, version: int, index: int, item_size: int, scratch: int) -> bool:
+def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> bool:
     """Make the packed copies hold an available version. Return False if a later one is already committed."""
     if tiles.packed_versions[index] == version:
         return True
@@ -99,9 +99,12 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, item_size: int, sc
     unlock_mutex(mutex)
     if committed_version > version:
         return False
-    address, transposed_address = tiles.locations[index, _ADDRESSES], tiles.locations[index, _ADDRESSES + 1]
+    address, item_size, transposed_address, transposed_item_size, centers = tiles.locations[
+        index, _ADDRESSES:
+    ]
     if transposed_address:
-        pack_weights(staged, address, transposed_address, item_size, scratch)
+        pack_weights(staged, True, centers, transposed_address, transposed_item_size, scratch)
+        pack_weights(staged, False, 0, address, item_size, scratch)
     else:
         copy_matrix(staged, Matrix(address, 0, 1, column_count, FLOAT32_BYTES))
     tiles.packed_versions[index] = version

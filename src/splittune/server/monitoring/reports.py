@@ -64,7 +64,7 @@ class ServerReporter:
             has_pinned_checkpoint=self.has_pinned_checkpoint(),
             aborted_round_count=status.aborted_round_count,
             thread_count=engine_settings.thread_count,
-            precision=str(engine_settings.gemm_dtype).removeprefix("torch."),
+            precision=engine_settings.product_types.name,
             uptime_seconds=statistics.uptime_seconds,
             resident_bytes=process.memory_info().rss,
             connection_count=self.count_connections(),
