@@ -27,7 +27,7 @@ from tests.support.engines import (
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.1)])
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.1), ("int8", 0.2)])
 def test_round_matches_autograd(family, precision, tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
     payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
@@ -43,7 +43,7 @@ def test_round_matches_autograd(family, precision, tolerance):
         assert (gradients[name] - expected).norm() <= tolerance * expected.norm(), name
 
 
-@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8"])
 def test_plus_and_minus_take_the_same_numerical_path(precision):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
     with open_engine(precision=precision) as engine:
@@ -53,9 +53,9 @@ def test_plus_and_minus_take_the_same_numerical_path(precision):
     assert [score.scalar for score in scores] == [0] * len(payloads)
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 0), ("bfloat16", 0.01)])
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.01), ("int8", 0.05)])
 def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
-    """In bfloat16, the rounding corrections of both losses use the gradient of the plus pass."""
+    """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
     swapped = [msgspec.structs.replace(step, plus=step.minus, minus=step.plus) for step in payloads]
     with open_engine(precision=precision) as engine:

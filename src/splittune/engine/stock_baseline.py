@@ -46,7 +46,7 @@ def measure_stock_rate(
 
     def time_round(batch_token_count: int) -> float:
         start_time = time.perf_counter()
-        for notes in _bucket_notes(steps, batch_token_count):
+        for notes in _bucket_notes(steps, model.config.hidden_size, batch_token_count):
             _run_passes(model, notes)
         optimizer.step()
         optimizer.zero_grad()
