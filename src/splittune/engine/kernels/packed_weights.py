@@ -47,12 +47,13 @@ class PackedWeights:
         self._vectors = np.zeros(self.vector_size + PANEL_WIDTH, np.float32)
 
         names = [name for name, shape in self.shapes.items() if len(shape) == 2]
-        # In order of use, so that prefetching continues from one matrix into the next.
-        matrix_sizes = {
-            (name, product): get_weights_size(*self.shapes[name][::step], types.get_item_size(name, product))
-            for product, step in ((Product.FORWARD, -1), (Product.INPUT_GRADIENT, 1))
-            for name in names[::-step]
-        }
+        uses = [(name, Product.FORWARD) for name in names] + [
+            (name, Product.INPUT_GRADIENT) for name in names[::-1]
+        ]
+        matrix_sizes = {}  # In order of use, so that prefetching continues from one matrix into the next.
+        for name, product in uses:
+            depth, width = self.shapes[name][:: -1 if product is Product.FORWARD else 1]
+            matrix_sizes[name, product] = get_weights_size(depth, width, types.get_item_size(name, product))
         self._arena = Arena()
         base_address = self._arena.reserve_bytes(sum(matrix_sizes.values()))
         addresses = itertools.accumulate(matrix_sizes.values(), initial=base_address)
@@ -97,9 +98,8 @@ class PackedWeights:
             offset = get_size(depths.start, width) + get_size(depths.stop - depths.start, others.start)
             fields += [matrix.offset + offset, matrix.item_size]
         centers = self.get_centers(name)
-        return BlockLocation(
-            *fields, 0 if centers is ABSENT else centers.offset + columns.start * FLOAT32_BYTES
-        )
+        fields.append(0 if centers is ABSENT else centers.offset + columns.start * FLOAT32_BYTES)
+        return BlockLocation(*fields)
 
     def locate_vectors(self, columns: slice) -> BlockLocation:
         """Like locate_block, for a part of the concatenated vectors."""
