@@ -44,12 +44,12 @@ def compute_relative_error(buffer, expected):
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-4), (torch.bfloat16, 0.1)])
-def test_muon_without_momentum_has_no_state(shape, dtype, tolerance):
+@pytest.mark.parametrize(("item_size", "tolerance"), [(4, 1e-4), (2, 0.1)])
+def test_muon_without_momentum_has_no_state(shape, item_size, tolerance):
     (gradients, total, _), key_rows = generate_inputs(shape), range(shape[0] // 3, shape[0] // 2)
 
     update, state = compute_update(
-        TileKind.MATRIX, shape, gradients, b"", PROGRESS, SETTINGS, dtype, key_rows
+        TileKind.MATRIX, shape, gradients, b"", PROGRESS, SETTINGS, item_size, key_rows
     )
 
     direction = compute_muon_direction(total)
