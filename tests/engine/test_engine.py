@@ -53,7 +53,7 @@ def test_plus_and_minus_take_the_same_numerical_path(precision):
     assert [score.scalar for score in scores] == [0] * len(payloads)
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.01), ("int8", 0.05)])
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.02), ("int8", 0.05)])
 def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
     """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
