@@ -10,7 +10,6 @@ import json
 import shutil
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import psutil
@@ -32,17 +31,16 @@ def run_workload(arguments: argparse.Namespace, fleet_options: list[str]) -> dic
             try:
                 if not any(b"is serving" in line for line in pool.stdout or ()):
                     raise RuntimeError("the pool exited before it served")
-                start_bytes, start_time = count_written_bytes(psutil.Process(pool.pid)), time.monotonic()
+                start_bytes = count_written_bytes(psutil.Process(pool.pid))
                 urls = [f"--url=https://127.0.0.1:{arguments.port + i}" for i in range(arguments.servers)]
                 fleet = [*command, "fleet", "--json", job_option, f"--output-directory={directory}/fleet"]
                 report = json.loads(subprocess.check_output([*fleet, *urls, *fleet_options]))
                 written_bytes = count_written_bytes(psutil.Process(pool.pid)) - start_bytes
             finally:
                 pool.terminate()
-    return {
-        "written_megabytes": written_bytes // 10**6,
-        "seconds": round(time.monotonic() - start_time),
-    } | report
+    [stage] = report["stages"]
+    names = ("steps_per_second", "on_time_fraction", "ack_p50_seconds", "ack_p99_seconds", "refusal_counts")
+    return {"written_megabytes": written_bytes // 10**6} | {name: stage[name] for name in names}
 
 
 def main() -> None:

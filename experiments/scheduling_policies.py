@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 import numpy as np
 
-from splittune.server.admission import controller, load, pacing, routing
+from splittune.server.admission import controller, load, pacing, routing, scheduler
 from tests.support.scheduling import Conditions, SchedulingSimulation
 
 SPEEDS = np.linspace(353, 564, 24).tolist()  # The sum is 11,000 steps/s.
@@ -25,8 +25,9 @@ VARIANTS = {
     "no correction": partial(patch.object, controller, "_CORRECTION_ROUNDS", 1e9),
     "all reserved": partial(patch.object, controller, "_RESERVED_FRACTION", 1.0),
     "no fixed cost": partial(patch.object, load, "_FIXED_COST_TOKENS", 0),
+    "no short rounds": partial(patch.object, scheduler, "_SHORT_ROUND_FRACTION", 1),
     "no batching": partial(patch.object, pacing, "_BATCH_STEP_COUNT", 1),
-    **{f"compute {x}": partial(patch.object, load, "_COMPUTE_FRACTION", x) for x in (0.6, 0.7, 0.9)},
+    **{f"compute {x}": partial(patch.object, load, "_COMPUTE_FRACTION", x) for x in (0.6, 0.8)},
     **{f"margin {x}": partial(patch.object, routing, "_MARGIN_STANDARD_DEVIATIONS", x) for x in (0.3, 1.5)},
 }
 
@@ -76,7 +77,7 @@ def run_case(case):
         result = SCENARIOS[scenario]()
     count = len(result.latencies)
     return (
-        f"{scenario:21} {variant:14} acked/s {result.steps_per_second:5.0f}  "
+        f"{scenario:21} {variant:15} acked/s {result.steps_per_second:5.0f}  "
         f"on time {result.on_time_fraction:7.2%}  p99 {np.quantile(result.latencies, 0.99):5.2f} s  "
         f"upload p99 {np.quantile(result.upload_latencies, 0.99):4.2f} s  "
         f"period {result.duration_seconds / len(result.round_step_counts):.2f} s  "

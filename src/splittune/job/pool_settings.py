@@ -14,7 +14,7 @@ _MIN_PEER_TIMEOUT_SECONDS = 0.2
 
 
 class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    # A full round computes for 0.8 of it. The slowest acks take about twice as long.
+    # A full round computes for 0.7 of it. The slowest acks take about twice as long.
     target_round_seconds: float = 0.7
     # Minimum period between the starts of two rounds. Default: target_round_seconds / 7, or divided by
     # max_staleness_versions if that is smaller.

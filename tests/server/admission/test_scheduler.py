@@ -10,8 +10,8 @@ from splittune.server.interface import RequestError
 from tests.support.scheduling import Conditions, SchedulingSimulation
 
 SPEEDS = [200.0, 260.0, 320.0]
-# Full rounds compute for 0.56 s, and lose 0.03 s to the exchange and 0.015 s to the fixed cost.
-CAPACITY = sum(SPEEDS) * 0.545 / 0.59
+# Full rounds compute for 0.49 s, and lose 0.03 s to the exchange and 0.015 s to the fixed cost.
+CAPACITY = sum(SPEEDS) * 0.475 / 0.52
 INTERVAL_SECONDS = 2.6
 
 
@@ -165,3 +165,11 @@ def test_tight_staleness_bound_still_serves_steps(max_staleness_versions):
     simulation.add_devices(1.5 * CAPACITY * INTERVAL_SECONDS, uses_next_grant=False)
     simulation.run_for(10)
     assert simulation.run_for(20).steps_per_second > 0.2 * CAPACITY
+
+
+def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog():
+    simulation = SchedulingSimulation([350.0, 450.0, 550.0] * 2, Conditions(pause_interval_seconds=1e9))
+    simulation.add_devices(700 * INTERVAL_SECONDS)
+    simulation.run_for(10)
+    simulation.remove_servers(["0"])
+    assert simulation.run_for(10).on_time_fraction >= 0.99

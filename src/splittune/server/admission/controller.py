@@ -36,7 +36,9 @@ class AdmissionController:
         return max(0.0, self._last_slot_time - now)
 
     def count_waiting_steps(self, now: float) -> float:
-        return self._update_backlog(now) + self.get_wait_seconds(now) * self._capacity.steps_per_second
+        """Return the predicted backlog, the measured one and the reservations, as a signal for routing."""
+        reserved_count = self.get_wait_seconds(now) * self._capacity.steps_per_second
+        return self._update_backlog(now) + self._deferred_step_count + reserved_count
 
     def count_free_steps(self, now: float, *, has_reservation: bool = False) -> float:
         is_burst = has_reservation or now >= self._last_slot_time

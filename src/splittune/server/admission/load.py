@@ -9,7 +9,7 @@ import msgspec
 from splittune.replication.interface import RoundReport
 
 # Every member's full round computes for this fraction of target_round_seconds, so they finish together.
-_COMPUTE_FRACTION = 0.8
+_COMPUTE_FRACTION = 0.7
 # Computing any round costs as much as this many further tokens. Both costs grow with the weight count.
 _FIXED_COST_TOKENS = 64
 # `prepare` scales target_round_seconds with the model, so the steps of a full round depend little on it.
@@ -25,7 +25,7 @@ class LoadReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag
 
     steps_per_second: float  # The capacity; 0 while draining.
     demand: float  # Exponentially decayed count of admitted steps.
-    waiting_step_count: float  # The backlog and the reservations.
+    waiting_step_count: float  # See `AdmissionController.count_waiting_steps`.
     free_step_count: float  # How many redirected steps the server can take now.
     has_reservations: bool
     upload_count: int  # Cumulative.

@@ -28,6 +28,9 @@ _RETRY_SECONDS = {
     RefusalCause.PAUSED: 3.0,
     RefusalCause.FINISHED: 10.0,
 }
+# The first rounds after an abort are short, so that the oldest steps do not wait for the whole backlog.
+_SHORT_ROUND_COUNT = 3
+_SHORT_ROUND_FRACTION = 0.35
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -51,6 +54,7 @@ class StepScheduler:
         self._rng = rng
         self._get_time = get_time  # The event loop's clock.
         self._upload_count = 0
+        self._scored_version = self._last_short_version = -1
         self._min_ticket_version = 0  # For the next round.
         self._sent_load = self._build_load_report()
 
@@ -139,7 +143,11 @@ class StepScheduler:
         # Stale steps would fill a round that acks nothing, and its version would make more steps stale.
         self._min_ticket_version = scored_version + 1 - self._max_staleness_versions
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version - 1)
-        steps = self.queue.pop_steps(self.capacity.round_token_budget)
+        if scored_version <= self._scored_version:  # A round was aborted.
+            self._last_short_version = scored_version + _SHORT_ROUND_COUNT - 1
+        self._scored_version = scored_version
+        fraction = _SHORT_ROUND_FRACTION if scored_version <= self._last_short_version else 1
+        steps = self.queue.pop_steps(round(fraction * self.capacity.round_token_budget))
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
         for step in steps:
             step.times.proposed = now
