@@ -14,14 +14,22 @@ from tests.support.jobs import copy_tiny_job
 
 def test_up_restarts_a_killed_server_and_stops_on_sigterm(tmp_path: Path) -> None:
     job = copy_tiny_job(tmp_path / "job")
-    with contextlib.closing(PortReservation()) as reservation, ProcessGroup() as group:
+    with (
+        contextlib.closing(PortReservation()) as reservation,
+        contextlib.closing(PortReservation()) as peer_reservation,
+        ProcessGroup() as group,
+    ):
         arguments = ["up", "--job-directory", job.path, "--data-directory", tmp_path / "pool", "--servers", 1]
         arguments += ["--port", reservation.address.split(":")[1]]
+        peer_port = int(peer_reservation.address.split(":")[1])
+        assert "must differ" in run_failing_command(*arguments, "--peer-port", arguments[-1])
+        arguments += ["--peer-port", peer_port]
         process = group.start_process(build_command(*arguments), stdout=subprocess.PIPE)
         url, pid = re.search(r"(https://\S+) +pid (\d+)", process.stdout.readline().decode()).groups()
         assert "Address already in use" in run_failing_command(*arguments)
 
         server = psutil.Process(int(pid))
+        assert peer_port in [connection.laddr.port for connection in server.net_connections("tcp")]
         server.kill()
         wait_until_exited([server])
         with OperatorClient([url], read_credential(job.secrets_directory / "operator.json")) as client:

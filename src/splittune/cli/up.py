@@ -20,6 +20,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--servers", type=parse_count, default=3, help="number of server processes")
     parser.add_argument("--port", type=parse_count, default=8470, help="first of consecutive HTTPS ports")
     parser.add_argument(
+        "--peer-port",
+        type=parse_count,
+        help="first of consecutive ports between servers (default: unused ones)",
+    )
+    parser.add_argument(
         "--threads", type=parse_count, help="per server (default: an equal share of the cores)"
     )
     parser.add_argument(
@@ -40,9 +45,13 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.emulation.pool.processes import interrupt_on_termination
     from splittune.job.settings import JobDirectory
 
-    if arguments.port + arguments.servers - 1 > _MAX_PORT:
+    for option, port in (("--port", arguments.port), ("--peer-port", arguments.peer_port)):
+        if port and port + arguments.servers - 1 > _MAX_PORT:
+            raise InvalidInputError(f"{option} {port} with {arguments.servers} servers exceeds {_MAX_PORT}")
+    if arguments.peer_port and abs(arguments.peer_port - arguments.port) < arguments.servers:
         raise InvalidInputError(
-            f"--port {arguments.port} with {arguments.servers} servers exceeds {_MAX_PORT}"
+            f"--peer-port {arguments.peer_port} and --port {arguments.port} must differ by at least "
+            f"--servers {arguments.servers}"
         )
     job = JobDirectory(arguments.job_directory)
     job.load_settings()
@@ -56,6 +65,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             thread_count=arguments.threads,
             etcd_endpoints=arguments.etcd,
             first_port=arguments.port,
+            first_peer_port=arguments.peer_port,
         ) as pool,
     ):
         notes_arguments = format_notes_arguments(get_notes_format(arguments))

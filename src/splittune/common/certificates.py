@@ -52,9 +52,13 @@ def create_authority() -> CertifiedKey:
 
 
 def issue_server_certificate(
-    authority: CertifiedKey, *, hosts: Sequence[str] = (), validity_days: int = SERVER_VALIDITY_DAYS
+    authority: CertifiedKey,
+    *,
+    hosts: Sequence[str] = (),
+    validity_days: int = SERVER_VALIDITY_DAYS,
+    is_peer: bool = True,
 ) -> CertifiedKey:
-    """Return a new key, certified for both ends of a TLS connection.
+    """Return a new key, certified to accept TLS connections and, if is_peer, to connect to peer ports.
 
     hosts are further DNS names or IP addresses for clients that verify the URL's host, such as browsers.
     """
@@ -62,7 +66,7 @@ def issue_server_certificate(
         raise InvalidInputError(f"validity_days={validity_days} must be between 1 and {CA_VALIDITY_DAYS}")
     key = ec.generate_private_key(ec.SECP256R1())
     names = [_parse_host(host) for host in dict.fromkeys([SERVER_NAME, "localhost", "127.0.0.1", *hosts])]
-    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, *([ExtendedKeyUsageOID.CLIENT_AUTH] if is_peer else [])]
     authority_key = authority.private_key.public_key()
     builder = (
         _start_certificate(_build_name(SERVER_NAME), key, validity_days, is_authority=False)

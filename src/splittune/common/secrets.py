@@ -5,6 +5,7 @@
 | `ca.crt`        | CA certificate                    | servers, `enroll`                  |
 | `ca.key`        | CA private key                    | reissuing the server certificate   |
 | `server.pem`    | Server certificate and key        | servers                            |
+| `balancer.pem`  | Optional certificate and key      | a load balancer that ends TLS      |
 | `signing.json`  | Key that signs tokens and tickets | servers, `enroll`                  |
 | `operator.json` | Operator credential               | administration                     |
 | `monitor.json`  | Read-only credential              | Prometheus, the dashboard          |
@@ -146,14 +147,24 @@ class SecretsDirectory:
         self, *, hosts: Sequence[str] = (), validity_days: int = SERVER_VALIDITY_DAYS
     ) -> None:
         """Replace the server key and certificate. Credentials and the previous certificate stay valid."""
+        self.write_certificate(
+            self.server_certificate_path, hosts=hosts, validity_days=validity_days, is_peer=True
+        )
+
+    def write_certificate(
+        self, path: Path, *, hosts: Sequence[str], validity_days: int, is_peer: bool
+    ) -> None:
+        """Write a new certificate and its key to path; see `issue_server_certificate`."""
         try:
             authority = decode_certified_key(self.ca_certificate.encode(), self.ca_key_path.read_bytes())
         except ValueError as error:
             raise InvalidInputError(f"cannot use {self.ca_key_path}: {error}") from error
-        server = issue_server_certificate(authority, hosts=hosts, validity_days=validity_days)
+        server = issue_server_certificate(
+            authority, hosts=hosts, validity_days=validity_days, is_peer=is_peer
+        )
         content = server.encode_certificate() + server.encode_private_key()
-        write_private_file(self.server_certificate_path, content, is_durable=True)
-        sync_path(self.path)
+        write_private_file(path, content, is_durable=True)
+        sync_path(path.parent)
 
 
 def create_secrets(path: Path) -> SecretsDirectory:

@@ -92,6 +92,7 @@ class LocalPool:
         thread_count: int | None = None,
         etcd_endpoints: Sequence[str] = (),
         first_port: int | None = None,
+        first_peer_port: int | None = None,
         is_temporary: bool = False,
     ) -> None:
         """thread_count defaults to an equal share of the cores, and ports to unused ones.
@@ -108,6 +109,7 @@ class LocalPool:
         self._is_single_server = server_count == 1
         self._etcd_endpoints = etcd_endpoints
         self._first_port = first_port
+        self._first_peer_port = first_peer_port
         self._is_temporary = is_temporary
         self._initialized_directory: Path | None = None
         directory.mkdir(parents=True, exist_ok=True)
@@ -144,8 +146,10 @@ class LocalPool:
         self.servers.append(
             LocalServer(
                 member_id=member_id,
-                address=self._reserve_address(0 if self._first_port is None else self._first_port + index),
-                peer_address=self._reserve_address(0),
+                address=self._reserve_address(self._first_port + index if self._first_port else 0),
+                peer_address=self._reserve_address(
+                    self._first_peer_port + index if self._first_peer_port else 0
+                ),
                 data_directory=self.directory / member_id,
                 log_path=self.directory / f"{member_id}.log",
                 etcd_endpoints=self._etcd_endpoints,

@@ -56,7 +56,7 @@ class DeviceApi:
             protocol_version=PROTOCOL_VERSION,
             job_id=self._services.settings.job_id,
             bundle_files=self._bundle_files,
-            server_urls=[info.url for info in self._services.member.get_status().members],
+            server_urls=list(dict.fromkeys(info.url for info in self._services.member.get_status().members)),
         )
 
     def _wrap_handler(self, handler: _DeviceHandler) -> Handler:

@@ -1,0 +1,28 @@
+import pytest
+
+from splittune.common import machine
+
+SERVICE = "system.slice/splittune.service"
+
+
+@pytest.mark.parametrize(
+    ("membership", "limits", "expected_count"),
+    [
+        (f"0::/{SERVICE}\n", {SERVICE: "250000 100000"}, 3),
+        (f"0::/{SERVICE}\n", {SERVICE: "max 100000", "system.slice": "200000 100000"}, 2),
+        (f"0::/{SERVICE}\n", {SERVICE: "1600000 100000"}, 8),
+        ("1:cpu:/other\n0::/\n", {".": "50000 100000"}, 1),
+        ("1:cpu:/other\n", {}, 8),
+    ],
+    ids=["service", "slice", "above the mask", "container", "cgroup version 1"],
+)
+def test_smallest_quota_limits_the_core_count(tmp_path, monkeypatch, membership, limits, expected_count):
+    (tmp_path / SERVICE).mkdir(parents=True)
+    (tmp_path / "membership").write_text(membership)
+    for group, limit in limits.items():
+        (tmp_path / group / "cpu.max").write_text(limit)
+    monkeypatch.setattr(machine, "_CGROUP_ROOT", tmp_path)
+    monkeypatch.setattr(machine, "_CGROUP_MEMBERSHIP", tmp_path / "membership")
+    monkeypatch.setattr(machine, "list_usable_cores", lambda: list(range(8)))
+
+    assert machine.count_usable_cores() == expected_count
