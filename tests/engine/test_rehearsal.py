@@ -4,9 +4,10 @@ from collections import Counter
 import pytest
 
 from splittune.engine import rehearsal as rehearsal_module
-from splittune.engine.rehearsal import REHEARSAL_SITE, Rehearsal, SiteShares
+from splittune.engine.rehearsal import Rehearsal, SiteShares
 from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.messages import StepPayload
+from splittune.protocol.step_records import REHEARSAL_SITE
 
 
 class FakeTeacher:

@@ -5,10 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
-from splittune.engine.rehearsal import REHEARSAL_DEVICE_KEYS
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence
 from splittune.operations.verification.report import Verdict
 from splittune.operations.verification.verifier import verify_run
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS
 from tests.support.jobs import copy_tiny_job
 
 

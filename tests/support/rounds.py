@@ -25,6 +25,7 @@ class ScoredStep:
     correct_count: int = 8
     scalar: float = 1.0
     linearized_scalar: float | None = None
+    device_key: int | None = None
 
 
 def build_member_input(steps: Sequence[ScoredStep], unix_time: float) -> tuple[list, list[StepScore]]:
@@ -51,7 +52,9 @@ def build_update(
 ) -> LedgerUpdate:
     sessions = np.zeros(len(steps), SESSION_DTYPE)
     records = sessions["record"]
-    records["device_key"] = np.array([derive_device_key(step.device_id) for step in steps], np.uint64)
+    records["device_key"] = np.array(
+        [step.device_key or derive_device_key(step.device_id) for step in steps], np.uint64
+    )
     records["loss"], records["scalar"] = [step.loss for step in steps], [step.scalar for step in steps]
     records["token_count"], records["scored_version"] = TOKEN_COUNT, ledger.version
     records["step_number"] = ledger.step_count + 1 + np.arange(len(steps))

@@ -1,4 +1,4 @@
-"""Declare that the pool has fewer than 5 servers for good, so that it may ack with 2 copies again."""
+"""Declare that servers are gone for good. Below 5 servers, the pool may then ack with 2 copies again."""
 
 import argparse
 

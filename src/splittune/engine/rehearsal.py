@@ -13,10 +13,7 @@ from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import TrainingSettings
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import StepPayload
-
-REHEARSAL_SITE = "(rehearsal)"
-# Generated steps belong to these devices. A hash of a device id is among them with a probability of 2**-44.
-REHEARSAL_DEVICE_KEYS = range(2**64 - 2**20, 2**64)
+from splittune.protocol.step_records import REHEARSAL_SITE
 
 _MIN_WINDOW_TOKENS = 2048
 _WINDOW_FRACTION = 0.01  # Of all tokens so far.

@@ -23,6 +23,15 @@ STEP_RECORD_DTYPE = np.dtype(
 )
 StepRecords = npt.NDArray[np.void]
 
+REHEARSAL_SITE = "(rehearsal)"
+# Generated steps belong to these devices. A hash of a device id is among them with a probability of 2**-44.
+REHEARSAL_DEVICE_KEYS = range(2**64 - 2**20, 2**64)
+
+
+def is_uploaded(records: StepRecords) -> npt.NDArray[np.bool_]:
+    """Return whether each step came from a device, not from `engine.rehearsal`."""
+    return records["device_key"] < np.uint64(REHEARSAL_DEVICE_KEYS.start)
+
 
 def build_ack(job_id: str, record: np.void) -> Ack:
     """Return the ack of a committed step, identical on every member."""

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from splittune.protocol.step_records import StepRecords
+from splittune.protocol.step_records import StepRecords, is_uploaded
 from splittune.replication.observations import OBSERVATION_DTYPE, Observations
 from splittune.replication.suspects import SUSPECT_DTYPE, SuspectTable
 
@@ -45,7 +45,7 @@ _SITE_DTYPE = np.dtype(
     [
         ("step_count", "<u8"),
         ("token_count", "<u8"),
-        # These three and outlier_score omit the steps that count against a device.
+        # These three and outlier_score omit generated steps and those that count against a device.
         ("unseen", _MEAN_DTYPE),  # Notes on their first pass.
         ("repeated", _MEAN_DTYPE),  # Other notes, and all notes of devices that do not report passes.
         ("training", _MEAN_DTYPE),  # Both.
@@ -116,6 +116,7 @@ class TrainingStatistics:
         )
         _add_tokens(sites["reference"], *reference_sums, 0.0, version, unix_time)
         is_kept = ~self._add_suspects(records, rows, site_indexes, parts, unix_time)
+        is_kept &= is_uploaded(records)
         unseen_tokens, unseen_losses, correct_counts, tokens, loss_sums = (
             sum_by_site(values * is_kept)
             for values in (
@@ -134,7 +135,7 @@ class TrainingStatistics:
         sites["step_count"] += sum_by_site().astype(np.uint64)
         sites["token_count"] += sum_by_site(token_counts).astype(np.uint64)
         kept_counts = sum_by_site(is_kept)
-        changes = np.where(2 * sum_by_site(is_ordinary) < kept_counts, 1, -2) * (kept_counts > 0)
+        changes = np.where(2 * sum_by_site(is_ordinary & is_kept) < kept_counts, 1, -2) * (kept_counts > 0)
         sites["outlier_score"] = np.clip(sites["outlier_score"] + changes, 0, 2 * MIN_NAMED_SITE_SCORE)
         self._update_baselines()
         self._add_samples(records, rows)
@@ -164,6 +165,7 @@ class TrainingStatistics:
         has_reference = reference["token_count"] >= _MIN_REFERENCE_TOKENS
         limits = np.where(has_reference, compute_means(reference) + _OUTLIER_MARGIN_NATS, np.inf)
         is_counted: npt.NDArray[np.bool_] = rows["is_outlying"] & (records["loss"] > limits[site_indexes])
+        is_counted &= is_uploaded(records)
         outliers = np.ones(np.count_nonzero(is_counted), SUSPECT_DTYPE)
         outliers["device_key"] = records["device_key"][is_counted]
         outliers["site_index"] = site_indexes[is_counted]
@@ -183,7 +185,7 @@ class TrainingStatistics:
         np.copyto(best_losses, losses, where=is_best & (sites["unseen"]["token_count"] >= _MIN_BEST_TOKENS))
 
     def _add_samples(self, records: StepRecords, rows: npt.NDArray[np.void]) -> None:
-        indexes = np.flatnonzero(~np.isnan(rows["linearized_scalar"]))
+        indexes = np.flatnonzero(~np.isnan(rows["linearized_scalar"]) & is_uploaded(records))
         indexes = indexes[:: len(indexes) // _MAX_SAMPLES_PER_ROUND + 1]
         samples = np.empty(len(indexes), _SAMPLE_DTYPE)
         samples["device_key"], samples["scalar"] = records["device_key"][indexes], records["scalar"][indexes]

@@ -8,8 +8,9 @@ import time
 import numpy as np
 import psutil
 
-from splittune.engine.rehearsal import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE, Rehearsal
+from splittune.engine.rehearsal import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.interface import PoolUnavailableError, RoundReport
 from splittune.replication.member import Member
 from splittune.server.admission.scheduler import StepScheduler

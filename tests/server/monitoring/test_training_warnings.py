@@ -10,6 +10,7 @@ import pytest
 from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.control import SetRevoked
 from splittune.protocol.status import HeldoutPoint, SiteStatus
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.ledger import Ledger, LedgerUpdate
 from splittune.server.monitoring.curves import LossCurve
 from splittune.server.monitoring.quality import build_health, build_site_fields
@@ -130,6 +131,19 @@ def test_one_extreme_loss_is_limited(training):
     assert training.get_warnings() == {}
 
 
+def test_generated_steps_count_only_in_totals(training):
+    generated = [
+        ScoredStep(REHEARSAL_SITE, REHEARSAL_SITE, 12.0, 0, device_key=key)
+        for key in REHEARSAL_DEVICE_KEYS[:200]
+    ]
+    for _ in range(40):
+        training.commit_steps([*generated, *training.build_steps(3.0)])
+    status = training.build_status()
+    assert (status.sites[1].acked_step_count, status.health.first_pass.repeated_loss) == (8000, None)
+    assert status.health.loss == pytest.approx(3, rel=0.1)
+    assert training.get_warnings() == {}
+
+
 def test_new_site_with_unfamiliar_text_is_not_named(training):
     for loss in np.linspace(9.5, 5, 40):
         training.commit_steps(training.build_steps(loss, "second", 20))
@@ -163,6 +177,8 @@ def test_rise_of_first_pass_loss_names_the_site(training, repeated_loss, expecte
     [
         (3.0, [6, 3, 3.2], []),
         (1.0, [6, 3, 3.4], ["overfitting"]),
+        (0.4, [6, 6.1], ["overfitting"]),
+        (0.4, [6, 5], []),
         (3.0, [6, 3, 4], ["regression"]),
         (3.0, [6, 3, 8], ["divergence"]),
         (3.0, [6, float("nan")], ["divergence"]),

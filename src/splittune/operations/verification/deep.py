@@ -20,7 +20,6 @@ from splittune.common.machine import count_usable_cores
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.progress import RunningTotals, build_round_progress
-from splittune.engine.rehearsal import REHEARSAL_DEVICE_KEYS
 from splittune.engine.schedule import compute_tile_progress
 from splittune.engine.teacher import StepOrigin, load_step_generator
 from splittune.engine.trainer import load_engine
@@ -33,7 +32,7 @@ from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.optimizer_resets import OptimizerReset
-from splittune.protocol.step_records import StepRecords
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, StepRecords
 
 _MAX_THREAD_COUNT = 8
 _MAX_DIAGNOSED_STEP_COUNT = 64  # Identifying a faulty step costs two rounds per step of its round.

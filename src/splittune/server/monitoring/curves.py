@@ -15,7 +15,7 @@ from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer
 from splittune.model.weight_arrays import WeightSource, load_front_arrays
 from splittune.protocol.status import HeldoutPoint, LossPoint
-from splittune.protocol.step_records import StepRecords
+from splittune.protocol.step_records import StepRecords, is_uploaded
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
@@ -55,6 +55,8 @@ class LossCurve:
         for end, count in reversed(keys):
             if (end, count) not in self._points:
                 records = await self._member.history.read_steps(end - count + 1, count)
+                if (is_kept := is_uploaded(records)).any():
+                    records = records[is_kept]
                 _, device_indexes = np.unique(records["device_key"], return_inverse=True)
                 device_losses = np.bincount(device_indexes, records["loss"]) / np.bincount(device_indexes)
                 self._points[end, count] = LossPoint(

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 
 from splittune.protocol.messages import RefusalCause
 from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind
+from splittune.protocol.step_records import REHEARSAL_SITE
 from splittune.replication.interface import MemberState
 from splittune.replication.placement import COPY_COUNT
 from splittune.server.monitoring.training_warnings import find_training_warnings, join_names
@@ -69,11 +70,8 @@ def _find_refused_devices(status: PoolStatus, refusal_counts: Mapping[str, int])
         message = f"{fraction:.0%} of recent attempts at a step were refused: {causes}"
         yield PoolWarning(WarningKind.MANY_REFUSALS, message)
     if names := [repr(site.site) for site in status.sites if site.limit_steps_per_second == 0]:
-        subject = (
-            "every site is"
-            if len(names) == len(status.sites)
-            else f"{len(names)} of {len(status.sites)} sites are"
-        )
+        site_count = sum(site.site != REHEARSAL_SITE for site in status.sites)
+        subject = "every site is" if len(names) == site_count else f"{len(names)} of {site_count} sites"
         message = f"{subject} paused: {join_names(names)}; `splittune limit-site` resumes a site"
         yield PoolWarning(WarningKind.SITE_PAUSED, message)
 

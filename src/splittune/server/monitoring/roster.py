@@ -15,7 +15,7 @@ from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 from splittune.replication.records import POOL_KEY, decode_record
 
-MAX_WRITE_INTERVAL_SECONDS = 30.0
+MAX_WRITE_INTERVAL_SECONDS = 60.0
 _MIN_WRITE_INTERVAL_SECONDS = 3.0  # Unless the epoch changes.
 _POLL_SECONDS = 0.5
 _PREFIX = "roster/"

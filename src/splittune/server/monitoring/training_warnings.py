@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator, Sequence
 
 from splittune.protocol.status import PoolStatus, PoolWarning, SiteStatus, TrainingHealth, WarningKind
+from splittune.replication.training_statistics import OTHER_SITES
 
 _MIN_SCALAR_AGREEMENT = 0.7
 # A loss has risen if it exceeds ratio * baseline + margin in nats (journal/0176).
@@ -12,16 +13,16 @@ _REGRESSION_LIMIT = 1.2, 0.2
 _OVERFITTING_LIMIT = 1.05, 0.1
 _SITE_OVERFITTING_LIMIT = 1.1, 0.15
 _MAX_MEMORIZED_LOSS_RATIO = 0.8
+_MAX_GAP_LOSS_RATIO = 0.25
 _MIN_MEDIAN_DEVICE_COUNT = 3
 _MIN_CONCLUSIVE_DEVICE_COUNT = 16  # With fewer devices in the last point, the earlier points must agree.
 _DIVERGENCE_POINT_COUNT = 4
 _MAX_NAME_COUNT = 5
-_PSEUDO_SITES = ("(other)", "(rehearsal)")
 
 
 def find_training_warnings(status: PoolStatus) -> Iterator[PoolWarning]:
     health = status.health
-    sites = [site for site in status.sites if site.site not in _PSEUDO_SITES]
+    sites = [site for site in status.sites if site.site != OTHER_SITES]
     if message := _describe_divergence(health, sites):
         # Every device and site of a diverged model is outlying or regressed.
         yield PoolWarning(WarningKind.DIVERGENCE, message)
@@ -76,15 +77,16 @@ def _check_heldout_loss(health: TrainingHealth) -> Iterator[PoolWarning]:
     if not health.heldout_curve or not health.loss_curve:
         return
     best, last = min(health.heldout_curve, key=lambda point: point.loss), health.heldout_curve[-1]
-    if _has_risen(last.loss, best.loss, _OVERFITTING_LIMIT):
-        rise = f"held-out loss rose from {best.loss:.3f} at version={best.version} to {last.loss:.3f}"
-        if (loss := health.loss_curve[-1].median_loss) < _MAX_MEMORIZED_LOSS_RATIO * best.loss:
-            message = f"{rise}, while training loss is {loss:.3f}; add notes, or pause the job"
-            yield PoolWarning(WarningKind.OVERFITTING, message)
-        elif _has_risen(last.loss, best.loss, _REGRESSION_LIMIT):
-            yield PoolWarning(
-                WarningKind.REGRESSION, f"{rise}; recent notes may differ from the held-out ones"
-            )
+    rise = f"held-out loss rose from {best.loss:.3f} at version={best.version} to {last.loss:.3f}"
+    loss = health.loss_curve[-1].median_loss
+    # Overfitting on very few notes can leave no low point on the curve.
+    if (last.loss > best.loss and loss < _MAX_GAP_LOSS_RATIO * best.loss) or (
+        _has_risen(last.loss, best.loss, _OVERFITTING_LIMIT) and loss < _MAX_MEMORIZED_LOSS_RATIO * best.loss
+    ):
+        message = f"{rise}, while training loss is {loss:.3f}; add notes, or pause the job"
+        yield PoolWarning(WarningKind.OVERFITTING, message)
+    elif _has_risen(last.loss, best.loss, _REGRESSION_LIMIT):
+        yield PoolWarning(WarningKind.REGRESSION, f"{rise}; recent notes may differ from the held-out ones")
 
 
 def _check_first_pass_losses(sites: Sequence[SiteStatus]) -> Iterator[PoolWarning]:
