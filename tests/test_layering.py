@@ -7,6 +7,9 @@ import sys
 import tomllib
 from pathlib import Path
 
+from splittune.cli.main import FULL_EXTRA_COMMANDS, list_commands
+from tests.support.programs import FULL_EXTRA_PACKAGES
+
 REPOSITORY_DIRECTORY = Path(__file__).parents[1]
 SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
 
@@ -92,3 +95,16 @@ def test_device_packages_import_only_base_dependencies() -> None:
     ]
 
     assert violations == []
+
+
+def test_only_the_commands_of_the_full_extra_import_its_packages() -> None:
+    imports, commands = read_imports(), set()
+    for command in list_commands():
+        reached, pending = set(), {f"splittune.cli.{command.replace('-', '_')}"}
+        while pending:
+            reached |= pending
+            pending = set().union(*(imports.get(module, ()) for module in pending)) - reached
+        if FULL_EXTRA_PACKAGES & set(map(get_package, reached)):
+            commands.add(command)
+
+    assert commands == set(FULL_EXTRA_COMMANDS)

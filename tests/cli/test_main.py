@@ -35,12 +35,18 @@ def test_help_needs_no_server_dependency(command: str) -> None:
     assert "default: None" not in result.stdout
 
 
-def test_server_command_on_a_device_install_names_the_extra(tmp_path: Path) -> None:
-    result = run_on_device_install("demo", "--output-directory", str(tmp_path))
+@pytest.mark.parametrize(
+    ("arguments", "extra"),
+    [("demo --output-directory {0}", "full"), ("up --job-directory {0} --data-directory {0}", "server")],
+)
+def test_server_command_on_a_device_install_names_the_extra(
+    tmp_path: Path, arguments: str, extra: str
+) -> None:
+    result = run_on_device_install(*(argument.format(tmp_path) for argument in arguments.split()))
 
     (line,) = result.stderr.splitlines()
     assert result.returncode == 1
-    assert "`server` extra" in line
+    assert f"`{extra}` extra" in line
 
 
 @pytest.mark.parametrize(

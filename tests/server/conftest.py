@@ -5,6 +5,7 @@ import pytest
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.operations.client import OperatorClient
 from tests.support.jobs import copy_tiny_job
+from tests.support.programs import block_full_extra
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice
 
 _device_numbers = itertools.count()
@@ -21,7 +22,9 @@ def pool(tmp_path_factory):
     heldout_path = directory / "heldout.txt"
     heldout_path.write_text("bin 4 is empty\npallet 12 is damaged\n")
     with LocalPool(job, directory / "pool", server_count=3) as pool:
+        environment = block_full_extra(directory / "blocked")
         for server in pool.servers:
+            server.environment = environment
             server.extra_arguments = [f"--heldout={heldout_path}"]
         pool.start_servers()
         yield pool

@@ -1,10 +1,13 @@
-"""Finds the external programs that scripts/install-test-programs.sh installs."""
+"""Finds the external programs that scripts/install-test-programs.sh installs, and hides optional packages."""
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
+
+FULL_EXTRA_PACKAGES = {"huggingface_hub", "onnx", "torch", "transformers"}
 
 
 def find_program(name: str) -> str:
@@ -18,3 +21,11 @@ def run_program(name: str, *arguments: object, cwd: Path | None = None, stdin: s
     result = subprocess.run(command, cwd=cwd, input=stdin, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
+
+
+def block_full_extra(directory: Path) -> dict[str, str]:
+    """Return environment variables with which a process and its children see only the `server` extra."""
+    directory.mkdir()
+    for name in FULL_EXTRA_PACKAGES:
+        (directory / f"{name}.py").write_text(f"raise ModuleNotFoundError(name={name!r})")
+    return {"PYTHONPATH": os.pathsep.join(filter(None, [str(directory), os.environ.get("PYTHONPATH")]))}

@@ -21,6 +21,8 @@ from typing import Any, NoReturn
 from splittune.common.errors import SplittuneError
 from splittune.common.logs import configure_logging
 
+FULL_EXTRA_COMMANDS = ("bench", "compare", "demo", "evaluate", "export", "prepare")  # They use PyTorch.
+_SERVER_INSTALL_COMMAND = "pip install '.[server]'"
 # Commands that remove their partial output when they are interrupted.
 _STAGING_COMMANDS = ("backup", "export", "prepare", "restore")
 
@@ -133,9 +135,10 @@ def main(argv: Sequence[str] | None = None) -> int:
     except ModuleNotFoundError as error:
         if error.name is None or error.name.startswith("splittune"):
             raise
+        extra = "full" if argv[0] in FULL_EXTRA_COMMANDS else "server"
         message = (
-            f"`{argv[0]}` needs the module {error.name}; install splittune with the `server` extra "
-            "(in a checkout: pip install '.[server]')"
+            f"`{argv[0]}` needs the module {error.name}; install splittune with the `{extra}` extra "
+            f"(in a checkout: {'make install' if extra == 'full' else _SERVER_INSTALL_COMMAND})"
         )
     print(f"splittune: error: {message}", file=sys.stderr)
     return 1
