@@ -13,9 +13,11 @@ import pytest
 
 from splittune.common.credentials import write_credential
 from splittune.common.secrets import SecretsDirectory
-from splittune.device import Device, StepStatus
+from splittune.device import Device, DeviceOptions, StepStatus
 from splittune.device.replay.front import replay_front
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.protocol.events import AckEvent, GrantEvent, read_events, read_payload
+from splittune.protocol.messages import Encoding
 from tests.support.commands import build_command, read_ack_rows, run_failing_command, run_json_command
 from tests.support.jobs import copy_tiny_job
 
@@ -154,3 +156,18 @@ def test_device_completes_after_job_ends_and_follows_successor(tmp_path):
         with Device(pool.urls, credential, tmp_path / "state", texts) as device:
             assert device.job_id == "first"
             assert (device.run_step().ack.sequence, device.job_id) == (1, "successor")
+
+
+def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(pool, arguments, tmp_path):
+    notes, event_path = [f"bin {index} empty" for index in range(8)], tmp_path / "history" / "device.jsonl"
+    options = DeviceOptions(event_path=event_path, keep_payloads=True)
+    with Device(pool.urls, tmp_path / "credential.json", tmp_path / "old", notes, options=options) as device:
+        assert device.train(100) > 2
+    with Device(pool.urls, tmp_path / "credential.json", tmp_path / "new", notes) as replacement:
+        assert replacement.train(100) == 0
+
+    events = list(read_events(event_path))
+    acks = [event for event in events if isinstance(event, AckEvent)]
+    grants = [event for event in events if isinstance(event, GrantEvent)]
+    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {Encoding.INT8}
+    assert {grant.sent_time for grant in grants} & {ack.sent_time for ack in acks}

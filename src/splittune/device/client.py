@@ -51,12 +51,12 @@ _TIMEOUT_RESPONSE_TIME_RATIO = 3
 _RESPONSE_TIME_DECAY = 0.8
 _MAX_ADAPTIVE_TIMEOUT_SECONDS = 600.0
 _MAX_TIMEOUT_SECONDS = 86_400.0  # A socket needs a finite timeout.
-_CONNECT_SECONDS = 0.4  # A new attempt is quicker than the retransmission of a lost SYN, which takes 1 s.
+_CONNECT_SECONDS = 0.25  # A new attempt is quicker than the retransmission of a lost SYN, which takes 1 s.
 _SILENCE_HEARTBEAT_RATIO = 2.5  # Allows one retransmission of a lost heartbeat.
 # Silence limits grow with each timeout and shrink with each success, to suit slow links and busy servers.
-_SILENCE_GROWTH = 1.5
+_SILENCE_GROWTH = 1.25
 _SILENCE_DECAY = 0.9
-_MAX_SILENCE_FACTOR = 10.0
+_MAX_SILENCE_FACTOR = 16.0
 _HEARTBEAT_HEADERS = {"Prefer": PROGRESS_PREFERENCE}
 
 _Reply = TypeVar("_Reply")
@@ -153,13 +153,16 @@ class DeviceClient:
     def predict_token(self, request: PredictRequest) -> Prediction:
         return self._decode_reply(self._send_request("predict", msgspec.msgpack.encode(request)), Prediction)
 
-    def raise_with_backoff(self, message: str) -> NoReturn:
-        """Raise RetryableError with a jittered delay that starts at 0 and doubles with each failure."""
+    def raise_with_backoff(self, message: str, waited_seconds: float = 0.0) -> NoReturn:
+        """Raise RetryableError with a jittered delay that starts at 0 and doubles with each failure.
+
+        waited_seconds, the duration of the failed attempt, counts toward the delay.
+        """
         delay_seconds = self._backoff_seconds
         self._backoff_seconds = min(max(2 * delay_seconds, _MIN_BACKOFF_SECONDS), _MAX_BACKOFF_SECONDS)
         if delay_seconds < self._backoff_seconds == _MAX_BACKOFF_SECONDS:
             logger.warning("Offline, and retrying until the pool answers: %s", message)
-        raise RetryableError(message, delay_seconds * random.random())
+        raise RetryableError(message, max(0.0, delay_seconds * random.random() - waited_seconds))
 
     def _get_step_headers(self) -> dict[str, str] | None:
         return _HEARTBEAT_HEADERS if self._heartbeat_seconds > 0 else None
@@ -200,7 +203,7 @@ class DeviceClient:
                 self._untrusted_urls.add(self.request_url)
                 if self._untrusted_urls.issuperset(self.connection.urls):
                     raise
-            self.raise_with_backoff(str(error))
+            self.raise_with_backoff(str(error), time.monotonic() - start_time)
         finally:
             # A timeout counts as a response time, so the timeout grows until it covers an overlong round.
             # It shrinks slowly, because a refusal or the retry of a committed step is answered at once.

@@ -70,13 +70,15 @@ class _FinalResponse(http.client.HTTPResponse):
         super().__init__(*arguments, **options)
         self._deadline = deadline
 
-    def begin(self) -> None:
-        super().begin()
-        while self.status == HTTPStatus.PROCESSING:
+    def _read_status(self) -> tuple[str, int, str]:
+        while True:
+            version, status, reason = super()._read_status()  # type: ignore[misc]
+            if status != HTTPStatus.PROCESSING:
+                return version, status, reason
+            while self.fp.readline(_CHUNK_SIZE_BYTES).strip():  # Parsing no headers would take 0.1 ms.
+                pass
             if time.monotonic() > self._deadline:
                 raise TimeoutError("timed out while the server was processing the request")
-            self.headers = None  # type: ignore[assignment]  # Otherwise begin returns at once.
-            super().begin()
 
 
 class _TlsConnection(http.client.HTTPConnection):

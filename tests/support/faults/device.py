@@ -37,6 +37,8 @@ def inject_link_faults(injector: Injector) -> None:
         with closing(duplicate), suppress(ConnectionFailedError):
             response = send_request(duplicate, "POST", "/v1/submit", body, timeout_seconds=30)
             reply = msgspec.msgpack.decode(response.body, type=Ack | Refusal | Rejection)
+            if isinstance(reply, Ack):  # A grant that rides on an ack is not part of the history.
+                reply = msgspec.structs.replace(reply, next_grant=None)
             name = f"duplicate_{type(reply).__name__.lower()}"
             injector.record_occurrence(name, msgspec.json.encode(reply).decode())
             injector.record_occurrence(f"duplicate_after_{delay_seconds}")

@@ -8,7 +8,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.signing import InvalidTicketError, Signer, Ticket
 from splittune.job.settings import JobSettings
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
-from splittune.protocol.messages import Ack, BeginRequest, Grant, RejectionCause, SubmitRequest
+from splittune.protocol.messages import Ack, BeginRequest, Encoding, Grant, RejectionCause, SubmitRequest
 from splittune.server.interface import Caller, Permit, StepGateway, Upload, build_rejection
 from splittune.server.replies import check_job
 from splittune.server.validation import PayloadValidator
@@ -64,6 +64,7 @@ class StepRequests:
             ack_timeout_seconds=permit.ack_timeout_seconds,
             heartbeat_seconds=self.heartbeat_seconds,
             lifetime_seconds=permit.lifetime_seconds,
+            encodings=tuple(Encoding),
             accepts_pass_marker=True,
         )
 
