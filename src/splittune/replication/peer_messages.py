@@ -23,11 +23,6 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     logged_epoch: int = 0  # The last epoch, from 1, whose committed rounds are on the sender's disk.
     load_report: bytes = b""
 
-    def reports_failure_since(self, previous: "Heartbeat") -> bool:
-        return self.failed_epoch != previous.failed_epoch or not (
-            previous.heard_member_ids <= self.heard_member_ids
-        )
-
 
 class Topic(IntEnum):
     PROPOSAL = 0  # To all; value: Proposal.

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 
@@ -121,6 +122,17 @@ class Peers:
 
         await run_all(run_worker() for _ in range(_REQUEST_WORKER_COUNT))
 
+    def _store_heartbeat(self, heartbeat: Heartbeat) -> None:
+        now = get_time()
+        time, previous = self._heartbeats.get(heartbeat.info.member_id, (-math.inf, heartbeat))
+        self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
+        if (
+            now - time >= self._settings.peer_timeout_seconds
+            or heartbeat.heard_member_ids != previous.heard_member_ids
+            or heartbeat.failed_epoch != previous.failed_epoch
+        ):
+            self.membership_signal.notify()
+
     def _expire_heartbeats(self, address: str) -> None:
         for member_id, heartbeat in self.get_heartbeats().items():
             if heartbeat.info.peer_address == address:
@@ -147,10 +159,7 @@ class Peers:
                     slot.set_result((message.value, body))
                     self._activity.record_progress()
             case Heartbeat() if message.info.member_id != self._info.member_id:
-                _, previous = self._heartbeats.get(message.info.member_id, (0.0, message))
-                self._heartbeats[message.info.member_id] = (get_time(), message)
-                if message.reports_failure_since(previous):
-                    self.membership_signal.notify()
+                self._store_heartbeat(message)
                 self._view.observe_epoch(message.epoch)
             case Request() if not self._requests.full():
                 self._requests.put_nowait(message)

@@ -71,7 +71,7 @@ class Supervisor:
         )
 
     async def send_heartbeats_forever(self) -> None:
-        """Send periodically, and at once if this member aborts a round or stops hearing a peer."""
+        """Send periodically, and at once if this member aborts a round or the peers that it hears change."""
         peers = self._context.peers
         while True:
             previous = self._send_heartbeat()
@@ -80,12 +80,13 @@ class Supervisor:
             while (
                 get_time() < deadline
                 and previous.failed_epoch == self._lifecycle.state.failed_epoch
-                and previous.heard_member_ids <= peers.get_heartbeats().keys()
+                and previous.heard_member_ids == peers.get_heartbeats().keys()
             ):
                 timeout_seconds = min(deadline, peers.get_next_expiry_time()) - get_time()
                 await peers.membership_signal.wait(max(timeout_seconds, _MIN_INTERVAL_SECONDS))
             if get_time() < deadline:
                 peers.membership_signal.notify()
+                await asyncio.sleep(_MIN_INTERVAL_SECONDS)
 
     async def regroup_forever(self) -> None:
         context, runner = self._context, self._runner

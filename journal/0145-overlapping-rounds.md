@@ -1,0 +1,33 @@
+# Overlapping rounds
+
+**Problem.** At 2,200 steps/s on 8 servers a round computed for 401 ms, and then spent 172 ms on the last tiles'
+exchange, the log, the commit and the update, with idle cores. Applying gradients a round late costs 2.2 points (0101).
+
+| Option | What is speculative | Verdict |
+|---|---|---|
+| Run all of round n + 1 up to its log write, on an overlay of the ledger | Proposals, plan, gradients, optimizer state and digests | Not built. A member may have applied n while another still has it open, and a device of n may then be in n + 1. Both need the same verdict, so the overlay needs n's scores after all, or must defer such steps. |
+| Only take the steps and compute them (chosen) | One `Computation` on each member | The messages, the plan and every recovery rule are unchanged. The simulation asserts that no message, write, ack or read of n + 1 precedes the commit of n. |
+| Keep an aborted round's computation for the next epoch | | Not built. It saves one computation per failure, but the steps that queued meanwhile would wait for another round. |
+
+The plan of n + 1 is first needed when its gradients leave, a whole forward and backward pass after it starts. The
+remainder of round n fits into that time at full load. If it does not, the gradients wait, and cores idle for the
+difference only. With the overlay they could wait a little less, which matters only at loads that leave cores idle anyway.
+
+**When the steps are taken.** Every millisecond earlier adds to the latency of the steps that just miss the round. So a
+member takes them once its threads are about to drain and the first update of n has arrived; nothing can be computed before.
+
+**Wrong predictions.** A member predicts its verdicts from the committed ledger, and leaves out devices of the open round,
+whose uploads are retries. A duplicate on another member makes it compute again. After a round with commands or deferred
+steps it does not predict at all.
+
+**Lag detection.** A computation that waits for another member's tile is not work. Counted as such, it would hide a lagging
+owner and a lost update, so it counts only from the plan on.
+
+**Acks precede the weights.** An ack needs only the ledger. A reader of the weights waits for the replica's lock.
+
+## CPU time on the event loop
+
+`python -m benchmarks.round_overhead`: 24 members, 57 tiles, 7,000 steps a round and 60,000 to 88,000 sessions, on a busy
+AMD EPYC machine, without the transport. A round took 18 to 22 ms of each member's loop, and 44 ms when the session table
+doubled. That is 3% of a 0.65 s period. We had suspected the digests and checksums, which are below 1 ms each. The largest
+parts were the session look-ups, of which three became one, and the acks.
