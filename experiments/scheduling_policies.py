@@ -57,13 +57,16 @@ def run_failure(server_count):
 
 
 SCENARIOS = {
-    **{f"steady {rate}": partial(run_steady, rate) for rate in (28, 3_000, 8_800, 9_350, 9_900)},
-    "released devices 9350": partial(run_steady, 9_350, uses_next_grant=False),
-    "no pauses 9900": partial(run_steady, 9_900, conditions=Conditions(pause_interval_seconds=1e9)),
+    **{f"steady {rate}": partial(run_steady, rate) for rate in (28, 3_000, 9_400, 9_900)},
+    "released devices 9400": partial(run_steady, 9_400, uses_next_grant=False),
+    "slow exchange 8800": partial(
+        run_steady, 8_800, conditions=Conditions(stall_seconds=0.07, commit_seconds=0.28)
+    ),
     "cold 8000": partial(run_steady, 8_000, 10, warm_up_seconds=0),
     "one entry URL 3000": partial(run_steady, 3_000, 30, warm_up_seconds=0, start_seconds=20, urls=["0"]),
     "eight servers 3000": partial(run_steady, 3_000, speeds=np.linspace(353, 564, 8).tolist()),
     "in phase 3000": partial(run_steady, 3_000, 30, is_in_phase=True),
+    "released in phase 3000": partial(run_steady, 3_000, 30, is_in_phase=True, uses_next_grant=False),
     "second shift": run_second_shift,
     "one server fails": partial(run_failure, 1),
     "eight servers fail": partial(run_failure, 8),
@@ -77,7 +80,7 @@ def run_case(case):
         result = SCENARIOS[scenario]()
     count = len(result.latencies)
     return (
-        f"{scenario:21} {variant:15} acked/s {result.steps_per_second:5.0f}  "
+        f"{scenario:22} {variant:15} acked/s {result.steps_per_second:5.0f}  "
         f"on time {result.on_time_fraction:7.2%}  p99 {np.quantile(result.latencies, 0.99):5.2f} s  "
         f"upload p99 {np.quantile(result.upload_latencies, 0.99):4.2f} s  "
         f"period {result.duration_seconds / len(result.round_step_counts):.2f} s  "

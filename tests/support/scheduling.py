@@ -32,7 +32,7 @@ NO_RECORDS = np.empty(0, STEP_RECORD_DTYPE)
 class Conditions:
     round_trip_seconds: float = 0.04
     device_seconds: tuple[float, float] = (0.1, 0.4)  # Range of the forward passes and the upload.
-    handshake_seconds: float = 0.002  # A server makes one at a time; each also takes two round trips.
+    handshake_seconds: float = 0.001  # A server makes one at a time; each also takes two round trips.
     heartbeat_seconds: float = 0.16
     fixed_cost_tokens: int = 100  # Of computing a round.
     stall_seconds: float = 0.03  # From the end of the slowest compute to the start of the next.
@@ -142,7 +142,7 @@ class SchedulingSimulation:
 
     def add_server(self, steps_per_second):
         url = str(next(self._server_numbers))
-        scheduler = StepScheduler(self._settings, MEAN_STEP_TOKENS, self._rng, lambda: self.now)
+        scheduler = StepScheduler(self._settings, MEAN_STEP_TOKENS, url, self._rng, lambda: self.now)
         server = self.servers[url] = Server(url, steps_per_second, scheduler, self._rng)
         self._schedule_call(
             self._rng.random() * self._conditions.heartbeat_seconds, self._send_report, server

@@ -97,6 +97,7 @@ async def open_services(
         scheduler = StepScheduler(
             pool,
             settings.device.mean_step_tokens,
+            info.url,
             random.Random(),
             asyncio.get_running_loop().time,
         )

@@ -1,11 +1,15 @@
 """Admission, routing and round sizes, in simulated time."""
 
+import random
+
 import numpy as np
 import pytest
 
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause
+from splittune.replication.interface import MemberInfo
 from splittune.server.admission.device_states import DeviceState
+from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.interface import RequestError
 from tests.support.scheduling import Conditions, SchedulingSimulation
 
@@ -110,7 +114,7 @@ def test_busy_servers_together_do_not_oversubscribe_a_new_one():
     result = simulation.run_for(10)
     assert result.refused_upload_count == 0
     assert result.busy_seconds["23"] > 6
-    assert result.handshake_counts["23"] < 100 * 10
+    assert result.handshake_counts["23"] < 2 * 100 * INTERVAL_SECONDS
 
 
 def test_server_that_devices_cannot_reach_is_only_probed():
@@ -134,7 +138,7 @@ def test_unused_grants_hold_capacity_only_briefly():
 
 
 def test_draining_server_redirects_without_refusing():
-    simulation = start_simulation(0.4, uses_next_grant=False)
+    simulation = start_simulation(0.4, Conditions(pause_interval_seconds=1e9), uses_next_grant=False)
     simulation.servers["0"].scheduler.is_draining = True
     result = simulation.run_for(4)
     assert result.refusal_counts.total() == result.refused_upload_count
@@ -173,3 +177,31 @@ def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog():
     simulation.run_for(10)
     simulation.remove_servers(["0"])
     assert simulation.run_for(10).on_time_fraction >= 0.99
+
+
+def test_servers_behind_one_url_share_a_site_limit_and_never_redirect():
+    schedulers = [
+        StepScheduler(PoolSettings(), 32, "balancer", random.Random(0), lambda: 0) for _ in range(3)
+    ]
+    infos = [MemberInfo(member_id=name, incarnation="", peer_address="", url="balancer") for name in "abc"]
+
+    def exchange_reports():
+        reports = [(info, peer.get_load_report()) for info, peer in zip(infos, schedulers, strict=True)]
+        schedulers[0].update_peers(reports[1:])
+
+    def admit_step(scheduler, site):
+        return scheduler.admit_step(DeviceState(device_id="", device_key=0, site=site), 1, 0)
+
+    for scheduler in schedulers:
+        scheduler.sites.set_limits({"north": 4})
+    exchange_reports()
+    for scheduler in schedulers[1:] * 2:
+        admit_step(scheduler, "north")
+    exchange_reports()
+    with pytest.raises(RequestError) as error:
+        admit_step(schedulers[0], "north")
+    assert error.value.reply.cause is RefusalCause.RATE_LIMITED
+    schedulers[0].is_draining = True
+    with pytest.raises(RequestError) as error:
+        admit_step(schedulers[0], "south")
+    assert error.value.reply.cause is RefusalCause.UNAVAILABLE

@@ -21,6 +21,8 @@ _MAX_RESERVATION_ROUNDS = 80.0
 
 # The rest of the capacity goes to new requests, which adjust the backlog without a reservation's delay.
 _RESERVED_FRACTION = 0.8
+# A redirected device stays, so it takes more of the free capacity than its first step.
+_SPARE_FRACTION = 0.3
 
 
 class AdmissionController:
@@ -52,7 +54,7 @@ class AdmissionController:
     def count_spare_steps(self, now: float) -> float:
         """Return how many steps peers may redirect to this server."""
         if now >= self._last_slot_time:
-            return max(0.0, self.count_free_steps(now))
+            return max(0.0, _SPARE_FRACTION * self.count_free_steps(now))
         unreserved_count = self._count_steps(1 - _RESERVED_FRACTION)
         return max(0.0, unreserved_count + min(0.0, self.count_free_steps(now)))
 

@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from splittune.replication.interface import MemberInfo
 from splittune.server.admission.load import LoadReport
 
 # Durations, as multiples of target_round_seconds.
@@ -23,6 +24,7 @@ _UNCONFIRMED_ROUNDS = 3.0
 _PROBE_INTERVAL_ROUNDS = 15.0
 
 _MARGIN_STANDARD_DEVIATIONS = 0.7  # Of a Poisson count with the server's share as its mean.
+_MIN_MARGIN = 16  # About one closed-loop device's demand. Moving it would only move a smaller excess.
 
 
 @dataclass(slots=True)
@@ -50,21 +52,24 @@ class _Peer:
 
 
 class Router:
-    def __init__(self, target_round_seconds: float, rng: random.Random) -> None:
+    def __init__(self, target_round_seconds: float, own_url: str, rng: random.Random) -> None:
         self.demand = DecayingCount(_DEMAND_ROUNDS * target_round_seconds)
         self.pool_steps_per_second = 0.0  # The demand on all servers.
         self._round_seconds = target_round_seconds
+        self._own_url = own_url
         self._rng = rng
-        self._peers: dict[str, _Peer] = {}
+        self._peers: dict[MemberInfo, _Peer] = {}
         self._excess_fractions: deque[tuple[float, float]] = deque()  # (time, fraction of own demand)
         self._redirect_probability = 0.0
         self._allowance_fraction = 0.0
 
-    def update_loads(self, own_load: LoadReport, peer_loads: Mapping[str, LoadReport], now: float) -> None:
-        """Recompute the shares from the last report that each server sent. peer_loads is keyed by URL."""
+    def update_loads(
+        self, own_load: LoadReport, peer_loads: Mapping[MemberInfo, LoadReport], now: float
+    ) -> None:
+        """Recompute the shares from the last report that each server sent."""
         self._peers = {
-            url: self._peers.get(url) or _Peer(load, DecayingCount(_REDIRECT_ROUNDS * self._round_seconds))
-            for url, load in peer_loads.items()
+            info: self._peers.get(info) or _Peer(load, DecayingCount(_REDIRECT_ROUNDS * self._round_seconds))
+            for info, load in peer_loads.items()
         }
         loads = [own_load, *peer_loads.values()]
         total_demand = sum(load.demand for load in loads)
@@ -75,17 +80,15 @@ class Router:
             load.demand + load.waiting_step_count - load.steps_per_second * load_per_capacity
             for load in loads
         )
-        for (url, peer), excess in zip(self._peers.items(), excesses, strict=True):
-            if peer_loads[url].upload_count != peer.load.upload_count:
+        for (info, peer), excess in zip(self._peers.items(), excesses, strict=True):
+            if peer_loads[info].upload_count != peer.load.upload_count:
                 peer.unconfirmed_since = math.inf
-            peer.load, peer.deficit = peer_loads[url], -excess
+            peer.load, peer.deficit = peer_loads[info], -excess
         own_excess = max(own_excess, 0.0)
         self._allowance_fraction = own_excess / (own_excess + sum(max(x, 0.0) for x in excesses) or 1.0)
 
-        # Moving one device to correct an excess below its own demand would only move the excess.
-        margin = max(
-            _MARGIN_STANDARD_DEVIATIONS * math.sqrt(own_load.steps_per_second * load_per_capacity), 16
-        )
+        share = own_load.steps_per_second * load_per_capacity
+        margin = max(_MARGIN_STANDARD_DEVIATIONS * math.sqrt(share), _MIN_MARGIN)
         self._excess_fractions.append((now, (own_excess - margin) / max(own_load.demand, 1.0)))
         while self._excess_fractions[0][0] < now - _EXCESS_ROUNDS * self._round_seconds:
             self._excess_fractions.popleft()
@@ -99,37 +102,38 @@ class Router:
         if self._redirect_probability <= (self._rng.random() if is_admissible else 0):
             return None
         deficits = {
-            url: peer.deficit
-            for url, peer in self._peers.items()
+            info: peer.deficit
+            for info, peer in self._peers.items()
             if peer.deficit > 0
             and (is_admissible or not peer.load.has_reservations)
             and peer.redirects.get_count(now) < self._allowance_fraction * peer.load.free_step_count
-            and self._is_reachable(peer, now)
+            and self._is_reachable(info, now)
         }
         return self._redirect_step(deficits, now)
 
     def select_successor(self, now: float) -> str | None:
         """Return the URL of a peer with capacity for a step of this draining server, or None."""
         free_counts = {
-            url: free_count
-            for url, peer in self._peers.items()
-            if (free_count := peer.load.free_step_count - peer.redirects.get_count(now)) > 0
-            and self._is_reachable(peer, now)
+            info: peer.load.free_step_count
+            for info, peer in self._peers.items()
+            if peer.load.free_step_count > 0 and self._is_reachable(info, now)
         }
         return self._redirect_step(free_counts, now)
 
-    def _is_reachable(self, peer: _Peer, now: float) -> bool:
-        return (
+    def _is_reachable(self, info: MemberInfo, now: float) -> bool:
+        peer = self._peers[info]
+        # Behind a load balancer, all servers have the same URL.
+        return info.url != self._own_url and (
             now - peer.unconfirmed_since < _UNCONFIRMED_ROUNDS * self._round_seconds
             or now - peer.last_redirect_time > _PROBE_INTERVAL_ROUNDS * self._round_seconds
         )
 
-    def _redirect_step(self, weights: dict[str, float], now: float) -> str | None:
+    def _redirect_step(self, weights: dict[MemberInfo, float], now: float) -> str | None:
         if not weights:
             return None
-        [url] = self._rng.choices(list(weights), list(weights.values()))
-        peer = self._peers[url]
+        [info] = self._rng.choices(list(weights), list(weights.values()))
+        peer = self._peers[info]
         peer.redirects.add_one(now)
         peer.unconfirmed_since = min(peer.unconfirmed_since, now)
         peer.last_redirect_time = now
-        return url
+        return info.url

@@ -39,6 +39,7 @@ class StepScheduler:
         self,
         settings: PoolSettings,
         mean_step_tokens: int,
+        url: str,
         rng: random.Random,
         get_time: Callable[[], float],
     ) -> None:
@@ -48,7 +49,7 @@ class StepScheduler:
         self.round_observers: list[Callable[[RoundReport], None]] = []
         self.is_draining = False
         self._controller = AdmissionController(self.capacity)
-        self._router = Router(settings.target_round_seconds, rng)
+        self._router = Router(settings.target_round_seconds, url, rng)
         self._pacer = RoundPacer(self.capacity, self.queue)
         self._max_staleness_versions = settings.get_max_staleness_versions()
         self._rng = rng
@@ -123,9 +124,11 @@ class StepScheduler:
         for info, report in reports:
             # A report of another format version only excludes that peer from routing.
             with contextlib.suppress(msgspec.DecodeError):
-                loads[info.url] = _LOAD_DECODER.decode(report)
+                loads[info] = _LOAD_DECODER.decode(report)
         self._router.update_loads(self._sent_load, loads, now)
-        self.sites.record_peer_grants({url: load.site_grant_counts for url, load in loads.items()}, now)
+        self.sites.record_peer_grants(
+            {info.member_id: load.site_grant_counts for info, load in loads.items()}, now
+        )
 
     def get_start_time(self) -> float:
         """Return the time at which the queue justifies a round, unless more steps arrive."""
