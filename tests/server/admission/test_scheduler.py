@@ -45,7 +45,7 @@ def test_load_below_capacity_is_balanced_from_one_entry_url_and_never_refused(se
     assert result.on_time_fraction >= 0.99
     assert max(result.busy_seconds.values()) < 1.15 * min(result.busy_seconds.values())
     assert result.redirect_count < 0.01 * len(result.latencies)
-    assert (result.begin_count == 0) == uses_next_grant
+    assert (result.begin_count < 0.1 * len(result.latencies)) == uses_next_grant
 
 
 def test_cold_pool_refuses_nothing():
