@@ -26,7 +26,7 @@ _INITIAL_TOKENS = 1024
 _MIN_REFERENCE_TOKENS = 256
 _OUTLIER_MARGIN_NATS = 2.0
 # One rare token can have a loss above 1,000, so a step's mean is limited before it enters a recent mean.
-_MAX_LOSS_NATS = 16.0
+MAX_LOSS_NATS = 16.0
 _MAX_SAMPLE_COUNT = 2048
 _MAX_SAMPLES_PER_ROUND = 256
 
@@ -108,7 +108,7 @@ class TrainingStatistics:
             return sums
 
         token_counts = records["token_count"].astype(np.float64)
-        step_losses = np.minimum(records["loss"], _MAX_LOSS_NATS) * token_counts
+        step_losses = np.minimum(records["loss"], MAX_LOSS_NATS) * token_counts
         is_ordinary = ~rows["is_outlying"]
         reference_sums = (
             sum_by_site(token_counts * is_ordinary),
@@ -121,7 +121,7 @@ class TrainingStatistics:
             sum_by_site(values * is_kept)
             for values in (
                 rows["unseen_token_count"],
-                np.minimum(rows["unseen_loss_sum"], _MAX_LOSS_NATS * rows["unseen_token_count"]),
+                np.minimum(rows["unseen_loss_sum"], MAX_LOSS_NATS * rows["unseen_token_count"]),
                 rows["unseen_correct_count"],
                 token_counts,
                 step_losses,

@@ -137,10 +137,11 @@ def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_p
         pool.start_servers()
         member_id = etcd.post_request(0, "/v3/maintenance/status", {})["header"]["member_id"]
         alarm = {"memberID": member_id, "alarm": "NOSPACE"}
-        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "ACTIVATE"})
         device = RawDevice(pool.job, pool.urls[1], "device")
         with contextlib.closing(device.connection):
-            assert device.submit_step(device.obtain_grant().ticket).cause == "unavailable"
+            ticket = device.obtain_grant().ticket
+            etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "ACTIVATE"})
+            assert device.submit_step(ticket).cause == "unavailable"
         wait_until(lambda: client.get_status().pool_state == "unavailable")
         message = get_warnings(client)["server_down"]
         assert "NOSPACE" in message and "etcdctl alarm disarm" in message
