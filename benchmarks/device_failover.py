@@ -6,6 +6,7 @@ packets that they receive. Targets: 2 s after `--fault kill`, and 3 s after `--f
 """
 
 import argparse
+import contextlib
 import json
 import random
 import socket
@@ -15,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from splittune.common.secrets import SecretsDirectory
 from splittune.device import Device, DeviceOptions, FrontRuntime
@@ -120,10 +122,17 @@ def main() -> None:
             etcd.pause_member(0)
             time.sleep(_ETCD_PAUSE_SECONDS)
             etcd.resume_member(0)
-        else:
-            for index in failed_indexes:
-                (pool.kill_server if arguments.fault == "kill" else pool.pause_server)(index)
-        event_lists = [future.result() for future in futures]
+        with contextlib.ExitStack() as stack:
+            for index in failed_indexes if arguments.fault != "slow" else ():
+                server = psutil.Process(pool.servers[index].get_process().pid)
+                for process in [server, *server.children(recursive=True)]:
+                    if arguments.fault == "kill":
+                        with contextlib.suppress(psutil.NoSuchProcess):
+                            process.kill()
+                    else:
+                        process.suspend()
+                        stack.callback(process.resume)
+            event_lists = [future.result() for future in futures]
         failed_urls = {pool.urls[index] for index in failed_indexes}
 
     groups: dict[bool, list[list[Event]]] = {True: [], False: []}

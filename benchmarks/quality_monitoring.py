@@ -46,8 +46,8 @@ class FaultyRuntime(FrontRuntime):
         payload = super().compute_payload(front, step, seed, *arguments, **options)
         if self._fault == "scalars":
             other_step = dataclasses.replace(step, input_ids=rng.permutation(step.input_ids))
-            minus = super().compute_payload(front, other_step, seed, *arguments, **options).plus
-            payload = msgspec.structs.replace(payload, minus=minus)
+            minus = super().compute_payload(front, other_step, seed).plus  # In float16, the default.
+            payload = msgspec.structs.replace(super().compute_payload(front, step, seed), minus=minus)
         return payload
 
 

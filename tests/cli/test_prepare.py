@@ -39,7 +39,7 @@ def test_flags_take_precedence_over_the_settings_file(command, tmp_path, capsys)
 
     summary, settings = json.loads(capsys.readouterr().out), JobDirectory(tmp_path / "job").load_settings()
     assert (summary["vocabulary_size"], summary["token_budget"]) == (300, 900)
-    assert summary["device"]["mean_upload_bytes"] == 10 * (2 * 2 * 64 + 4)
+    assert summary["device"]["mean_upload_bytes"] == 10 * (2 * (64 + 4) + 4)
     assert (settings.device.epsilon, settings.pool.precision) == (0.002, "float32")
 
 

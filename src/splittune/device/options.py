@@ -26,7 +26,7 @@ class DeviceOptions:
     # The event log that `splittune verify` reads, and a function that receives the same events.
     event_path: Path | None = None
     on_event: Callable[[Event], None] | None = None
-    # Keep payloads, which hold note text, beside the event log for deep verification (64 KB a step).
+    # Keep payloads, which hold note text, beside the event log for deep verification (35 kB a step).
     keep_payloads: bool = False
     # Also record the front's digest at start, after 1, 2, 4, ... steps, and every 256 steps.
     record_periodic_digests: bool = False

@@ -12,6 +12,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.interface import StepScore
 from splittune.engine.trainer import EngineTrainer
 from splittune.job.pool_settings import PoolSettings
+from splittune.protocol.activations import decode_passes, encode_passes
 from splittune.protocol.identifiers import hash_payload
 from splittune.replication.records import LEDGER_PART
 from splittune.replication.transaction import RoundAttempt
@@ -51,7 +52,9 @@ def tear_pair(injector: Injector) -> None:
     @_replace_one_computation(injector)
     async def compute_steps(original, trainer, payloads, emit_gradient):
         first, *others = await original(payloads, emit_gradient)
-        minus_payload = msgspec.structs.replace(payloads[0], plus=payloads[0].minus)
+        passes = decode_passes(payloads[0], trainer.engine.settings.architecture.hidden_size)
+        plus, minus = encode_passes(passes[::-1], payloads[0].encoding)
+        minus_payload = msgspec.structs.replace(payloads[0], plus=plus, minus=minus)
         [minus_score] = await asyncio.to_thread(engines[0].compute_steps, [minus_payload], _discard_gradient)
         scalar = (first.loss - minus_score.loss) / (2 * trainer.engine.settings.epsilon)
         return [StepScore(float(np.float32(scalar)), first.loss), *others]

@@ -7,6 +7,8 @@ import msgspec
 from splittune.common.errors import InvalidInputError
 from splittune.job.architecture import Architecture, WeightShapes
 from splittune.job.device_settings import DeviceSettings
+from splittune.protocol.activations import get_row_size
+from splittune.protocol.messages import Encoding
 
 # Resident memory of the Python client on Linux, measured by benchmarks/real_size.py.
 _RUNTIME_BYTES = 110_000_000
@@ -33,7 +35,7 @@ def estimate_device_cost(architecture: Architecture, cut_layer: int, device: Dev
     row_count = 2 * device.max_step_tokens
     widest_layer_size = max(shape[0] for shape in shapes.values())
     activation_count = row_count * (8 * widest_layer_size + 3 * architecture.head_count * row_count)
-    token_upload_bytes = 2 * 2 * architecture.hidden_size + 4  # Two float16 rows and an int32 label.
+    token_upload_bytes = 2 * get_row_size(Encoding.INT8, architecture.hidden_size) + 4  # With an int32 label.
     return DeviceCost(
         trainable_parameter_count=parameter_count,
         memory_bytes=4 * (parameter_count + position_count + activation_count)
