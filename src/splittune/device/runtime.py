@@ -1,5 +1,6 @@
 """The read-only part of a device: a bundle's graph, embedding and tokenizer."""
 
+import functools
 import json
 import mmap
 import os
@@ -58,7 +59,7 @@ class FrontRuntime:
         """
         settings = self.manifest.device
         uses_base_front = front.step_count > 0 and seed >= (1 - settings.base_front_fraction) * _SEED_COUNT
-        weights = _map_weights(self.base_weights_path) if uses_base_front else front.weights
+        weights = self._base_weights if uses_base_front else front.weights
         positions = np.concatenate([np.arange(length) for length in step.note_lengths.tolist()])
         passes = self._run_graph(weights, step.input_ids, positions, seed, settings.epsilon)
         plus, minus = encode_passes(passes, encoding)
@@ -79,6 +80,10 @@ class FrontRuntime:
         )
         with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
             return np.asarray(passes[0], "<f2")
+
+    @functools.cached_property
+    def _base_weights(self) -> dict[str, Float32Array]:
+        return _map_weights(self.base_weights_path)
 
     def _run_graph(
         self,
