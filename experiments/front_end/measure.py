@@ -173,7 +173,7 @@ async def run_device(arguments, settings, secrets, context, payloads, index, del
             ticket=grant.ticket, payload=random.choice(payloads), requests_next_grant=arguments.next_grant
         )
         grant = (await send_request("/v1/submit", submit)).next_grant
-        due_time += INTERVAL_SECONDS
+        due_time = max(due_time + INTERVAL_SECONDS, time.monotonic() + INTERVAL_SECONDS / 2)
         await asyncio.sleep(due_time - time.monotonic())
     await asyncio.Event().wait()
 
@@ -204,6 +204,7 @@ def run_clients(arguments, settings, secrets, shard_index, results):
 
 
 def multiply_matrices():
+    os.nice(10)  # Per thread, as in the engine.
     left, right = np.ones((4096, 1024), np.float32), np.ones((1024, 2048), np.float32)
     output = left @ right
     while True:

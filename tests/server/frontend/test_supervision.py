@@ -4,13 +4,11 @@ import os
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
 import psutil
 import pytest
 
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.protocol.connection import ConnectionFailedError
-from splittune.protocol.messages import SubmitRequest
 from tests.server.api.test_device_api import format_submit_header, open_tls_socket
 from tests.server.test_process import wait_until
 from tests.support.commands import wait_until_exited
@@ -74,27 +72,26 @@ def test_silent_front_end_is_replaced(pool, device):
     assert not front_end.is_running()
 
 
-def test_paused_server_sends_no_heartbeat_and_no_health_response(pool, device):
-    body = msgspec.msgpack.encode(
-        SubmitRequest(ticket=device.obtain_grant().ticket, payload=device.build_payload())
-    )
-    head = format_submit_header(device, len(body)).replace(b"Host:", b"Prefer: processing\r\nHost:")
-    with open_tls_socket(device) as upload:
+def test_paused_server_sends_no_heartbeat_and_its_front_end_refuses_new_steps(pool, device):
+    head = format_submit_header(device, 100).replace(b"Host:", b"Prefer: processing\r\nHost:")
+    with open_tls_socket(device) as upload, open_tls_socket(device) as probe:
         upload.sendall(head)
         assert upload.recv(4096).startswith(b"HTTP/1.1 102")
-    with open_tls_socket(device) as upload, open_tls_socket(device) as probe:
         pool.pause_server(0)
         try:
             os.waitpid(pool.servers[0].get_process().pid, os.WUNTRACED)
-            upload.sendall(head + body)
             probe.sendall(b"GET /healthz HTTP/1.1\r\nHost: pool\r\n\r\n")
             for connection in (upload, probe):
-                connection.settimeout(1.0)
-                with pytest.raises(TimeoutError):
-                    connection.recv(4096)
-                connection.settimeout(60)
+                connection.settimeout(1.5)
+            with pytest.raises(TimeoutError):
+                for _ in range(3):  # A heartbeat may precede the pause.
+                    upload.recv(4096)
+            with pytest.raises(TimeoutError):
+                probe.recv(4096)
+            assert device.begin_step().cause == "unavailable"
         finally:
             pool.resume_server(0)
+        probe.settimeout(60)
         assert probe.recv(4096).startswith(b"HTTP/1.1 200")
     assert device.take_step().sequence == 1
 

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import socket
+import time
 from collections.abc import Callable
 
 import httptools
@@ -32,12 +34,14 @@ _HOP_BY_HOP_HEADERS = {b"connection", b"expect", b"transfer-encoding", b"upgrade
 
 
 class RemoteGateway:
-    """Implements `StepGateway`. A call waits for as long as the server is silent."""
+    """Implements `StepGateway`. A call in progress waits for as long as the server is silent."""
 
     def __init__(self) -> None:
         self.link = Link(msgspec.msgpack.Decoder(list[ServerMessage]), self._receive_message)
         self.start: asyncio.Future[Start] = asyncio.get_running_loop().create_future()
         self.on_tick: Callable[[], None] = lambda: None
+        self.silence_timeout_seconds = math.inf  # After this time without a message, new calls are refused.
+        self._last_message_time = time.monotonic()
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Result]] = {}
 
@@ -59,6 +63,8 @@ class RemoteGateway:
         return result
 
     def _send_call(self, call: Call) -> asyncio.Future[Result]:
+        if time.monotonic() - self._last_message_time > self.silence_timeout_seconds:
+            raise build_refusal(RefusalCause.UNAVAILABLE, 0.1)  # The device tries another server.
         if len(self._results) >= _MAX_CALL_COUNT or self.link.unsent_bytes > _MAX_UNSENT_BYTES:
             raise build_refusal(RefusalCause.UNAVAILABLE, 1.0)
         result = self._results[call.call_id] = asyncio.get_running_loop().create_future()
@@ -66,6 +72,7 @@ class RemoteGateway:
         return result
 
     def _receive_message(self, message: ServerMessage) -> None:
+        self._last_message_time = time.monotonic()
         if isinstance(message, Start):
             self.start.set_result(message)
         elif isinstance(message, Tick):
