@@ -259,7 +259,6 @@ class SchedulingSimulation:
             payload_hash=b"",
             outcome=Outcome(self, device),
             times=StepTimes(granted=self.now, received=self.now),
-            turnaround_seconds=self.now - state.last_ack_time,
         )
         server.scheduler.enqueue_step(state, step)
         self._start_round_if_due([server])

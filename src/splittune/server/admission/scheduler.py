@@ -115,7 +115,7 @@ class StepScheduler:
         if device.counted_sequence != step.sequence:
             self._count_step(device, step.sequence)
         self._upload_count += 1
-        self._pacer.record_upload(step)
+        self._pacer.record_turnaround(step.times.received - device.last_ack_time)
         self.queue.append_step(step)
 
     def update_peers(self, reports: Sequence[tuple[MemberInfo, bytes]]) -> None:
@@ -156,11 +156,9 @@ class StepScheduler:
             step.times.proposed = now
         self.capacity.record_take(scored_version, now, is_full=bool(self.queue))
         self._controller.record_deferred_steps(len(self.queue), now)
-        self._pacer.record_take(steps, now)
         return list(steps)
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
-        self._pacer.stop_lingering()  # Their devices are still waiting for an ack.
         self.queue.prepend_steps(steps)
 
     def record_round(self, report: RoundReport) -> None:

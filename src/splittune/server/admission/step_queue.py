@@ -23,7 +23,6 @@ class StepTimes:
 @dataclass(frozen=True, kw_only=True, eq=False)
 class QueuedStep(PendingStep):
     times: StepTimes
-    turnaround_seconds: float = math.inf  # From this server's last ack to the device until this upload.
 
 
 class StepQueue:

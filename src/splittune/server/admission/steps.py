@@ -191,7 +191,6 @@ class StepService:
             device_id=device.device_id,
             unix_time=time.time(),
             times=StepTimes(granted=now - (time.time() - upload.issued_at_seconds), received=now),
-            turnaround_seconds=now - device.last_ack_time,
         )
         self._scheduler.enqueue_step(device, step)
         self._pending_steps[step.device_key, step.sequence] = step
