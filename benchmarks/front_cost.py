@@ -42,7 +42,8 @@ def build_backpropagation_step(job_directory: Path, token_count: int, method: st
 
     from splittune.job.bundle import WEIGHTS_FILE_NAME
     from splittune.job.settings import JobDirectory
-    from splittune.model.transformer import TorchOperations, build_positions, run_blocks
+    from splittune.model.definition import run_blocks
+    from splittune.model.transformer import TorchOperations, build_positions
 
     job = JobDirectory(job_directory)
     settings = job.load_settings()

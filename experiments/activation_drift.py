@@ -14,8 +14,9 @@ from tokenizers import Tokenizer
 from splittune.device.notes.reader import read_notes
 from splittune.device.replay.front import replay_front
 from splittune.job.settings import JobDirectory
+from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_front_weights
-from splittune.model.transformer import TorchOperations, build_positions, run_blocks
+from splittune.model.transformer import TorchOperations, build_positions
 
 
 def main() -> None:

@@ -27,9 +27,10 @@ from splittune.engine.interface import RoundProgress
 from splittune.engine.kernels.precision import LAYER_KINDS, Product, ProductTypes, select_product_types
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import TensorEncoding
+from splittune.model.definition import run_back, run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer, group_segments, load_tokenizer
-from splittune.model.transformer import TorchOperations, build_positions, run_back, run_blocks
+from splittune.model.transformer import TorchOperations, build_positions
 from splittune.protocol.activations import encode_passes
 from splittune.protocol.messages import Encoding, StepPayload
 from tests.support.engines import compute_round

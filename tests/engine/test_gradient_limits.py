@@ -10,7 +10,8 @@ import pytest
 import torch
 
 from splittune.engine.engine import Engine
-from splittune.model.transformer import TorchOperations, build_positions, run_blocks
+from splittune.model.definition import run_blocks
+from splittune.model.transformer import TorchOperations, build_positions
 from splittune.protocol.messages import StepPayload
 from tests.support.engines import (
     ARCHITECTURES,

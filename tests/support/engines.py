@@ -20,8 +20,9 @@ from splittune.engine.kernels.matrices import view_array
 from splittune.engine.tiles import TiledTensors
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding
+from splittune.model.definition import run_back
 from splittune.model.job_weights import convert_to_tensors
-from splittune.model.transformer import TorchOperations, Weights, build_positions, run_back
+from splittune.model.transformer import TorchOperations, Weights, build_positions
 from splittune.protocol.messages import StepPayload
 
 PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)

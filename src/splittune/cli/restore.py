@@ -27,7 +27,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     settings = build_metadata_settings(arguments, read_backup_manifest(arguments.backup_directory).job_id)
 
     from splittune.operations.recovery.restore import (
-        restore_backup,  # Imports PyTorch, so it follows validation.
+        restore_backup,  # Imports Numba, so it follows validation.
     )
 
     async def restore_pool() -> BackupManifest:

@@ -71,7 +71,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         heldout_format=get_notes_format(arguments),
     )
 
-    from splittune.server.process import run_server_process  # Imports PyTorch, so it follows validation.
+    from splittune.server.process import run_server_process  # Imports Numba, so it follows validation.
 
     run_server_process(config)
     return 0

@@ -1,1 +1,1 @@
-"""The settings and file formats of a job, without PyTorch."""
+"""The settings and file formats of a job."""

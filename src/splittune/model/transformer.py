@@ -10,8 +10,7 @@ from torch.nn import functional
 
 from splittune.device.notes.packer import TokenIds
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
-from splittune.model.definition import run_back as run_back
-from splittune.model.definition import run_blocks as run_blocks
+from splittune.model.definition import run_back
 from splittune.model.scoring import group_segments
 
 _ATTENTION_TOKEN_COUNT = 128

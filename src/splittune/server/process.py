@@ -93,7 +93,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             coroutines.append(
                 evaluator.extend_curve(services.heldout_curve, services.member, services.reader, executor)
             )
-        # A full collection over PyTorch's and Numba's objects would pause heartbeats.
+        # A full collection over Numba's objects would pause heartbeats.
         gc.collect()
         gc.freeze()
         _logger.info("member_id=%s listens at %s", config.member_id, services.info.url)

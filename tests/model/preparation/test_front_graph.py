@@ -6,9 +6,10 @@ import onnxruntime
 import pytest
 import torch
 
+from splittune.model.definition import run_blocks
 from splittune.model.families import convert_to_canonical, read_architecture
 from splittune.model.preparation.front_graph import export_front_graph
-from splittune.model.transformer import TorchOperations, build_positions, run_blocks
+from splittune.model.transformer import TorchOperations, build_positions
 from tests.support.models import FAMILY_OPTIONS, VOCABULARY_SIZE, build_model
 
 CUT_LAYER = 2

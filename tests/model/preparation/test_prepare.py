@@ -12,12 +12,13 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.replay.front import replay_front
 from splittune.job.settings import JobDirectory
+from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.preparation import prepare
 from splittune.model.preparation.device_cost import estimate_device_cost
 from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
-from splittune.model.transformer import TorchOperations, build_positions, run_blocks, run_model
+from splittune.model.transformer import TorchOperations, build_positions, run_model
 from splittune.protocol.access import AccessRules
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import FAMILY_OPTIONS, SAMPLE_NOTES, build_model, build_tokenizer, save_model

@@ -10,7 +10,8 @@ import safetensors.torch
 import torch
 
 from splittune.cli.main import main
-from splittune.model.transformer import TorchOperations, run_back
+from splittune.model.definition import run_back
+from splittune.model.transformer import TorchOperations
 from splittune.operations.client import OperatorClient, OperatorRejectedError
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint, SetSiteLimit, SetTokenBudget
 from splittune.protocol.messages import PredictRequest

@@ -3,8 +3,9 @@
 import torch
 
 from splittune.job.architecture import Architecture
+from splittune.model.definition import run_blocks
 from splittune.model.families import UnsupportedModelError
-from splittune.model.transformer import TorchOperations, Weights, build_positions, run_blocks
+from splittune.model.transformer import TorchOperations, Weights, build_positions
 
 # Training moves a front's largest activation far less than this (journal/0022-activation-limit.md).
 _LIMIT_FACTOR = 32

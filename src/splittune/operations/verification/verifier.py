@@ -55,7 +55,7 @@ def verify_run(
     checker.check_versions(findings["P4"], reads)
     checker.check_refusals(findings["P5"], settings.pool.get_max_staleness_versions())
     if is_deep:
-        from splittune.operations.verification.deep import RoundChecker  # Imports PyTorch.
+        from splittune.operations.verification.deep import RoundChecker  # Imports Numba.
 
         RoundChecker(job, history_directory, pool, devices, reads, findings).check_rounds()
     else:
