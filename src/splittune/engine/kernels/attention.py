@@ -1,24 +1,26 @@
-"""Causal attention in float32, on one note and one head at a time, so that no value crosses notes."""
+"""Causal attention in float32, on one note and one head at a time, so that no value crosses notes.
+
+The memory of the operands must extend 16 rows past the note; see `attention_products`.
+"""
 
 import math
 from typing import NamedTuple
 
+from splittune.engine.kernels.attention_products import compute_scores, mix_rows
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.matrices import (
     FLOAT32_BYTES,
     Matrix,
-    copy_matrix,
     get_address,
     load_vector,
     round_up,
     slice_columns,
-    store_converted,
     transpose_matrix,
 )
-from splittune.engine.kernels.memory import load_full_vector, store_full_vector
-from splittune.engine.kernels.microkernel import build_microkernel
+from splittune.engine.kernels.memory import load_float32, load_full_vector, store_float32, store_full_vector
 from splittune.engine.kernels.vectors import (
     LANE_COUNT,
+    VECTOR_BYTES,
     broadcast_scalar,
     compute_exponential,
     keep_lanes,
@@ -27,12 +29,8 @@ from splittune.engine.kernels.vectors import (
     select_maximum,
 )
 
-_BLOCK_HEIGHT = 6
-_multiply_block = build_microkernel(_BLOCK_HEIGHT, LANE_COUNT)
-
 # Indexes of the temporary matrices in the workspace.
-_QUERY, _KEY, _TRANSPOSED_KEY, _VALUE, _TRANSPOSED_VALUE, _PROBABILITIES, _PRODUCT = range(7)
-_SCORE_GRADIENTS, _KEY_GRADIENT, _VALUE_GRADIENT, _TEMPORARY_COUNT = range(7, 11)
+_TRANSPOSED_KEY, _TRANSPOSED_VALUE, _PROBABILITIES, _SCORE_GRADIENTS, _TEMPORARY_COUNT = range(5)
 
 
 class Heads(NamedTuple):
@@ -46,8 +44,9 @@ class Heads(NamedTuple):
 
 @compile_inline
 def _get_temporary_size(token_count: int, head_size: int) -> int:
-    side = round_up(max(token_count, head_size) + _BLOCK_HEIGHT, LANE_COUNT)
-    return side * side * FLOAT32_BYTES
+    return (
+        round_up(max(token_count, head_size), LANE_COUNT) * round_up(token_count, LANE_COUNT) * FLOAT32_BYTES
+    )
 
 
 def get_workspace_size(max_note_length: int, head_size: int) -> int:
@@ -56,11 +55,12 @@ def get_workspace_size(max_note_length: int, head_size: int) -> int:
 
 
 @compile_inline
-def _get_temporary(heads: Heads, index: int, row_count: int, column_count: int) -> Matrix:
-    """Return a matrix in the workspace. One of its sides must be the note's length."""
-    address = heads.workspace + index * _get_temporary_size(max(row_count, column_count), heads.head_size)
-    row_stride = round_up(column_count, LANE_COUNT) * FLOAT32_BYTES
-    return Matrix(address, row_stride, row_count, column_count, FLOAT32_BYTES)
+def _get_temporary(heads: Heads, index: int, row_count: int, token_count: int) -> Matrix:
+    """Return a matrix in the workspace, with one column for each token."""
+    address = heads.workspace + index * _get_temporary_size(token_count, heads.head_size)
+    return Matrix(
+        address, round_up(token_count, LANE_COUNT) * FLOAT32_BYTES, row_count, token_count, FLOAT32_BYTES
+    )
 
 
 @compile_inline
@@ -68,81 +68,62 @@ def _get_head(matrix: Matrix, index: int, heads: Heads) -> Matrix:
     return slice_columns(matrix, index * heads.head_size, heads.head_size)
 
 
-@compile_kernel
-def _multiply_matrices(
-    left: Matrix, is_transposed: bool, right: Matrix, output: Matrix, is_added: bool
-) -> None:
-    """Set output to, or if is_added increase it by, left @ right or left.T @ right."""
-    row_stride, word_stride = left.row_stride, left.item_size
-    if is_transposed:
-        row_stride, word_stride = word_stride, row_stride
-    for row in range(0, output.row_count, _BLOCK_HEIGHT):
-        for column in range(0, output.column_count, LANE_COUNT):
-            address = get_address(output, row, column)
-            _multiply_block(
-                False,
-                right.row_count,
-                (left.address + row * row_stride, row_stride, word_stride),
-                (right.address + column * FLOAT32_BYTES, right.row_stride),
-                0,
-                (address if is_added else 0, output.row_stride),
-                (address, output.row_stride),
-                (address, 0),
-            )
+@compile_inline
+def _transpose_head(head: Matrix, index: int, heads: Heads) -> Matrix:
+    transposed = _get_temporary(heads, index, heads.head_size, head.row_count)
+    transpose_matrix(head, transposed)
+    return transposed
 
 
 @compile_kernel
-def _copy_rotated(source: Matrix, target: Matrix, heads: Heads, direction: float) -> None:
-    """Copy a head while applying the rotary embedding (direction 1) or its inverse (direction -1)."""
-    copy_matrix(source, target)
+def _rotate_heads(matrix: Matrix, head_count: int, heads: Heads, direction: float) -> None:
+    """Apply the rotary embedding (direction 1) or its inverse (direction -1) to the leading heads."""
     pair_count = heads.cosines.column_count
-    first_target, both_targets = (
-        slice_columns(target, 0, pair_count),
-        slice_columns(target, 0, 2 * pair_count),
-    )
-    for row in range(source.row_count):
+    for row in range(matrix.row_count):
         for column in range(0, pair_count, LANE_COUNT):
-            first, second = load_vector(source, row, column), load_vector(source, row, pair_count + column)
-            cosine = load_vector(heads.cosines, row, column)
-            sine = load_vector(heads.sines, row, column) * direction
-            store_converted(first_target, row, column, first * cosine - second * sine)
-            store_converted(both_targets, row, pair_count + column, second * cosine + first * sine)
+            cosine, sine = (
+                load_vector(heads.cosines, row, column),
+                load_vector(heads.sines, row, column) * direction,
+            )
+            for head in range(head_count):
+                first_address, lane_count = (
+                    get_address(matrix, row, head * heads.head_size + column),
+                    pair_count - column,
+                )
+                second_address = first_address + pair_count * FLOAT32_BYTES
+                first, second = (
+                    load_float32(first_address, lane_count),
+                    load_float32(second_address, lane_count),
+                )
+                store_float32(first_address, lane_count, first * cosine - second * sine)
+                store_float32(second_address, lane_count, second * cosine + first * sine)
 
 
 @compile_kernel
-def _load_key(source: Matrix, heads: Heads) -> tuple[Matrix, Matrix]:
-    """Return the rotated key and its transpose."""
-    key = _get_temporary(heads, _KEY, source.row_count, heads.head_size)
-    transposed_key = _get_temporary(heads, _TRANSPOSED_KEY, heads.head_size, source.row_count)
-    _copy_rotated(source, key, heads, 1.0)
-    transpose_matrix(key, transposed_key)
-    return key, transposed_key
-
-
-@compile_kernel
-def _compute_probabilities(source: Matrix, transposed_key: Matrix, heads: Heads) -> tuple[Matrix, Matrix]:
-    """Return the rotated query and the attention probabilities [query, key]."""
-    length, scale = source.row_count, 1 / math.sqrt(heads.head_size)
-    query = _get_temporary(heads, _QUERY, length, heads.head_size)
+def _compute_probabilities(query: Matrix, transposed_key: Matrix, heads: Heads) -> Matrix:
+    """Return the attention probabilities [query, key], as `mix_rows` needs them."""
+    length, scale = query.row_count, 1 / math.sqrt(heads.head_size)
     scores = _get_temporary(heads, _PROBABILITIES, length, length)
-    _copy_rotated(source, query, heads, 1.0)
-    _multiply_matrices(query, False, transposed_key, scores, False)
+    compute_scores(query, transposed_key, scores)
     for row in range(length):
-        maxima, totals = broadcast_scalar(-math.inf), broadcast_scalar(0.0)
-        for column in range(0, row + 1, LANE_COUNT):
-            values = load_full_vector(get_address(scores, row, column))
-            maxima = select_maximum(maxima, keep_lanes(values, row + 1 - column, -math.inf))
+        start = scores.address + row * scores.row_stride
+        last, lane_count = start + row // LANE_COUNT * VECTOR_BYTES, row % LANE_COUNT + 1
+        maxima = keep_lanes(load_full_vector(last), lane_count, -math.inf)
+        for address in range(start, last, VECTOR_BYTES):
+            maxima = select_maximum(maxima, load_full_vector(address))
         maximum = reduce_maximum(maxima)
-        for column in range(0, row + 1, LANE_COUNT):
-            address = get_address(scores, row, column)
+        totals = last_values = keep_lanes(
+            compute_exponential((load_full_vector(last) - maximum) * scale), lane_count, 0.0
+        )
+        for address in range(start, last, VECTOR_BYTES):
             values = compute_exponential((load_full_vector(address) - maximum) * scale)
             store_full_vector(address, values)
-            totals += keep_lanes(values, row + 1 - column, 0.0)
+            totals += values
         factor = 1.0 / broadcast_scalar(reduce_sum(totals))
-        for column in range(0, length, LANE_COUNT):
-            address = get_address(scores, row, column)
-            store_full_vector(address, keep_lanes(load_full_vector(address) * factor, row + 1 - column, 0.0))
-    return query, scores
+        store_full_vector(last, last_values * factor)
+        for address in range(start, last, VECTOR_BYTES):
+            store_full_vector(address, load_full_vector(address) * factor)
+    return scores
 
 
 @compile_inline
@@ -154,19 +135,18 @@ def _count_heads(projections: Matrix, context: Matrix, heads: Heads) -> tuple[in
 
 @compile_kernel
 def apply_attention(projections: Matrix, context: Matrix, heads: Heads) -> None:
-    """Set one note's context from its float32 queries, keys and values, whose rows are padded."""
+    """Set one note's context from its queries, keys and values. Rotates the first two in place."""
     head_count, group_count = _count_heads(projections, context, heads)
     group_size = head_count // group_count
-    product = _get_temporary(heads, _PRODUCT, context.row_count, heads.head_size)
+    _rotate_heads(projections, head_count + group_count, heads, 1.0)
     for group in range(group_count):
-        _, transposed_key = _load_key(_get_head(projections, head_count + group, heads), heads)
+        transposed_key = _transpose_head(
+            _get_head(projections, head_count + group, heads), _TRANSPOSED_KEY, heads
+        )
         value = _get_head(projections, head_count + group_count + group, heads)
         for head in range(group * group_size, (group + 1) * group_size):
-            _, probabilities = _compute_probabilities(
-                _get_head(projections, head, heads), transposed_key, heads
-            )
-            _multiply_matrices(probabilities, False, value, product, False)
-            copy_matrix(product, _get_head(context, head, heads))
+            probabilities = _compute_probabilities(_get_head(projections, head, heads), transposed_key, heads)
+            mix_rows(probabilities, False, value, _get_head(context, head, heads), False)
 
 
 @compile_kernel
@@ -179,41 +159,40 @@ def _backpropagate_softmax(probabilities: Matrix, gradients: Matrix, scale: floa
             products = values * load_full_vector(get_address(gradients, row, column))
             totals += keep_lanes(products, row + 1 - column, 0.0)
         mean = reduce_sum(totals)
-        for column in range(0, gradients.column_count, LANE_COUNT):
+        for column in range(0, row + 1, LANE_COUNT):
             values = load_full_vector(get_address(probabilities, row, column))
             address = get_address(gradients, row, column)
-            store_full_vector(address, (load_full_vector(address) - mean) * values * scale)
+            products = (load_full_vector(address) - mean) * values * scale
+            store_full_vector(address, keep_lanes(products, row + 1 - column, 0.0))
 
 
 @compile_kernel
 def backpropagate_attention(
     projections: Matrix, context_gradients: Matrix, gradients: Matrix, heads: Heads
 ) -> None:
-    """Set the gradients of one note's projections, recomputing its attention probabilities."""
+    """Set the gradients of one note's projections, given them as apply_attention left them."""
     head_count, group_count = _count_heads(projections, context_gradients, heads)
     group_size, length = head_count // group_count, projections.row_count
-    value = _get_temporary(heads, _VALUE, length, heads.head_size)
-    transposed_value = _get_temporary(heads, _TRANSPOSED_VALUE, heads.head_size, length)
-    product = _get_temporary(heads, _PRODUCT, length, heads.head_size)
     score_gradients = _get_temporary(heads, _SCORE_GRADIENTS, length, length)
-    key_gradient = _get_temporary(heads, _KEY_GRADIENT, length, heads.head_size)
-    value_gradient = _get_temporary(heads, _VALUE_GRADIENT, length, heads.head_size)
     for group in range(group_count):
         key_index, value_index = head_count + group, head_count + group_count + group
-        key, transposed_key = _load_key(_get_head(projections, key_index, heads), heads)
-        copy_matrix(_get_head(projections, value_index, heads), value)
-        transpose_matrix(value, transposed_value)
+        key = _get_head(projections, key_index, heads)
+        transposed_key = _transpose_head(key, _TRANSPOSED_KEY, heads)
+        transposed_value = _transpose_head(
+            _get_head(projections, value_index, heads), _TRANSPOSED_VALUE, heads
+        )
         for head in range(group * group_size, (group + 1) * group_size):
             is_added = head > group * group_size
-            query, probabilities = _compute_probabilities(
-                _get_head(projections, head, heads), transposed_key, heads
+            query, context_gradient = (
+                _get_head(projections, head, heads),
+                _get_head(context_gradients, head, heads),
             )
-            copy_matrix(_get_head(context_gradients, head, heads), product)
-            _multiply_matrices(probabilities, True, product, value_gradient, is_added)
-            _multiply_matrices(product, False, transposed_value, score_gradients, False)
+            probabilities = _compute_probabilities(query, transposed_key, heads)
+            mix_rows(
+                probabilities, True, context_gradient, _get_head(gradients, value_index, heads), is_added
+            )
+            compute_scores(context_gradient, transposed_value, score_gradients)
             _backpropagate_softmax(probabilities, score_gradients, 1 / math.sqrt(heads.head_size))
-            _multiply_matrices(score_gradients, True, query, key_gradient, is_added)
-            _multiply_matrices(score_gradients, False, key, product, False)
-            _copy_rotated(product, _get_head(gradients, head, heads), heads, -1.0)
-        _copy_rotated(key_gradient, _get_head(gradients, key_index, heads), heads, -1.0)
-        copy_matrix(value_gradient, _get_head(gradients, value_index, heads))
+            mix_rows(score_gradients, True, query, _get_head(gradients, key_index, heads), is_added)
+            mix_rows(score_gradients, False, key, _get_head(gradients, head, heads), False)
+    _rotate_heads(gradients, head_count + group_count, heads, -1.0)

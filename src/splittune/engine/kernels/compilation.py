@@ -39,7 +39,7 @@ def compile_entry_point(function: Function) -> Function:
 
 def compile_kernel(function: Function) -> Function:
     """Make function callable from compiled code."""
-    return register_jitable(**_OPTIONS)(function)
+    return register_jitable(forceinline=False, **_OPTIONS)(function)  # Otherwise it inherits the option.
 
 
 def compile_inline(function: Function) -> Function:

@@ -40,7 +40,7 @@ class Opcode(IntEnum):
     NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient
     ACTIVATION = auto()  # inputs, outputs, [derivatives]
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
-    ATTENTION = auto()  # cosines, sines, projections, context
+    ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
     PLUS_LOSS = auto()  # logits, which become their gradients
     MINUS_LOSS = auto()  # logits

@@ -7,7 +7,7 @@ DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. Se
 
 from splittune.engine.kernels.compilation import compile_inline
 from splittune.engine.kernels.matrices import FLOAT32_BYTES, INT8_BYTES, Matrix, round_up
-from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.kernels.vectors import LANE_COUNT, VECTOR_BYTES
 
 PANEL_WIDTH = 64
 DEPTH_BLOCK_SIZE = 512
@@ -16,13 +16,11 @@ PANEL_STRIDE = PANEL_WIDTH * WORD_BYTES
 # The rows of an int8 panel: float32 scales, int32 initial totals, float32 terms, and then the words.
 OFFSETS_OFFSET, TERMS_OFFSET, WORDS_OFFSET = PANEL_STRIDE, 2 * PANEL_STRIDE, 3 * PANEL_STRIDE
 
-_ROW_MULTIPLE = 12  # Of the height of every microkernel's block, and of the values in a word.
-
 
 @compile_inline
 def get_row_capacity(row_count: int) -> int:
-    """Return the rows to allocate for an operand. They cover whole blocks, or an int8 panel's header."""
-    return round_up(row_count, _ROW_MULTIPLE) + WORDS_OFFSET // PANEL_WIDTH
+    """Return the rows to allocate for an operand. Extra rows cover any kernel's last block, or a header."""
+    return round_up(row_count, WORD_BYTES) + LANE_COUNT
 
 
 def get_row_stride(column_count: int, item_size: int) -> int:

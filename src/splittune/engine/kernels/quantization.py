@@ -64,6 +64,7 @@ _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
 # These signs have a flat spectrum, so the rotation does not concentrate a constant in one value.
 _SIGNS = [(-1.0) ** (index & index >> 3 & 7).bit_count() for index in range(_GROUP_SIZE)]
 _PREFETCH_BYTES = PANEL_STRIDE
+ROW_WORKSPACE_BYTES = DEPTH_BLOCK_SIZE * FLOAT32_BYTES
 
 Group = tuple[Vector, Vector, Vector, Vector]
 
@@ -163,7 +164,7 @@ def _subtract_groups(left: Group, right: Group) -> Group:
 
 @compile_kernel
 def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
-    """Set the int8 rows of target to source minus the optional centers. workspace holds one depth block."""
+    """Set the int8 rows of target to source minus the optional centers, using ROW_WORKSPACE_BYTES."""
     for row in range(source.row_count):
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
             size, magnitudes = (

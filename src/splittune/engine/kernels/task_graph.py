@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels import attention, int8_products, products
+from splittune.engine.kernels import attention, int8_products, products, quantization
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.encodings import encode_rows
 from splittune.engine.kernels.interpreter import Code, Microbatch, run_stage
@@ -133,7 +133,10 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
     return max(
         ACCUMULATOR_BYTES,
         REPACKING_SCRATCH_BYTES,
-        buffer_bytes + attention.get_workspace_size(max_note_length, code.head_size),
+        buffer_bytes
+        + max(
+            attention.get_workspace_size(max_note_length, code.head_size), quantization.ROW_WORKSPACE_BYTES
+        ),
     )
 
 
