@@ -110,12 +110,16 @@ def train_back(job, corpus, token_count, round_token_count, variant, seed="0", o
         for name, weight in weights.items()
     }
     batches, states, trained_count = generate_batches(job, read_texts(corpus, "train"), int(seed)), {}, 0
+    scorer, round_count = (
+        NoteScorer.from_job(job, read_texts(corpus, "heldout")),
+        int(token_count) // int(round_token_count),
+    )
     with open_engine(settings, types, weights) as engine:
 
         def encode_batch(batch):
             return build_payloads(batch, [run_front(settings, front, batch, torch.bfloat16)] * 2, encoding)
 
-        for update_count in range(int(token_count) // int(round_token_count)):
+        for update_count in range(round_count):
             chosen, count = [], 0
             while count < int(round_token_count):
                 chosen.append(next(batches))
@@ -129,14 +133,18 @@ def train_back(job, corpus, token_count, round_token_count, variant, seed="0", o
             payloads = itertools.chain(*engine.workers.run_tasks(encode_batch, chosen))
             engine.train_round(list(payloads), states, progress)
             trained_count += count
-        trained, averaged = engine.copy_weights(), engine.copy_weights(is_averaged=True)
-    if output_file:
-        torch.save({name: torch.as_tensor(weight) for name, weight in trained.items()}, output_file)
-    scorer = NoteScorer.from_job(job, read_texts(corpus, "heldout"))
-    score = scorer.compute_score(
-        weights | {name: torch.as_tensor(weight) for name, weight in averaged.items()}
-    )
-    print(job.path.name, Path(corpus).name, trained_count, variant, seed, score, flush=True)
+            if (update_count + 1) * 4 % round_count < 4:
+                trained, averaged = (
+                    {
+                        name: torch.as_tensor(weight)
+                        for name, weight in engine.copy_weights(is_averaged=flag).items()
+                    }
+                    for flag in (False, True)
+                )
+                if output_file:
+                    torch.save(trained, output_file)
+                score = scorer.compute_score(weights | averaged)
+                print(job.path.name, Path(corpus).name, trained_count, variant, seed, score, flush=True)
 
 
 def perturb_front(settings, weights):
@@ -210,7 +218,7 @@ def measure_errors(job, corpus, weights_file, *variants):
 
 if __name__ == "__main__":
     torch.manual_seed(0)
-    torch.set_num_threads(THREAD_COUNT)
+    torch.set_num_threads(1 if sys.argv[1] == "train" else THREAD_COUNT)
     {"train": train_back, "errors": measure_errors}[sys.argv[1]](
         JobDirectory(Path(sys.argv[2])), *sys.argv[3:]
     )

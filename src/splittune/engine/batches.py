@@ -23,7 +23,7 @@ _MIN_MEAN_TOKEN_COUNT = 48  # Below this, reading the weights takes longer than 
 _MAX_MEAN_TOKEN_COUNT = 192  # Above this, a product's operands no longer fit the L2 cache.
 _PARALLEL_MICROBATCH_COUNT = 8
 # A stage's gradients wait for its slowest microbatch, so a round with few microbatches uses shorter ones.
-_SHORT_TOKEN_COUNT = 96
+_SHORT_TOKEN_COUNT = 128
 _MAX_SHORT_MICROBATCH_COUNT = 48
 
 
