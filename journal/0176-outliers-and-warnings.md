@@ -46,5 +46,6 @@ had random labels, and on all points of the later phases.
 - With a rate of 0.3 the first point of the curve was already at 89, so the baseline of `divergence` is limited to 16.
 
 **Limits.** Early in a slow warm-up (honest loss 5, Banking77), shuffled labels scored 7.5 to 10.8 and were not named within 32 steps. An
-honest device with other text and a third of its site's latest steps raised `regression`, and so did devices that all
-hold the same notes in the same order, briefly. The thresholds were not tried on a large pool or another model.
+honest device with other text and 6% of a phase's steps, many of them at its end, raised `regression`, and so did devices that all
+hold the same notes in the same order, briefly. A site whose honest text starts above a uniform guess is named
+if the model needs more than 32 of its rounds to get below that. The thresholds were not tried on a large pool or another model.

@@ -19,7 +19,7 @@ from tests.server.monitoring.test_metrics import get_values
 from tests.server.test_process import wait_until
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
-from tests.support.raw_devices import RawDevice, retry_refusals
+from tests.support.raw_devices import RawDevice
 
 
 def get_states(client):
@@ -96,12 +96,14 @@ def test_absent_server_is_listed_until_it_is_replaced_or_the_pool_is_shrunk(tmp_
         OperatorClient(pool.urls[:1], pool.operator_credential) as client,
     ):
         pool.start_servers()
-        client.execute_command(SetSiteLimit("dock", 0))
-        device = RawDevice(job, pool.urls[2], "device", "dock")
-        with contextlib.closing(device.connection):
-            assert retry_refusals(device.begin_step, "paused").cause == "paused"
-        [site] = client.get_status().sites
+        client.execute_command(SetSiteLimit("dock", 0.001))
+        for index in range(40):
+            device = RawDevice(job, pool.urls[2], f"device-{index}", "dock")
+            with contextlib.closing(device.connection):
+                device.begin_step()
+        wait_until(lambda: "rate_limited" in get_warnings(client).get("many_refusals", ""))
         time.sleep(5)  # A server stores its refusal counts every 3 s.
+        [site] = client.get_status().sites
 
         pool.kill_server(2)
         wait_until(lambda: client.get_status().serving_server_count == 2)
