@@ -6,7 +6,7 @@ exchange, the log, the commit and the update, with idle cores. Applying gradient
 | Option | What is speculative | Verdict |
 |---|---|---|
 | Run all of round n + 1 up to its log write, on an overlay of the ledger | Proposals, plan, gradients, optimizer state and digests | Not built. A member may have applied n while another still has it open, and a device of n may then be in n + 1. Both need the same verdict, so the overlay needs n's scores after all, or must defer such steps. |
-| Only take the steps and compute them (chosen) | One `Computation` on each member | The messages, the plan and every recovery rule are unchanged. The simulation asserts that no message, write, ack or read of n + 1 precedes the commit of n. |
+| Only take the steps and compute them (chosen) | One `Computation` on each member | The plan and every recovery rule are unchanged. The simulation asserts that no write, ack, read or message of n + 1, apart from its steps' identities, precedes the commit of n. |
 | Keep an aborted round's computation for the next epoch | | Not built. It saves one computation per failure, but the steps that queued meanwhile would wait for another round. |
 
 The plan of n + 1 is first needed when its gradients leave, a whole forward and backward pass after it starts. The
@@ -17,8 +17,11 @@ difference only. With the overlay they could wait a little less, which matters o
 member takes them once its threads are about to drain and the first update of n has arrived; nothing can be computed before.
 
 **Wrong predictions.** A member predicts its verdicts from the committed ledger, and leaves out devices of the open round,
-whose uploads are retries. A duplicate on another member makes it compute again. After a round with commands or deferred
-steps it does not predict at all.
+whose uploads are retries. After a round with commands or deferred steps it does not predict at all. The first version
+learned of a duplicate on another member only from the plan, so one retried upload among thousands could lengthen a round by
+the whole overlap. Now members announce their steps when they take them. A later member leaves an announced device out, and
+simultaneous ones start again within a round trip. In a simulated pool of 6 with a fifth of the uploads duplicated, a restart
+lost 5 ms instead of 65.
 
 **Lag detection.** A computation that waits for another member's tile is not work. Counted as such, it would hide a lagging
 owner and a lost update, so it counts only from the plan on.

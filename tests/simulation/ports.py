@@ -218,7 +218,8 @@ class SimulatedNetwork:
     def send(self, address, header, body=b""):
         simulation, rng = self.simulation, self.process.rng
         if isinstance(message := _decoder.decode(header).message, RoundMessage):
-            simulation.check_committed(message.version - 1, "a message of the next round")
+            open_round_count = 1 + (message.topic is Topic.IDENTITIES)
+            simulation.check_committed(message.version - open_round_count, f"a {message.topic.name} message")
             self.process.reach_point(f"send {message.topic.name}")
         is_lost = (self.process.name, address) in simulation.cut_links or rng.random() < simulation.loss_rate
         if self.process.is_alive and not is_lost:

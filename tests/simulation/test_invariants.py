@@ -99,7 +99,7 @@ def keep_staged_weights_after_abort(monkeypatch):
 
 
 def trust_predicted_verdicts(monkeypatch):
-    monkeypatch.setattr(Computation, "confirm_steps", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(Computation, "confirm_steps", lambda *_: None)
 
 
 def ack_before_commit(monkeypatch):

@@ -6,7 +6,7 @@ import pytest
 
 from splittune.protocol.control import SetPaused
 from splittune.protocol.messages import Ack
-from tests.simulation.harness import Simulation
+from tests.simulation.harness import Simulation, StepQueue
 from tests.simulation.test_scenarios import run_after_warm_up
 
 
@@ -23,6 +23,18 @@ def test_most_rounds_are_computed_on_staged_weights():
         simulation.fault_counts.clear()
         await simulation.wait_until(lambda: simulation.record.version >= version + 50)
         assert simulation.fault_counts["overlapped computations"] > 50 * len(simulation.names) / 2
+
+
+def test_duplicate_upload_restarts_a_computation_within_a_round_trip(monkeypatch):
+    simulation, reports = create_busy_pool(42), []
+
+    @run_after_warm_up(simulation)
+    async def collect_reports():
+        monkeypatch.setattr(StepQueue, "record_round", lambda _, report: reports.append(report))
+        await simulation.wait_for_acks(20)
+
+    # The propose phase ends at the last start of the computation. A message takes up to 10 ms.
+    assert 0 < max(report.phase_seconds["propose"] for report in reports) < 0.02
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -42,7 +54,7 @@ def test_abort_returns_the_steps_of_both_rounds(seed):
         await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.6)
         assert process.member.get_status().aborted_round_count == 1
         outcomes = [step.outcome.result() for step in steps]  # Delayed duplicates are rejected.
-        assert max(ack.scored_version for ack in outcomes if isinstance(ack, Ack)) == version
+        assert max(ack.scored_version for ack in outcomes if isinstance(ack, Ack)) <= version
 
 
 def test_no_step_commits_after_a_pause_that_an_open_round_contains():

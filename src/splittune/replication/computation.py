@@ -1,7 +1,7 @@
 """A member's computation of its steps, which starts before the round's plan is known.
 
-It may even start on staged weights, while the previous round is uncommitted. Its results stay in this
-object until the plan confirms its steps (journal/0145).
+It may even start on staged weights, while the previous round is uncommitted. Only the steps' identities
+leave the member before the plan confirms them (journal/0145).
 """
 
 import asyncio
@@ -11,29 +11,45 @@ from splittune.common.buffers import Buffer
 from splittune.engine.interface import ComputeReport, StepScore
 from splittune.replication.context import MemberContext
 from splittune.replication.interface import PendingStep
-from splittune.replication.planning import RoundPlan, encode_identities, predict_verdicts, select_admitted
+from splittune.replication.peer_messages import Topic
+from splittune.replication.planning import (
+    RoundPlan,
+    encode_identities,
+    list_device_keys,
+    predict_verdicts,
+    select_admitted,
+)
+from splittune.replication.round_channel import RoundChannel
 from splittune.replication.waiting import cancel_tasks, get_time
 
 
 class Computation:
-    """Takes the queued steps and starts at once. The owner must await `finish` or `cancel`."""
+    """Takes the queued steps, announces them and starts at once. The owner must await `cancel`."""
 
-    def __init__(self, context: MemberContext, scored_version: int, open_plan: RoundPlan | None) -> None:
-        """open_plan is that of the round that produces scored_version, if the ledger lacks that round."""
+    def __init__(self, context: MemberContext, channel: RoundChannel, parent_plan: RoundPlan | None) -> None:
+        """parent_plan is that of the previous round, unless the ledger already has that round."""
+        self.channel = channel
         self.take_time = get_time()
-        self.steps = context.step_source.take_steps(scored_version)
-        self.identities = encode_identities(self.steps)
+        self.steps = context.step_source.take_steps(channel.version - 1)
+        # A duplicate that won would make the member that has started on the other upload start again.
+        announced_keys = set(list_device_keys(b"".join(channel.get_arrived_values(Topic.IDENTITIES))))
+        self.proposed_steps = [step for step in self.steps if step.device_key not in announced_keys]
         self._context = context
+        self._parent_plan = parent_plan
+        self._device_keys = {step.device_key for step in self.proposed_steps}
+        self._is_predicting = True
+        self._tasks: list[asyncio.Task[list[StepScore]]] = []  # All but the last are cancelled.
         self._emit_gradient: Callable[[int, Buffer], None]
-        self._scored_version = scored_version
-        verdicts = predict_verdicts(self.identities, open_plan, context.replica.ledger, context.settings)
-        self._start_task(select_admitted(self.steps, verdicts))
+        channel.send_message(channel.ranks, Topic.IDENTITIES, value=encode_identities(self.proposed_steps))
+        for rank in channel.ranks:
+            if not (slot := channel.mailbox[Topic.IDENTITIES, rank, 0]).done():
+                slot.add_done_callback(self._check_duplicates)
+        self._start_task(self._predict_admitted_steps())
 
-    async def confirm_steps(self, admitted_steps: list[PendingStep]) -> None:
+    def confirm_steps(self, admitted_steps: list[PendingStep]) -> None:
         """Start again if the plan admits other steps than the predicted ones."""
-        if admitted_steps != self._computed_steps:
-            await self.cancel()
-            self._start_task(admitted_steps)
+        self._is_predicting = False
+        self._replace_steps(admitted_steps)
 
     async def finish(self, send_gradient: Callable[[int, Buffer], None]) -> list[StepScore]:
         """Pass every gradient to send_gradient and return the scores. Raises NonFiniteStepsError."""
@@ -41,10 +57,34 @@ class Computation:
         for tile_index in list(self._held_gradients):
             send_gradient(tile_index, self._held_gradients.pop(tile_index))
         # Until now the computation could wait for other members' tiles, which is no lag of this member.
-        return await self._context.activity.track_operation(self._task)
+        return await self._context.activity.track_operation(self._tasks[-1])
 
     async def cancel(self) -> None:
-        await cancel_tasks([self._task])
+        self._is_predicting = False
+        await cancel_tasks(self._tasks)
+
+    def _predict_admitted_steps(self) -> list[PendingStep]:
+        channel, ledger = self.channel, self._context.replica.ledger
+        proposals = [
+            b"" if self._device_keys.isdisjoint(list_device_keys(identities)) else identities
+            for identities in channel.get_arrived_values(Topic.IDENTITIES)
+        ]
+        open_plan = self._parent_plan if ledger.version < channel.version - 1 else None
+        verdicts = predict_verdicts(proposals, channel.rank, open_plan, ledger, self._context.settings)
+        return select_admitted(self.proposed_steps, verdicts)
+
+    def _check_duplicates(self, slot: asyncio.Future[tuple[bytes, Buffer]]) -> None:
+        if (
+            self._is_predicting
+            and not slot.cancelled()
+            and not self._device_keys.isdisjoint(list_device_keys(slot.result()[0]))
+        ):
+            self._replace_steps(self._predict_admitted_steps())
+
+    def _replace_steps(self, steps: list[PendingStep]) -> None:
+        if steps != self._computed_steps:
+            self._tasks[-1].cancel()
+            self._start_task(steps)
 
     def _start_task(self, steps: list[PendingStep]) -> None:
         self.start_time = get_time()
@@ -52,15 +92,15 @@ class Computation:
         self._computed_steps = steps
         self._held_gradients: dict[int, Buffer] = {}
         self._emit_gradient = self._held_gradients.__setitem__
-        self._task = asyncio.create_task(self._compute_scores())
+        self._tasks.append(asyncio.create_task(self._compute_scores(steps, self.report)))
 
-    async def _compute_scores(self) -> list[StepScore]:
-        if not self._computed_steps:
-            self.report.is_draining.set()
+    async def _compute_scores(self, steps: list[PendingStep], report: ComputeReport) -> list[StepScore]:
+        def emit_gradient(tile_index: int, gradient: Buffer) -> None:
+            if report is self.report:  # A replaced call may emit until its cancellation takes effect.
+                self._emit_gradient(tile_index, gradient)
+
+        if not steps:
+            report.is_draining.set()
             return []
-        return await self._context.replica.trainer.compute_steps(
-            self._scored_version,
-            [step.payload for step in self._computed_steps],
-            lambda tile_index, gradient: self._emit_gradient(tile_index, gradient),
-            self.report,
-        )
+        trainer, payloads = self._context.replica.trainer, [step.payload for step in steps]
+        return await trainer.compute_steps(self.channel.version - 1, payloads, emit_gradient, report)

@@ -1,7 +1,7 @@
 """Runs the rounds of an epoch on one member, and answers the steps and commands in them.
 
 Rounds overlap only in memory: while a round exchanges its tiles, persists and commits, the next one's
-computation runs on the staged weights. Nothing of it leaves the member before that commit (journal/0145).
+computation runs on the staged weights. Before that commit it only announces its steps (journal/0145).
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from splittune.replication.interface import PendingStep, RoundReport
 from splittune.replication.placement import place_tiles
 from splittune.replication.planning import RoundPlan, Verdict
 from splittune.replication.records import PoolRecord
+from splittune.replication.round_channel import RoundChannel
 from splittune.replication.transaction import RoundAttempt
 from splittune.replication.waiting import cancel_tasks, get_time, run_until_first
 
@@ -122,12 +123,12 @@ class EpochRunner:
 
     async def _run_round(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> PoolRecord:
         """Run and apply the round after record, and return the latest record."""
-        computation = self._next_computation or self._start_computation(record.version, None)
+        computation = self._next_computation or self._start_computation(record, record.version + 1, None)
         self._proposed_commands = self._get_pending_commands()
         commands = [command for future in self._proposed_commands for command in self._commands[future]]
         attempt = RoundAttempt(self._context, record, placement, computation, commands)
         self._attempt, self._next_computation = attempt, None
-        overlap = asyncio.create_task(self._overlap_next_round(attempt))
+        overlap = asyncio.create_task(self._overlap_next_round(record, attempt))
         try:
             await attempt.run(self._context.optimizer_states.get_states(record.commit_epoch, record.version))
             record = self._context.view.record
@@ -140,19 +141,27 @@ class EpochRunner:
             await cancel_tasks([overlap])
         return record
 
-    async def _overlap_next_round(self, attempt: RoundAttempt) -> None:
+    async def _overlap_next_round(self, record: PoolRecord, attempt: RoundAttempt) -> None:
         """Start the next computation on the weights that attempt stages."""
         if (plan := await attempt.wait_until_draining()) is None:
             return
         await self._wait_for_take_time()
-        await self._context.step_source.wait_for_steps()
+        context = self._context
+        mailbox = context.peers.get_mailbox(attempt.epoch, attempt.version + 1)
+        if not mailbox:
+            await run_until_first(
+                context.step_source.wait_for_steps(), context.signal.wait_until(lambda: mailbox)
+            )
         if not self._is_suspended:
-            is_open = self._context.replica.ledger.version < attempt.version
-            self._start_computation(attempt.version, plan if is_open else None)
+            self._start_computation(record, attempt.version + 1, plan)
 
-    def _start_computation(self, scored_version: int, open_plan: RoundPlan | None) -> Computation:
-        self._earliest_take_time = get_time() + self._context.settings.min_round_seconds
-        self._next_computation = Computation(self._context, scored_version, open_plan)
+    def _start_computation(
+        self, record: PoolRecord, version: int, parent_plan: RoundPlan | None
+    ) -> Computation:
+        """Take the steps of the round that produces version."""
+        context = self._context
+        self._earliest_take_time = get_time() + context.settings.min_round_seconds
+        self._next_computation = Computation(context, RoundChannel(context, record, version), parent_plan)
         return self._next_computation
 
     async def _discard_next_computation(self) -> None:
@@ -221,9 +230,10 @@ class EpochRunner:
                 attempt.reset_tiles,
             )
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
-        for step, verdict in zip(attempt.steps, attempt.verdicts, strict=True):
+        verdicts = dict(zip(attempt.computation.proposed_steps, attempt.verdicts, strict=True))
+        for step in attempt.steps:
             answer = replica.ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
-            if outcome := answer or _VERDICT_OUTCOMES.get(verdict):
+            if outcome := answer or _VERDICT_OUTCOMES.get(verdicts.get(step, Verdict.DUPLICATE)):
                 step.set_outcome(outcome)
         self._return_unanswered_steps(attempt.steps)
         for future in self._proposed_commands:

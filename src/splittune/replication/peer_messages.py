@@ -25,13 +25,14 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
 
 
 class Topic(IntEnum):
-    PROPOSAL = 0  # To all; value: Proposal.
+    PROPOSAL = 0  # To all, once the previous round is applied; value: Proposal.
     GRADIENT = 1  # To the tile's owner; body: the gradient.
     SCORES = 2  # To all; value: (encode_scores, encode_observations).
     UPDATE = 3  # From the owner to all; body: the update.
     OPTIMIZER_STATE = 4  # From the owner to the other holders; body: the state.
     DURABLE = 5  # To the coordinator; value: the manifest hash.
     COMMITTED = 6  # From the coordinator to all; value: the manifest hash.
+    IDENTITIES = 7  # To all, possibly before the previous commit; value: planning.encode_identities.
 
 
 class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -45,7 +46,6 @@ class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
     state_digest: bytes
-    identities: bytes
     commands: list[Command]
     reset_tiles: list[int]  # The sender's own tiles whose optimizer state is lost.
 

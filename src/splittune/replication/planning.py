@@ -73,16 +73,24 @@ def encode_identities(steps: Sequence[PendingStep]) -> bytes:
     return np.array(rows, _IDENTITY_DTYPE).tobytes()
 
 
-def predict_verdicts(
-    identities: bytes, open_plan: RoundPlan | None, ledger: Ledger, settings: MemberSettings
-) -> list[int]:
-    """Return the likely verdicts on one member's steps, in the round after ledger and open_plan.
+def list_device_keys(identities: bytes) -> list[int]:
+    return list(np.frombuffer(identities, _IDENTITY_DTYPE)["device_key"].tolist())
 
-    Other members' proposals change them only through a duplicate or a full round (journal/0006).
+
+def predict_verdicts(
+    proposals: Sequence[bytes],
+    rank: int,
+    open_plan: RoundPlan | None,
+    ledger: Ledger,
+    settings: MemberSettings,
+) -> list[int]:
+    """Return the likely verdicts on the steps of rank, in the round after ledger and open_plan.
+
+    proposals may omit other ranks' steps, which matter only through a duplicate or a full round.
     """
-    [verdicts] = plan_round([identities], ledger, settings, open_round_count=open_plan is not None).verdicts
+    verdicts = plan_round(proposals, ledger, settings, open_round_count=open_plan is not None).verdicts[rank]
     if open_plan is not None:  # A device has no ack of its step in the open round, so this is a retry.
-        device_keys = np.frombuffer(identities, _IDENTITY_DTYPE)["device_key"]
+        device_keys = np.frombuffer(proposals[rank], _IDENTITY_DTYPE)["device_key"]
         verdicts[np.isin(device_keys, open_plan.admitted["device_key"])] = Verdict.OUT_OF_ORDER
     return list(verdicts.tolist())
 

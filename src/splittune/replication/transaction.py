@@ -5,7 +5,7 @@ its results, and `EpochRunner` applies them once the pool record holds the attem
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -20,7 +20,7 @@ from splittune.replication.context import MemberContext
 from splittune.replication.interface import PendingStep
 from splittune.replication.ledger import LedgerUpdate
 from splittune.replication.observations import encode_observations
-from splittune.replication.peer_messages import Proposal, RoundMessage, Topic
+from splittune.replication.peer_messages import Proposal, Topic
 from splittune.replication.planning import (
     RoundPlan,
     Verdict,
@@ -62,10 +62,10 @@ class RoundAttempt:
         commands: list[Command],
     ) -> None:
         self.epoch = record.epoch
-        self.version = record.version + 1
+        self.version = computation.channel.version
         self.computation = computation
         self.steps = computation.steps
-        self.verdicts: list[int] = []
+        self.verdicts: list[int] = []  # On computation.proposed_steps.
         self.admitted_steps: list[PendingStep] = []
         self.is_size_limited = False
         self.reset_tiles: list[int] = []  # Of all members.
@@ -77,11 +77,10 @@ class RoundAttempt:
         self._record = record
         self._placement = placement
         self._commands = commands
-        self._rank = record.members.index(context.info)
-        self._ranks = range(len(record.members))
+        self._channel = computation.channel
+        self._rank, self._ranks = self._channel.rank, self._channel.ranks
         self._owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == self._rank]
         self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
-        self._mailbox = context.peers.get_mailbox(self.epoch, self.version)
         self._tile_checksums: dict[int, bytes] = {}
         self._phase_start_time = computation.take_time
         self._predictable_plan: RoundPlan | None = None
@@ -122,10 +121,10 @@ class RoundAttempt:
         context = self._context
         digest = await context.activity.track_operation(context.replica.compute_digest())
         reset_tiles = [index for index in self._owned_tiles if index not in optimizer_states]
-        proposal = Proposal(digest, self.computation.identities, self._commands, reset_tiles)
-        self._send(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
+        proposal = Proposal(digest, self._commands, reset_tiles)
+        self._channel.send_message(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
         plan, commands = await self._receive_proposals(digest)
-        await self.computation.confirm_steps(self.admitted_steps)
+        self.computation.confirm_steps(self.admitted_steps)
         self.end_phase("propose", self.computation.start_time)
         if not commands and not self.is_size_limited:
             self._predictable_plan = plan
@@ -161,23 +160,25 @@ class RoundAttempt:
         )
 
     async def _receive_proposals(self, digest: bytes) -> tuple[RoundPlan, list[Command]]:
-        values = await self._receive_values(Topic.PROPOSAL, self._ranks)
+        values = await self._channel.receive_values(Topic.PROPOSAL, self._ranks)
         proposals = [msgspec.msgpack.decode(value, type=Proposal) for value in values]
         agreeing_count = sum(proposal.state_digest == digest for proposal in proposals)
         if agreeing_count < len(proposals):
             error_type = RoundAbortedError if 2 * agreeing_count > len(proposals) else StateDigestError
             raise error_type(f"{agreeing_count} of {len(proposals)} members have this member's state digest")
         self.reset_tiles = sorted(index for proposal in proposals for index in proposal.reset_tiles)
-        identities = [proposal.identities for proposal in proposals]
+        identities = await self._channel.receive_values(Topic.IDENTITIES, self._ranks)
         plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
         self.verdicts = plan.verdicts[self._rank].tolist()
-        self.admitted_steps = select_admitted(self.steps, self.verdicts)
+        self.admitted_steps = select_admitted(self.computation.proposed_steps, self.verdicts)
         self.is_size_limited = bool(plan.get_ranks_with(Verdict.DEFERRED))
         return plan, [command for proposal in proposals for command in proposal.commands]
 
     async def _finish_computation(self) -> None:
         def send_gradient(tile_index: int, gradient: Buffer) -> None:
-            self._send(self._placement[tile_index][:1], Topic.GRADIENT, tile_index, body=gradient)
+            self._channel.send_message(
+                self._placement[tile_index][:1], Topic.GRADIENT, tile_index, body=gradient
+            )
 
         if steps := self.admitted_steps:
             try:
@@ -189,7 +190,7 @@ class RoundAttempt:
                 raise RoundAbortedError(str(error)) from error
             encoded_scores = encode_scores(self._context.settings.job_id, steps, scores)
             value = msgspec.msgpack.encode((encoded_scores, encode_observations(steps, scores)))
-            self._send(self._ranks, Topic.SCORES, value=value)
+            self._channel.send_message(self._ranks, Topic.SCORES, value=value)
         self.end_phase("compute")
 
     async def _reduce_tile(
@@ -198,31 +199,31 @@ class RoundAttempt:
         update: Buffer = b""
         if computing_ranks:
             keys = [(Topic.GRADIENT, rank, tile_index) for rank in computing_ranks]
-            gradients = [(await self._mailbox[key])[1] for key in keys]
+            gradients = [(await self._channel.mailbox[key])[1] for key in keys]
             for key in keys:
-                del self._mailbox[key]  # Releases the gradients' memory before the round ends.
+                del self._channel.mailbox[key]  # Releases the gradients' memory before the round ends.
             reduction = self._context.replica.trainer.reduce_tile(tile_index, gradients, state, progress)
             update, state = await self._context.activity.track_operation(reduction)
         # Starting after the own rank keeps all owners from sending to the same member at once.
         ranks = [*self._ranks[self._rank :], *self._ranks[: self._rank]]
-        self._send(ranks, Topic.UPDATE, tile_index, body=update)
-        self._send(self._placement[tile_index], Topic.OPTIMIZER_STATE, tile_index, body=state)
+        self._channel.send_message(ranks, Topic.UPDATE, tile_index, body=update)
+        self._channel.send_message(self._placement[tile_index], Topic.OPTIMIZER_STATE, tile_index, body=state)
 
     async def _stage_tile(self, tile_index: int) -> None:
         holders = self._placement[tile_index]
-        _, update = await self._mailbox[Topic.UPDATE, holders[0], tile_index]
+        _, update = await self._channel.mailbox[Topic.UPDATE, holders[0], tile_index]
         self._context.replica.trainer.stage_update(self.version, tile_index, update)
         self._has_update.set()
         self.updates[tile_index] = update
         self._tile_checksums[tile_index] = compute_checksum(update)
         if self._rank in holders:
-            _, state = await self._mailbox[Topic.OPTIMIZER_STATE, holders[0], tile_index]
+            _, state = await self._channel.mailbox[Topic.OPTIMIZER_STATE, holders[0], tile_index]
             self.optimizer_states[tile_index] = state
 
     async def _collect_scores(
         self, plan: RoundPlan, computing_ranks: list[int], commands: list[Command]
     ) -> None:
-        values = await self._receive_values(Topic.SCORES, computing_ranks)
+        values = await self._channel.receive_values(Topic.SCORES, computing_ranks)
         pairs = [msgspec.msgpack.decode(value, type=tuple[bytes, bytes]) for value in values]
         sessions = build_sessions(plan, [scores for scores, _ in pairs], self._context.replica.ledger)
         update = LedgerUpdate(
@@ -271,34 +272,18 @@ class RoundAttempt:
         context = self._context
         committed_record = self._record.commit_round(manifest)
         manifest_hash = self.manifest_hash = committed_record.manifest_hash
-        self._send([_COORDINATOR_RANK], Topic.DURABLE, value=manifest_hash)
+        self._channel.send_message([_COORDINATOR_RANK], Topic.DURABLE, value=manifest_hash)
         if self._rank == _COORDINATOR_RANK:
-            if set(await self._receive_values(Topic.DURABLE, self._ranks)) != {manifest_hash}:
+            if set(await self._channel.receive_values(Topic.DURABLE, self._ranks)) != {manifest_hash}:
                 raise RoundAbortedError("members persisted different manifests; compare their job settings")
             swap = context.view.swap_record(self._record, committed_record)
             if not await context.activity.track_operation(swap):
                 raise RoundAbortedError("the epoch ended before the commit")
-            self._send(self._ranks, Topic.COMMITTED, value=manifest_hash)
+            self._channel.send_message(self._ranks, Topic.COMMITTED, value=manifest_hash)
         else:
             # Polling the store reveals the commit even if the coordinator's message is lost.
             await run_until_first(
-                self._receive_values(Topic.COMMITTED, [_COORDINATOR_RANK]),
+                self._channel.receive_values(Topic.COMMITTED, [_COORDINATOR_RANK]),
                 context.signal.wait_until(lambda: context.view.record.manifest_hash == manifest_hash),
             )
             context.view.observe_record(committed_record)
-
-    def _send(
-        self,
-        ranks: Iterable[int],
-        topic: Topic,
-        tile_index: int = 0,
-        *,
-        value: bytes = b"",
-        body: Buffer = b"",
-    ) -> None:
-        message = RoundMessage(self.epoch, self.version, topic, self._rank, tile_index, value)
-        addresses = (self._record.members[rank].peer_address for rank in ranks)
-        self._context.peers.send_message(addresses, message, body)
-
-    async def _receive_values(self, topic: Topic, ranks: Iterable[int]) -> list[bytes]:
-        return [(await self._mailbox[topic, rank, 0])[0] for rank in ranks]

@@ -1,0 +1,39 @@
+"""The messages of one round attempt, addressed by the members' ranks."""
+
+from collections.abc import Iterable
+
+from splittune.common.buffers import Buffer
+from splittune.replication.context import MemberContext
+from splittune.replication.peer_messages import RoundMessage, Topic
+from splittune.replication.records import PoolRecord
+
+
+class RoundChannel:
+    def __init__(self, context: MemberContext, record: PoolRecord, version: int) -> None:
+        """Address the round of record's epoch that produces version."""
+        self.version = version
+        self.rank = record.members.index(context.info)
+        self.ranks = range(len(record.members))
+        self.mailbox = context.peers.get_mailbox(record.epoch, version)
+        self._peers = context.peers
+        self._record = record
+
+    def send_message(
+        self,
+        ranks: Iterable[int],
+        topic: Topic,
+        tile_index: int = 0,
+        *,
+        value: bytes = b"",
+        body: Buffer = b"",
+    ) -> None:
+        message = RoundMessage(self._record.epoch, self.version, topic, self.rank, tile_index, value)
+        self._peers.send_message((self._record.members[rank].peer_address for rank in ranks), message, body)
+
+    async def receive_values(self, topic: Topic, ranks: Iterable[int]) -> list[bytes]:
+        return [(await self.mailbox[topic, rank, 0])[0] for rank in ranks]
+
+    def get_arrived_values(self, topic: Topic) -> list[bytes]:
+        """Return each rank's value, or an empty one if it has not arrived."""
+        slots = (self.mailbox.get((topic, rank, 0)) for rank in self.ranks)
+        return [slot.result()[0] if slot and slot.done() and not slot.cancelled() else b"" for slot in slots]
