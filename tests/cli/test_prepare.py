@@ -19,7 +19,7 @@ def test_summary_reports_device_memory_compute_and_upload(command, capsys):
     assert main([*command, "--device-memory=2GB"]) == 0
 
     output = capsys.readouterr().out
-    for expected in ("2 of 4 blocks", "Device memory", "GFLOP per step of 32 tokens", "8 kB per step"):
+    for expected in ("2 of 4 blocks", "Device memory", "GFLOP per step of 32 tokens", "4 kB per step"):
         assert expected in output
 
 
