@@ -23,7 +23,6 @@ import uvloop
 
 from splittune.common.credentials import create_client_context, read_credential
 from splittune.common.secrets import SecretsDirectory
-from splittune.common.signing import Ticket
 from splittune.device import FrontRuntime
 from splittune.emulation.fleet.load_generator import precompute_payloads
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
@@ -31,7 +30,7 @@ from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.preparation.settings_files import write_settings
 from splittune.operations.client import OperatorClient
-from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, derive_device_key, extend_chain_hash
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.protocol.messages import Ack, BeginRequest, Grant, Refusal, SubmitRequest
 from tests.support.raw_devices import Reply
 
@@ -199,27 +198,6 @@ class Device:
             with contextlib.suppress(aiohttp.ClientError):
                 await self.send_request("submit", generate_body(), {"Content-Length": str(size_bytes)})
             await asyncio.sleep(random.uniform(10, 30))
-
-    async def upload_rejected_steps(self, url, interval_seconds):
-        """Send a step's two requests, which cost TLS, HTTP and validation but no quota and no compute."""
-        self.url = url
-        ticket = Ticket(
-            job_id=self.worker.settings.job_id,
-            device_key=derive_device_key(self.credential.id),
-            sequence=1,
-            chain_hash=self.chain_hash,
-            version=0,
-            issued_at_seconds=0,
-        )
-        signed_ticket = self.worker.secrets.signer.sign_ticket(ticket)
-        while True:
-            payload = random.choice(self.worker.payloads)
-            for changes in ({"plus": b"", "minus": b""}, {"minus": payload.minus[:-2] + b"\xff\xff"}):
-                await asyncio.sleep(random.uniform(0, interval_seconds))
-                request = SubmitRequest(
-                    ticket=signed_ticket, payload=msgspec.structs.replace(payload, **changes)
-                )
-                await self.send_request("submit", msgspec.msgpack.encode(request))
 
 
 @contextlib.contextmanager

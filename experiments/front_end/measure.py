@@ -1,9 +1,10 @@
 """CPU time of a step's requests, and the delay that they cause on the round protocol's event loop.
 
-    python experiments/front_end/measure.py JOB DESIGN --server-cores 8-11 --client-cores 12-15
+    python -m experiments.front_end.measure DESIGN --server-cores 8-11 --client-cores 12-15
 
 The pool is a stub that acks every 0.5 s. Threads multiply matrices on every server core, without the GIL.
-The designs are:
+The result has the steps per second, the CPU time per step in all and on the round protocol's loop, and that
+loop's longest delay. The designs are:
 
 - process: the front-end process, as shipped.
 - loop: the same listener, parser and routes on the round protocol's event loop, calling the gateway directly.
@@ -21,6 +22,7 @@ import random
 import resource
 import socket
 import sys
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -33,12 +35,14 @@ import numpy as np
 import psutil
 import uvloop
 from aiohttp import web
+from msgspec.structs import replace
 
 from splittune.common.credentials import Role, create_client_context
 from splittune.common.secrets import SecretsDirectory
-from splittune.job.settings import JobDirectory
+from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Ack, BeginRequest, Grant, StepPayload, SubmitRequest
 from splittune.server.api.responses import authenticate_request, encode_response
+from splittune.server.frontend import supervisor
 from splittune.server.frontend.link import Start
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
@@ -47,6 +51,7 @@ from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.interface import Permit, Receipt, build_caller
 from splittune.server.monitoring.statistics import ServerStatistics
 from splittune.server.replies import decode_message
+from tests.support.jobs import copy_tiny_job
 
 ROUND_SECONDS = 0.5
 INTERVAL_SECONDS = 2.6
@@ -106,7 +111,7 @@ async def serve_in_thread(settings, secrets, port, gateway):
 
 
 async def serve_with_aiohttp(settings, secrets, port, gateway):
-    """Sends no heartbeats, which favors it."""
+    """Sends no heartbeats."""
     steps = StepRequests(settings, secrets.signer, gateway)
 
     def create_route(path, method, message_type):
@@ -146,7 +151,8 @@ DESIGNS = {
 async def run_device(arguments, settings, secrets, context, payloads, index, delay_seconds, grant_seconds):
     async def send_request(path, message):
         body = msgspec.msgpack.encode(message)
-        head = f"POST {path} HTTP/1.1\r\nHost: pool\r\nAccept-Encoding: identity\r\nPrefer: processing\r\n"
+        head = f"POST {path} HTTP/1.1\r\nHost: pool\r\nAccept-Encoding: identity\r\n"
+        head += "Prefer: processing\r\n" * (not arguments.no_heartbeats)
         head += f"Authorization: {credential.authorization}\r\nContent-Type: application/msgpack\r\n"
         writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode())
         part_bytes = -(-len(body) // arguments.upload_parts) if len(body) > 2_000 else len(body)
@@ -204,7 +210,7 @@ def run_clients(arguments, settings, secrets, shard_index, results):
 
 
 def multiply_matrices():
-    os.nice(10)  # Per thread, as in the engine.
+    os.nice(5)  # Per thread, as in the engine.
     left, right = np.ones((4096, 1024), np.float32), np.ones((1024, 2048), np.float32)
     output = left @ right
     while True:
@@ -230,16 +236,15 @@ async def measure_server(arguments, settings, secrets, client_ids):
     await asyncio.sleep(2 + WARM_UP_SECONDS)
     before, lags, end_time = read_counters(), [], time.monotonic() + arguments.seconds
     while (start_time := time.monotonic()) < end_time:
-        await asyncio.sleep(0.02)
-        lags.append(time.monotonic() - start_time - 0.02)
+        await asyncio.sleep(0.05)
+        lags.append(time.monotonic() - start_time - 0.05)
     assert not any(task.done() for task in tasks)
     step_count, loop_seconds, total_seconds = read_counters() - before
     return {
-        "design": arguments.design,
-        "steps_per_second": round(step_count / arguments.seconds),
-        "total_ms_per_step": round(1e3 * total_seconds / step_count, 3),
-        "round_loop_ms_per_step": round(1e3 * loop_seconds / step_count, 3),
-        "lag_ms_p50_p99_max": (1e3 * np.quantile(lags, [0.5, 0.99, 1])).round(1).tolist(),
+        "rate": round(step_count / arguments.seconds),
+        "cpu_ms": round(1e3 * total_seconds / step_count, 3),
+        "loop_ms": round(1e3 * loop_seconds / step_count, 3),
+        "max_lag_ms": round(1e3 * max(lags)),
     }
 
 
@@ -250,7 +255,6 @@ def parse_cores(text):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("job_directory", type=Path)
     parser.add_argument("design", choices=DESIGNS)
     parser.add_argument("--server-cores", type=parse_cores, required=True)
     parser.add_argument("--client-cores", type=parse_cores, required=True)
@@ -259,12 +263,25 @@ def main():
     parser.add_argument("--tokens", type=int, default=32, help="mean per step, in float16")
     parser.add_argument("--upload-parts", type=int, default=3, help="an upload arrives in parts, 20 ms apart")
     parser.add_argument("--next-grant", action="store_true", help="one request per step")
+    parser.add_argument("--no-heartbeats", action="store_true")
+    parser.add_argument("--no-batching", action="store_true", help="for the process design")
     parser.add_argument("--storm", type=int, default=0, help="further devices that connect and call begin")
     parser.add_argument("--seconds", type=float, default=5)
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    job = JobDirectory(arguments.job_directory)
+    directory = tempfile.TemporaryDirectory()
+    job = copy_tiny_job(Path(directory.name, "job"))
     settings, secrets = job.load_settings(), SecretsDirectory(job.secrets_directory)
+    settings = replace(
+        settings,
+        architecture=replace(settings.architecture, hidden_size=512, head_count=8),
+        device=replace(settings.device, max_step_tokens=256),
+        pool=PoolSettings(),
+    )
+    if arguments.no_batching:
+        script = "from splittune.server.frontend import process as p\n"
+        script += "p._MIN_BATCHED_REQUESTS_PER_SECOND = 1e9; p.main()"
+        supervisor.FRONT_END_COMMAND = (sys.executable, "-c", script)
     results = multiprocessing.Queue()
     clients = [
         multiprocessing.Process(target=run_clients, args=(arguments, settings, secrets, index, results))
@@ -283,13 +300,14 @@ def main():
         )
         if grant_seconds := [seconds for _ in clients for seconds in results.get()]:
             row |= {
-                "storm_grant_count": len(grant_seconds),
-                "max_grant_seconds": round(max(grant_seconds), 2),
+                "grants": len(grant_seconds),
+                "max_seconds": round(max(grant_seconds), 2),
             }
         print(json.dumps(row), flush=True)
     finally:
         for client in clients:
             client.kill()
+    directory.cleanup()
     os._exit(0)  # The threads never return.
 
 

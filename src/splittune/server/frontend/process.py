@@ -5,6 +5,8 @@ import gc
 import signal
 import socket
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 import uvloop
@@ -12,11 +14,14 @@ import uvloop
 from splittune.common.logs import configure_logging
 from splittune.common.secrets import SecretsDirectory
 from splittune.server.frontend.gateway import RemoteGateway
-from splittune.server.frontend.link import Report
+from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, Report
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
 from splittune.server.tasks import run_until_first_exit, watch_certificate
 
+_BATCH_SECONDS = 0.01
+_MIN_BATCHED_REQUESTS_PER_SECOND = 150
+_ITERATIONS_PER_BATCH = 5  # From a request's last byte to the write on the link.
 _FLUSH_SECONDS = 0.02
 # A full collection traverses every connection and takes about 100 ms; this makes it rare.
 _GC_THRESHOLDS = (5_000, 10, 100)
@@ -57,10 +62,30 @@ async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -
     gateway.on_tick = handle_tick
     await run_until_first_exit(
         [
+            _batch_events(lambda: router.request_count, lambda: gateway.link.unsent_bytes > 0),
             listener.serve_requests(router.handle_request),
             watch_certificate(secrets.server_certificate_path, certificate, reload_certificate),
         ]
     )
+
+
+async def _batch_events(count_requests: Callable[[], int], is_backlogged: Callable[[], bool]) -> None:
+    """Forever: under load, block the event loop for the unused part of each batch interval.
+
+    Each wake-up preempts a compute thread and finds cold caches, so fewer cost less (journal/0150).
+    """
+    while True:
+        previous_count = count_requests()
+        await asyncio.sleep(TICK_INTERVAL_SECONDS)
+        while count_requests() - previous_count >= _MIN_BATCHED_REQUESTS_PER_SECOND * TICK_INTERVAL_SECONDS:
+            previous_count = count_requests()
+            for _ in range(round(TICK_INTERVAL_SECONDS / _BATCH_SECONDS)):
+                end_time = time.monotonic() + _BATCH_SECONDS
+                for _ in range(_ITERATIONS_PER_BATCH):
+                    await asyncio.sleep(0)
+                while is_backlogged() and time.monotonic() < end_time:
+                    await asyncio.sleep(0.001)
+                time.sleep(max(end_time - time.monotonic(), 0))
 
 
 def main() -> None:

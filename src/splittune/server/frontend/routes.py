@@ -58,6 +58,7 @@ class Router:
         record_authentication: Callable[[HttpConnection], None],
     ) -> None:
         pool = settings.pool
+        self.request_count = 0
         self.upload_bytes = 0
         self._signer = signer
         self._gateway = gateway
@@ -90,6 +91,7 @@ class Router:
                 self._heartbeat_times[request] = now + self._steps.heartbeat_seconds
 
     async def handle_request(self, request: Request) -> None:
+        self.request_count += 1
         if request.target.startswith(b"/v1/") and not request.target.startswith(_OPERATOR_PREFIX):
             await self._handle_device_request(request)
         else:

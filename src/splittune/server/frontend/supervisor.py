@@ -38,6 +38,7 @@ _logger = logging.getLogger(__name__)
 _SILENCE_TIMEOUT_SECONDS = 10.0
 _START_TIMEOUT_SECONDS = 120.0
 _EXIT_TIMEOUT_SECONDS = 1.0
+_LINK_BUFFER_BYTES = 2 << 20  # Lets one system call send a batch of uploads.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -117,6 +118,7 @@ class FrontEndSupervisor:
     def _start_process(self) -> None:
         self._link_socket, child_socket = socket.socketpair()
         with child_socket:
+            child_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _LINK_BUFFER_BYTES)
             descriptors = (self._socket.fileno(), child_socket.fileno())
             self._process = subprocess.Popen(
                 [*FRONT_END_COMMAND, *map(str, descriptors)], pass_fds=descriptors, stdin=subprocess.DEVNULL
