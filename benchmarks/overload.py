@@ -62,6 +62,7 @@ def run_scenarios(target, names, duration_seconds):
             "min_site_share": min(ack_counts[sites == site].mean() for site in set(sites))
             / ack_counts.mean(),
             "max_bad_device_acks": max(len(result.ack_times) * result.group_index for result in results),
+            "max_first_reply_seconds": max(device.first_reply_seconds for device in devices),
             "refusal_count": sum(device.refusal_count for device in devices),
             "upload_to_ack_p99_seconds": statuses[-1].recent.ack_seconds.p99,
             "max_queued_steps": max(entry.queued_step_count for entry in figures),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import gc
+import math
 import os
 import random
 import resource
@@ -48,6 +49,7 @@ class DeviceResult(NamedTuple):
     site: str
     ack_times: list[float]
     refusal_count: int
+    first_reply_seconds: float  # From its first connection attempt.
 
 
 @dataclass(frozen=True)
@@ -110,9 +112,11 @@ def run_worker(target, groups, end_time, worker_count, worker_index):
         device, group = Device(worker), groups[group_index]
         with contextlib.suppress(TimeoutError):
             async with device.session, asyncio.timeout(end_time - time.monotonic()):
-                await asyncio.sleep(3 * group_index)  # The newest connections get handshakes first.
+                await asyncio.sleep(3 * group_index)
                 await group.behavior(device, *group.arguments)
-        return DeviceResult(group_index, device.site, device.ack_times, device.refusal_count)
+        return DeviceResult(
+            group_index, device.site, device.ack_times, device.refusal_count, device.first_reply_seconds
+        )
 
     async def run_devices():
         group_indexes = [index for index, group in enumerate(groups) for _ in range(round(group.count))]
@@ -132,15 +136,19 @@ class Device:
         self.chain_hash = EMPTY_CHAIN_HASH
         self.ack_times = []
         self.refusal_count = 0
+        self.first_reply_seconds = math.inf
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=worker.context, keepalive_timeout=100),
             headers={"Authorization": self.credential.authorization},
         )
 
     async def send_request(self, name, body, headers=None):
+        start_time = time.monotonic()
         async with self.session.post(f"{self.url}/v1/{name}", data=body, headers=headers) as response:
             reply = msgspec.msgpack.decode(await response.read(), type=Reply)
-        assert isinstance(reply, Ack | Grant | Refusal) or reply.cause == "invalid_payload", reply
+        if math.isinf(self.first_reply_seconds):
+            self.first_reply_seconds = time.monotonic() - start_time
+        assert isinstance(reply, Ack | Grant | Refusal), reply
         return reply
 
     async def begin_step(self):
