@@ -21,10 +21,15 @@ from tests.support.engines import generate_weights
 from tests.support.faults.control import Injector, wrap_function
 
 _FAULTY_CALL_INDEX = 5
+_TENSOR_HEADER_SIZE_BYTES = 4
 
 
 def _discard_gradient(tile_index, gradient) -> None:
     pass
+
+
+def _zero_values(gradient) -> bytes:
+    return bytes(gradient[:_TENSOR_HEADER_SIZE_BYTES]).ljust(len(gradient), b"\0")
 
 
 def _replace_one_computation(injector: Injector):
@@ -82,7 +87,7 @@ def lose_gradient(injector: Injector) -> None:
         if len(payloads) > 1:
             await original(payloads[1:], emit_gradient)
         else:
-            await original(payloads, lambda index, gradient: emit_gradient(index, bytes(len(gradient))))
+            await original(payloads, lambda index, gradient: emit_gradient(index, _zero_values(gradient)))
         return await original(payloads, _discard_gradient)
 
 
