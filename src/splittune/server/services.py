@@ -128,7 +128,7 @@ async def open_services(
             statistics=statistics,
             trainer=trainer,
             network=network,
-            count_connections=front_end.count_connections,
+            front_end=front_end,
             has_pinned_checkpoint=checkpoints.has_pinned_file,
         )
         heldout_curve = HeldoutCurve(metadata)

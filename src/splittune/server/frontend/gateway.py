@@ -1,18 +1,14 @@
-"""The front end's access to its server: calls over the link, and forwarded HTTP requests."""
+"""The front end's calls to its server."""
 
 import asyncio
-import contextlib
 import itertools
 import math
-import socket
 import time
 from collections.abc import Callable
 
-import httptools
 import msgspec
 
 from splittune.protocol.messages import Ack, JobDescription, Refusal, RefusalCause, Rejection
-from splittune.server.frontend.http import Request
 from splittune.server.frontend.link import (
     BeginCall,
     Call,
@@ -29,8 +25,6 @@ from splittune.server.interface import Caller, Permit, Receipt, RequestError, Up
 # They bound the memory that accumulates while the server is paused.
 _MAX_UNSENT_BYTES = 256 << 20
 _MAX_CALL_COUNT = 32_768
-_CHUNK_SIZE_BYTES = 1 << 18
-_HOP_BY_HOP_HEADERS = {b"connection", b"expect", b"transfer-encoding", b"upgrade", b"content-length"}
 
 
 class RemoteGateway:
@@ -81,45 +75,3 @@ class RemoteGateway:
             self._results.pop(message.call_id).set_exception(RequestError(message.result))
         else:
             self._results.pop(message.call_id).set_result(message.result)
-
-
-class _ResponseTracker:
-    """Finds the end of the final response in the server's byte stream."""
-
-    def __init__(self, is_head: bool) -> None:
-        self.parser = httptools.HttpResponseParser(self)
-        self.is_complete = False
-        self._is_head = is_head
-
-    def on_headers_complete(self) -> None:
-        if self._is_head:
-            self.on_message_complete()
-
-    def on_message_complete(self) -> None:
-        self.is_complete = self.parser.get_status_code() >= 200
-
-
-async def forward_request(api_address: str, request: Request, body: bytes) -> None:
-    """Relay request to the server's own handlers, and their response unchanged to the client.
-
-    Raises RequestError if nothing was relayed, and ConnectionError otherwise.
-    """
-    lines = [b"%s %s HTTP/%s" % (request.method, request.target, request.version.encode())]
-    lines += [b"%s: %s" % field for field in request.headers.items() if field[0] not in _HOP_BY_HOP_HEADERS]
-    lines += [b"content-length: %d" % len(body), *([] if request.is_keep_alive else [b"connection: close"])]
-    loop, tracker = asyncio.get_running_loop(), _ResponseTracker(request.method == b"HEAD")
-    with contextlib.ExitStack() as stack:
-        try:
-            upstream = stack.enter_context(socket.socket(socket.AF_UNIX))
-            upstream.setblocking(False)
-            upstream.connect(api_address)  # A Unix socket connects or fails at once.
-            await loop.sock_sendall(upstream, b"\r\n".join([*lines, b"", body]))
-        except OSError as error:
-            raise build_refusal(RefusalCause.UNAVAILABLE, 1.0) from error
-        while not tracker.is_complete:
-            if not (chunk := await loop.sock_recv(upstream, _CHUNK_SIZE_BYTES)):
-                raise ConnectionResetError("the server ended the response early")
-            tracker.parser.feed_data(chunk)
-            await request.connection.write_chunk(chunk)
-            if not tracker.is_complete:
-                await asyncio.sleep(0)  # A fast download must not delay steps.

@@ -1,7 +1,6 @@
 """Answers `begin`, `submit` and `job` through the gateway, and forwards every other request."""
 
 import asyncio
-import contextlib
 import itertools
 from collections import OrderedDict
 from collections.abc import Callable
@@ -15,7 +14,8 @@ from splittune.protocol.connection import PROGRESS_PREFERENCE
 from splittune.protocol.messages import BeginRequest, RefusalCause, SubmitRequest
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.server.admission.rate_limits import TokenBucket
-from splittune.server.frontend.gateway import RemoteGateway, forward_request
+from splittune.server.frontend.forwarding import Forwarder
+from splittune.server.frontend.gateway import RemoteGateway
 from splittune.server.frontend.http import HttpConnection, Request
 from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, Failure
 from splittune.server.frontend.steps import StepRequests
@@ -33,7 +33,7 @@ from splittune.server.replies import (
 _OPERATOR_PREFIX = OPERATOR_PREFIX.encode()
 _PROGRESS_PREFERENCE = PROGRESS_PREFERENCE.encode()
 _MAX_SMALL_BODY_BYTES = 2_048
-_MAX_CONCURRENT_FULL_UPLOADS = 1_024
+_MAX_CONCURRENT_FULL_UPLOADS = 256
 _MAX_SESSION_COUNT = 100_000
 _REQUEST_BURST = 100
 _REQUESTS_PER_ROUND = 5  # A step takes two requests, and a device takes at most one step per round.
@@ -62,7 +62,9 @@ class Router:
         self.upload_bytes = 0
         self._signer = signer
         self._gateway = gateway
-        self._api_address = api_address
+        self._device_forwarder = Forwarder(api_address)
+        self._operator_forwarder = Forwarder(api_address)
+        self._anonymous_forwarder = Forwarder(api_address)
         self._record_authentication = record_authentication
         self._loop = asyncio.get_running_loop()
         self._steps = StepRequests(settings, signer, gateway)
@@ -134,17 +136,17 @@ class Router:
             case b"POST", path:
                 max_size_bytes = self._max_upload_bytes if path == b"/v1/predict" else _MAX_SMALL_BODY_BYTES
                 body = await self._read_body(request, caller, max_size_bytes)
-                await forward_request(self._api_address, request, body)
+                await self._device_forwarder.forward_request(request, body)
             case b"GET" | b"HEAD", b"/v1/job":
                 request.discard_body()
                 request.send_response(*encode_reply(await self._gateway.describe_job(caller)))
             case _:
                 request.discard_body()
-                await forward_request(self._api_address, request, b"")
+                await self._device_forwarder.forward_request(request)
 
     async def _handle_other_request(self, request: Request) -> None:
         """The server checks the role. Only an operator's body is worth memory here."""
-        body = b""
+        body, forwarder = b"", self._operator_forwarder
         try:
             if request.content_length or b"transfer-encoding" in request.headers:
                 self._authenticate_request(request, Role.OPERATOR)
@@ -152,9 +154,11 @@ class Router:
                 async with asyncio.timeout(self._command_timeout_seconds):
                     body = await request.read_body()
             else:
-                with contextlib.suppress(RequestError):
+                try:
                     self._authenticate_request(request, Role.OPERATOR, Role.MONITOR)
-            await forward_request(self._api_address, request, body)
+                except RequestError:
+                    forwarder = self._anonymous_forwarder
+            await forwarder.forward_request(request, body)
         except (RequestError, TimeoutError) as error:
             request.send_response(*encode_reply(convert_error(error), is_json=True))
 

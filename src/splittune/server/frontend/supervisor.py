@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import msgspec
+import psutil
 
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import JobDescription
@@ -76,6 +77,11 @@ class FrontEndSupervisor:
 
     def count_connections(self) -> int:
         return self._connection_count
+
+    def get_resident_bytes(self) -> int:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return psutil.Process(self._process.pid).memory_info().rss
+        return 0
 
     async def serve_calls(self, backend: Backend) -> None:
         """Serve until cancelled. Raises SplittuneError if a front end fails to start."""

@@ -11,6 +11,7 @@ from splittune.protocol.status import JobState, ServerFigures
 from splittune.replication.member import Member
 from splittune.replication.transport.network import TcpNetwork
 from splittune.server.admission.scheduler import StepScheduler
+from splittune.server.frontend.supervisor import FrontEndSupervisor
 from splittune.server.monitoring.statistics import ServerStatistics, Window
 
 
@@ -37,7 +38,7 @@ class ServerReporter:
     statistics: ServerStatistics
     trainer: EngineTrainer
     network: TcpNetwork
-    count_connections: Callable[[], int]
+    front_end: FrontEndSupervisor
     has_pinned_checkpoint: Callable[[], bool]
 
     def get_job_state(self) -> JobState:
@@ -66,8 +67,8 @@ class ServerReporter:
             thread_count=engine_settings.thread_count,
             precision=engine_settings.product_types.name,
             uptime_seconds=statistics.uptime_seconds,
-            resident_bytes=process.memory_info().rss,
-            connection_count=self.count_connections(),
+            resident_bytes=process.memory_info().rss + self.front_end.get_resident_bytes(),
+            connection_count=self.front_end.count_connections(),
             queued_step_count=len(self.scheduler.queue),
             round_token_budget=self.scheduler.capacity.round_token_budget,
             compute_tokens_per_second=self.scheduler.capacity.tokens_per_second,
