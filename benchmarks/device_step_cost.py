@@ -1,6 +1,6 @@
 """Measure the CPU time per step and the private memory of forked device processes.
 
-Targets for the reference model: 15 ms and 60 MB. Start a pool on other cores, then:
+Targets for the reference model: 12 ms and 60 MB. Start a pool on other cores, then:
 
     OPENBLAS_NUM_THREADS=1 taskset -c 0 python benchmarks/device_step_cost.py \\
         --job-directory JOB_DIRECTORY --url URL --notes FILE

@@ -25,8 +25,9 @@ oversubscribed machine). Seconds at the 99th percentile and maximum, for the ste
 | 2 servers stopped, with their front ends; two runs | 2.29, 2.41; 2.09, 2.20 | 1.48, 1.68; 1.12, 1.25 | 1.0 |
 | 2 servers stopped, front ends running; first limits | 3.42, 3.96 | 1.68, 1.80 | 1.0 |
 | The same, final limits; three runs | 3.22 to 3.39, 3.49 to 4.04 | 1.17 to 1.66, 1.33 to 1.83 | 1.0 |
+| The same, once front ends refuse for a silent server | 2.55, 2.88 | 1.85, 2.10 | 1.0 |
 | etcd stopped for 2 s | | 2.72, 2.78 | 1.0 |
 
 **Wrong guess.** We blamed the runs above 3 s on the connection limit, and shortened it. The event logs showed another
 cause: the front end of a stopped server still completes handshakes, so a device that landed on one waited for a
-second whole silence limit.
+second whole silence limit. A front end now answers `unavailable` after two intervals without a message from its server.
