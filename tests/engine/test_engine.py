@@ -11,9 +11,12 @@ import torch
 from splittune.common.errors import InvalidInputError
 from splittune.engine.engine import Engine
 from splittune.engine.interface import NonFiniteStepsError
+from splittune.engine.kernels import precision as precision_module
 from splittune.engine.kernels import tracing
+from splittune.engine.kernels.precision import LAYER_KINDS, Product
 from splittune.engine.scheduler import RoundControl
-from splittune.protocol.messages import StepPayload
+from splittune.job.training_settings import TensorEncoding, TrainingSettings
+from splittune.protocol.messages import Encoding, StepPayload
 from tests.support.engines import (
     ARCHITECTURES,
     PROGRESS,
@@ -31,6 +34,7 @@ from tests.support.engines import (
 def test_round_matches_autograd(family, precision, tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
     payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
+    payloads += generate_payloads(ARCHITECTURES[family], 5, seed=2, encoding=Encoding.INT8)
     with open_engine(family, precision=precision) as engine:
         scores, gradients = compute_round(engine, payloads)
     expected_scores, expected_gradients = compute_reference(engine.settings, engine.weights, payloads)
@@ -64,8 +68,9 @@ def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
     assert negated_scalars == pytest.approx(scalars, rel=0, abs=tolerance)
 
 
-def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars():
-    settings, weights = build_settings(precision="bfloat16"), generate_weights(ARCHITECTURES["neox"])
+@pytest.mark.parametrize("precision", ["bfloat16", "int8"])
+def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars(precision):
+    settings, weights = build_settings(precision=precision), generate_weights(ARCHITECTURES["neox"])
     head = weights["head.weight"]
     head[:, 1::2] = -head[:, ::2]  # Each row sums to 0, so the offset below does not change the logits.
     weights["final_norm.bias"] += 32
@@ -78,16 +83,30 @@ def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars():
     assert np.std(np.subtract(scalars, expected)) < 0.15 * np.std(expected)
 
 
+@pytest.mark.parametrize("product", Product)
+def test_each_product_can_have_its_own_type(product, monkeypatch):
+    monkeypatch.setattr(
+        precision_module, "_INT8_PRODUCTS", frozenset((kind, product) for kind in LAYER_KINDS)
+    )
+    payloads = generate_payloads(ARCHITECTURES["llama"], 10)
+    with open_engine("llama", precision="int8") as engine:
+        _, gradients = compute_round(engine, payloads)
+    for name, expected in compute_reference(engine.settings, engine.weights, payloads)[1].items():
+        assert (gradients[name] - expected).norm() <= 0.06 * expected.norm(), name
+
+
 @pytest.mark.parametrize("field", ["plus", "minus"])
 @pytest.mark.parametrize("value", [math.nan, math.inf])
-def test_non_finite_steps_are_identified_and_leave_no_trace(field, value):
+@pytest.mark.parametrize("precision", ["float32", "int8"])
+def test_non_finite_steps_are_identified_and_leave_no_trace(field, value, precision):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
     corrupted = list(payloads)
     for index in (3, 4, 17):
         data = getattr(payloads[index], field)[:-2] + np.float16(value).tobytes()
         corrupted[index] = msgspec.structs.replace(payloads[index], **{field: data})
     emitted = []
-    with open_engine(precision="float32") as engine:
+    training = TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)
+    with open_engine(precision=precision, training=training) as engine:
         expected_scores, expected_gradients = compute_round(engine, payloads[:11])
         with pytest.raises(NonFiniteStepsError) as raised:
             engine.compute_steps(corrupted, lambda _, gradient: emitted.append(gradient))

@@ -23,7 +23,8 @@ from splittune.job.training_settings import TensorEncoding
 from splittune.model.definition import run_back
 from splittune.model.job_weights import convert_to_tensors
 from splittune.model.transformer import TorchOperations, Weights, build_positions
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.activations import decode_passes, encode_passes
+from splittune.protocol.messages import Encoding, StepPayload
 
 PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)
 
@@ -92,18 +93,26 @@ def open_engine(family="neox", **overrides):
 
 
 def generate_payloads(
-    architecture: Architecture, step_count: int, seed: int = 0, max_note_length: int = 24
+    architecture: Architecture,
+    step_count: int,
+    seed: int = 0,
+    max_note_length: int = 24,
+    encoding: Encoding = Encoding.FLOAT16,
 ) -> list[StepPayload]:
     rng, payloads = np.random.default_rng(seed), []
     for _ in range(step_count):
         note_lengths = rng.integers(1, max_note_length + 1, rng.integers(1, 4))
         center, direction = rng.normal(size=(2, note_lengths.sum(), architecture.hidden_size))
+        plus, minus = encode_passes(
+            np.stack([center + 0.05 * direction, center - 0.05 * direction]), encoding
+        )
         payloads.append(
             StepPayload(
                 note_lengths=note_lengths.astype("<u2").tobytes(),
                 labels=rng.integers(architecture.vocabulary_size, size=len(center)).astype("<i4").tobytes(),
-                plus=(center + 0.05 * direction).astype("<f2").tobytes(),
-                minus=(center - 0.05 * direction).astype("<f2").tobytes(),
+                plus=plus,
+                minus=minus,
+                encoding=encoding,
             )
         )
     return payloads
@@ -131,8 +140,7 @@ def compute_reference(
         positions = build_positions(np.frombuffer(payload.note_lengths, "<u2").tolist())
         operations = TorchOperations(settings.architecture, leaves, positions, torch.float64)
         labels, losses = torch.tensor(np.frombuffer(payload.labels, "<i4")).long(), []
-        for data in (payload.plus, payload.minus):
-            hidden = torch.tensor(np.frombuffer(data, "<f2")).double().view(len(labels), -1)
+        for hidden in torch.tensor(decode_passes(payload, settings.architecture.hidden_size)).double():
             losses.append(functional.cross_entropy(run_back(operations, hidden, settings.cut_layer), labels))
         (losses[0] * len(labels)).backward()
         scores.append(StepScore((losses[0] - losses[1]).item() / (2 * settings.epsilon), losses[0].item()))

@@ -163,14 +163,18 @@ def check_file_limit() -> Finding:
 
 
 def check_cpu(thread_count: int) -> Finding:
-    from splittune.engine.kernels.compilation import HAS_AVX512, HAS_NATIVE_BFLOAT16  # Imports Numba.
+    from splittune.engine.kernels.compilation import HAS_AVX2, HAS_AVX512, HAS_VNNI  # Imports Numba.
 
     if thread_count > (core_count := count_usable_cores()):
         return Severity.WARNING, f"{thread_count=} exceeds the usable {core_count=}"
-    if not HAS_NATIVE_BFLOAT16:
-        feature = "avx512_bf16" if HAS_AVX512 else "AVX-512"
-        return Severity.WARNING, f"{core_count} cores without {feature}; matrix products use slower float32"
-    return Severity.OK, f"{core_count} cores with avx512_bf16"
+    if not HAS_AVX2:
+        return Severity.WARNING, f"{core_count} cores without AVX2; matrix products use slower float32"
+    if not (HAS_AVX512 and HAS_VNNI):
+        return (
+            Severity.WARNING,
+            f"{core_count} cores without avx512_vnni; int8 products are 2 to 4 times slower",
+        )
+    return Severity.OK, f"{core_count} cores with avx512_vnni"
 
 
 def _read_certificate(path: Path) -> x509.Certificate:

@@ -55,7 +55,7 @@ class ServerFigures(msgspec.Struct, frozen=True, kw_only=True):
     has_pinned_checkpoint: bool = False  # It has a durable copy of the checkpoint that is pinned.
     aborted_round_count: int
     thread_count: int
-    precision: str  # "float32" or "bfloat16"
+    precision: str  # "int8", "bfloat16" or "float32"
     uptime_seconds: float
     resident_bytes: int
     connection_count: int

@@ -1,0 +1,83 @@
+"""Runs the kernels in memory that is full of NaN and ends at an inaccessible page. An overrun crashes."""
+
+import ctypes
+import mmap
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from splittune.engine.engine import Engine
+from splittune.engine.kernels.matrices import Arena, round_up
+from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.job.architecture import ActivationKind, Architecture, NormKind
+from splittune.protocol.messages import Encoding
+from tests.support.engines import (
+    PROGRESS,
+    build_settings,
+    compute_reference,
+    compute_round,
+    generate_payloads,
+    generate_weights,
+)
+
+
+def reserve_guarded_bytes(arena, size_bytes):
+    if getattr(arena, "guarded_size", None) != size_bytes:
+        data_bytes = round_up(size_bytes, mmap.PAGESIZE)
+        arena.mapping, arena.guarded_size = mmap.mmap(-1, data_bytes + 2 * mmap.PAGESIZE), size_bytes
+        memory = np.frombuffer(arena.mapping, np.uint8)
+        memory[:] = 0xFF
+        start, stop = memory.ctypes.data, memory.ctypes.data + mmap.PAGESIZE + data_bytes
+        for address in (start, stop):
+            assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(address), mmap.PAGESIZE, 0) == 0
+        arena.guarded_address = stop - round_up(size_bytes, VECTOR_BYTES)
+    return arena.guarded_address
+
+
+def generate_architecture(rng):
+    def choose_size(*sizes):
+        return int(rng.choice([*sizes, rng.integers(8, 100)]))
+
+    group_count, head_size = int(rng.integers(1, 4)), choose_size(4, 64, 128)
+    return Architecture(
+        vocabulary_size=choose_size(513, 1100),
+        hidden_size=choose_size(64, 65, 576),
+        layer_count=2,
+        head_count=group_count * int(rng.integers(1, 4)),
+        key_value_head_count=group_count,
+        head_size=head_size,
+        mlp_size=choose_size(511, 512, 1025),
+        max_position_count=256,
+        norm_kind=rng.choice(np.array(NormKind, object)),
+        activation_kind=rng.choice(np.array(ActivationKind, object)),
+        **{
+            name: bool(rng.integers(2))
+            for name in ("has_gated_mlp", "has_attention_bias", "has_mlp_bias", "has_parallel_residual")
+        },
+        rotary_frequencies=tuple(0.8**index for index in range(rng.integers(head_size // 2 + 1))),
+    )
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.1), ("int8", 0.2)])
+def test_random_architecture_stays_within_its_memory(seed, precision, tolerance, monkeypatch):
+    monkeypatch.setattr(Arena, "reserve_bytes", reserve_guarded_bytes)
+    rng = np.random.default_rng(seed)
+    architecture = generate_architecture(rng)
+    settings = build_settings(architecture=architecture, precision=precision)
+    weights = generate_weights(architecture, seed)
+    with closing(Engine(settings, weights)) as engine:
+        for max_note_length, encoding in ((2, Encoding.INT8), (70, Encoding.FLOAT16)):
+            payloads = generate_payloads(
+                architecture, int(rng.integers(1, 6)), seed, max_note_length, encoding
+            )
+            scores, gradients = compute_round(engine, payloads)
+        expected_scores, expected_gradients = compute_reference(settings, weights, payloads)
+        engine.train_round(payloads, {}, PROGRESS)
+
+    assert [score.loss for score in scores] == pytest.approx(
+        [score.loss for score in expected_scores], abs=tolerance
+    )
+    for name, expected in expected_gradients.items():
+        assert (gradients[name] - expected).norm() <= tolerance * expected.norm(), name
