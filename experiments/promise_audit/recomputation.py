@@ -1,6 +1,6 @@
 """Recomputes scalars and updates from the recorded payloads and checkpoints, with PyTorch autograd.
 
-Needs GPT-NeoX and an explicit pool.precision.
+Needs GPT-NeoX.
 Updates are checked only for a float32 job in which each matrix is one tile.
 """
 
@@ -23,7 +23,8 @@ _CONTROL_INTERVAL_VERSIONS = 10
 
 
 def compute_token_losses(job: dict, weights: dict, payload: dict, side: str) -> Tensor:
-    architecture, operand_dtype = job["architecture"], getattr(torch, job["pool"]["precision"])
+    architecture = job["architecture"]
+    operand_dtype = torch.bfloat16 if job["pool"]["precision"] == "bfloat16" else torch.float32
     labels = torch.tensor(np.frombuffer(payload["labels"], "<i4")).long()
     hidden = torch.tensor(np.frombuffer(payload[side], "<f2")).float().reshape(len(labels), -1)
     lengths = np.frombuffer(payload["note_lengths"], "<u2").tolist()
