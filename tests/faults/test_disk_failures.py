@@ -109,7 +109,7 @@ def test_torn_log_tails(deployment: Deployment) -> None:
     deployment.assert_promises_hold()
 
 
-@pytest.mark.parametrize("kind", list(EntryKind))
+@pytest.mark.parametrize("kind", [EntryKind.ROUND, EntryKind.SNAPSHOT])
 def test_flipped_bits_are_repaired_from_another_copy(deployment: Deployment, kind: EntryKind) -> None:
     kill_pool_with_three_copies(deployment)
     for index in (0, 1):

@@ -168,6 +168,24 @@ def test_optimizer_state_survives_only_a_planned_stop_of_the_pool(is_planned, se
     simulation.run(restart_servers)
 
 
+def test_damaged_saved_optimizer_state_is_read_from_another_holder():
+    simulation = Simulation(26)
+
+    async def damage_saved_states():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        for process in simulation.processes.values():
+            process.member.leave()
+        await simulation.wait_until(lambda: not any(p.is_alive for p in simulation.processes.values()))
+        for disk in (simulation.disks["s0"], simulation.disks["s1"]):
+            [name] = [name for name in disk.files if name.startswith("optimizer")]
+            disk.files[name] = disk.synced_files[name] = disk.files[name][:-32] + bytes([0xFF] * 32)
+        restart_pool(simulation)
+        await simulation.check_promises(expects_reset=False)
+
+    simulation.run(damage_saved_states)
+
+
 def test_state_export_outlasts_commits():
     simulation = Simulation(25, server_count=7, min_round_seconds=0.02)
 

@@ -57,6 +57,8 @@ def test_recovery_keeps_every_committed_round(seed):
         record = await recover_record(empty_store, reports, manifest, original.base_digest)
         simulation.metadata_values[POOL_KEY] = encode_record(record)
         if record.version > original.version:
+            simulation.committed_version = record.version
+            simulation.round_members[record.version] = original.members
             simulation.damaged_names.update(simulation.names)  # Not every member has logged the round.
         for name in simulation.names:
             simulation.start_server(name)
