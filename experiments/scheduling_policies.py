@@ -21,7 +21,6 @@ INTERVAL_SECONDS = 2.6
 VARIANTS = {
     "default": nullcontext,
     "no routing": partial(patch.object, routing.Router, "select_peer", lambda *_, **__: None),
-    "no persistence": partial(patch.object, routing, "_EXCESS_ROUNDS", 0),
     "no correction": partial(patch.object, controller, "_CORRECTION_ROUNDS", 1e9),
     "all reserved": partial(patch.object, controller, "_RESERVED_FRACTION", 1.0),
     "no fixed cost": partial(patch.object, load, "_FIXED_COST_TOKENS", 0),
@@ -50,6 +49,12 @@ def run_second_shift():
     return simulation.run_for(20)
 
 
+def run_burst():
+    simulation = start_pool(28, warm_up_seconds=30)
+    simulation.add_devices(8_000, is_in_phase=True)
+    return simulation.run_for(10)
+
+
 def run_failure(server_count):
     simulation = start_pool(3_000)
     simulation.remove_servers(list(simulation.servers)[-server_count:])
@@ -67,6 +72,7 @@ SCENARIOS = {
     "eight servers 3000": partial(run_steady, 3_000, speeds=np.linspace(353, 564, 8).tolist()),
     "in phase 3000": partial(run_steady, 3_000, 30, is_in_phase=True),
     "released in phase 3000": partial(run_steady, 3_000, 30, is_in_phase=True, uses_next_grant=False),
+    "burst after light load": run_burst,
     "second shift": run_second_shift,
     "one server fails": partial(run_failure, 1),
     "eight servers fail": partial(run_failure, 8),

@@ -204,3 +204,15 @@ def test_servers_behind_one_url_share_a_site_limit_and_never_redirect():
     with pytest.raises(RequestError) as error:
         admit_step(schedulers[0], "south")
     assert error.value.reply.cause is RefusalCause.UNAVAILABLE
+
+
+def test_reservations_of_departed_devices_do_not_keep_a_server_idle():
+    simulation = SchedulingSimulation(SPEEDS)
+    departing_devices = simulation.add_devices(30 * CAPACITY)
+    simulation.run_for(10)
+    for device in departing_devices:
+        device.is_active = False
+    simulation.run_for(3)
+    simulation.add_devices(1.2 * CAPACITY, interval_seconds=1e-3, start_seconds=1)
+    simulation.run_for(4)
+    assert simulation.run_for(15).steps_per_second >= 0.9 * CAPACITY

@@ -18,6 +18,7 @@ _OVERLOAD_BACKLOG_ROUNDS = 0.25  # Enough to keep rounds full.
 _MAX_QUEUE_ROUNDS = 4.0
 _CORRECTION_ROUNDS = 4.0  # A faster correction oscillates if uploads are slow.
 _MAX_RESERVATION_ROUNDS = 80.0
+_MAX_UNUSED_ROUNDS = 1.2  # Of recent capacity, before the reservations count as abandoned.
 
 # The rest of the capacity goes to new requests, which adjust the backlog without a reservation's delay.
 _RESERVED_FRACTION = 0.8
@@ -30,6 +31,7 @@ class AdmissionController:
         self._capacity = capacity
         self._backlog = 0.0  # In steps.
         self._deferred_step_count = 0  # What the last round left in the queue.
+        self._unused_step_count = 0.0  # Capacity that reservations left idle; decays with the correction.
         self._update_time = 0.0
         self._last_slot_time = -math.inf
 
@@ -92,5 +94,12 @@ class AdmissionController:
         weight = min(1.0, elapsed_seconds / (_CORRECTION_ROUNDS * self._capacity.target_round_seconds))
         correction = weight * (self._deferred_step_count - self._backlog)
         drained_count = elapsed_seconds * self._capacity.steps_per_second
-        self._backlog = max(0.0, self._backlog + correction - drained_count)
+        backlog = self._backlog + correction - drained_count
+        self._backlog = max(0.0, backlog)
+        if now < self._last_slot_time:
+            self._unused_step_count = (1 - weight) * self._unused_step_count + self._backlog - backlog
+            if self._unused_step_count > self._count_steps(_MAX_UNUSED_ROUNDS):
+                self._last_slot_time = now  # Their devices have left, so new slots need not follow them.
+        else:
+            self._unused_step_count = 0.0
         return self._backlog

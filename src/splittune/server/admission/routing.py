@@ -9,7 +9,6 @@ peer's free steps, so the servers together do not oversubscribe the peer.
 
 import math
 import random
-from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -18,7 +17,6 @@ from splittune.server.admission.load import LoadReport
 
 # Durations, as multiples of target_round_seconds.
 _DEMAND_ROUNDS = 3.0  # Time constant of the demand.
-_EXCESS_ROUNDS = 0.5  # Reports differ in age, so a pool-wide burst looks like an excess for a moment.
 _REDIRECT_ROUNDS = 1.5  # Until a peer's report includes a redirected step.
 _UNCONFIRMED_ROUNDS = 3.0
 _PROBE_INTERVAL_ROUNDS = 15.0
@@ -59,13 +57,10 @@ class Router:
         self._own_url = own_url
         self._rng = rng
         self._peers: dict[MemberInfo, _Peer] = {}
-        self._excess_fractions: deque[tuple[float, float]] = deque()  # (time, fraction of own demand)
         self._redirect_probability = 0.0
         self._allowance_fraction = 0.0
 
-    def update_loads(
-        self, own_load: LoadReport, peer_loads: Mapping[MemberInfo, LoadReport], now: float
-    ) -> None:
+    def update_loads(self, own_load: LoadReport, peer_loads: Mapping[MemberInfo, LoadReport]) -> None:
         """Recompute the shares from the last report that each server sent."""
         self._peers = {
             info: self._peers.get(info) or _Peer(load, DecayingCount(_REDIRECT_ROUNDS * self._round_seconds))
@@ -89,10 +84,7 @@ class Router:
 
         share = own_load.steps_per_second * load_per_capacity
         margin = max(_MARGIN_STANDARD_DEVIATIONS * math.sqrt(share), _MIN_MARGIN)
-        self._excess_fractions.append((now, (own_excess - margin) / max(own_load.demand, 1.0)))
-        while self._excess_fractions[0][0] < now - _EXCESS_ROUNDS * self._round_seconds:
-            self._excess_fractions.popleft()
-        self._redirect_probability = min(fraction for _, fraction in self._excess_fractions)
+        self._redirect_probability = (own_excess - margin) / max(own_load.demand, 1.0)
 
     def select_peer(self, now: float, *, is_admissible: bool) -> str | None:
         """Return the URL to which a step should go, or None.

@@ -125,7 +125,7 @@ class StepScheduler:
             # A report of another format version only excludes that peer from routing.
             with contextlib.suppress(msgspec.DecodeError):
                 loads[info] = _LOAD_DECODER.decode(report)
-        self._router.update_loads(self._sent_load, loads, now)
+        self._router.update_loads(self._sent_load, loads)
         self.sites.record_peer_grants(
             {info.member_id: load.site_grant_counts for info, load in loads.items()}, now
         )
