@@ -7,6 +7,7 @@ that are unrelated to the granted seeds. The load therefore measures capacity, n
 
 import contextlib
 import functools
+import sys
 import threading
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -25,6 +26,9 @@ _PAYLOAD_COUNT = 128
 _CANDIDATES_PER_PAYLOAD = 32
 _SAMPLED_DEVICE_COUNT = 16
 _CONCURRENT_CONNECT_COUNT = 16
+# Each thread that waits for the GIL wakes at this interval. At the default of 5 ms, the hundreds that a
+# round's acks release use up the core. A thread that holds the GIL soon releases it for I/O anyway.
+_SWITCH_INTERVAL_SECONDS = 1.0
 
 
 def precompute_payloads(
@@ -55,6 +59,7 @@ def run_load_worker(
     table: WorkerTable,
     worker_index: int,
 ) -> None:
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     texts = [text for visits in slot_visits[:_SAMPLED_DEVICE_COUNT] for text in visits[0].load_notes()]
     payloads = {
         encoding: precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index, encoding)
