@@ -39,7 +39,7 @@ _MAX_SQUARED_NORM = 2.0**100
 _THREAD_EXIT = -3  # Sent through the pipe instead of a tile index.
 # With this many unfinished gradients per thread, a caller has the duration of two tasks to start a round.
 _DRAINING_TILE_COUNT_PER_THREAD = 3
-_NICENESS_INCREMENT = 5
+_NICENESS_INCREMENT = 10  # With 5, an exchange beside busy threads takes half as long again (journal/0151).
 
 
 def _lower_thread_priority() -> None:
