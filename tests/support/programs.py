@@ -4,15 +4,23 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
+from typing import NoReturn
 
 import pytest
 
 FULL_EXTRA_PACKAGES = {"huggingface_hub", "onnx", "torch", "transformers"}
 
 
+def skip_outside_ci(reason: str) -> NoReturn:
+    """End a test that lacks a prerequisite. With CI=true it fails, because a skip would go unnoticed."""
+    if os.environ.get("CI") == "true":
+        pytest.fail(reason, pytrace=False)
+    pytest.skip(reason)
+
+
 def find_program(name: str) -> str:
-    """Return the path of the program, or skip the test."""
-    return shutil.which(name) or pytest.skip(f"{name} is not on PATH; run `make test-programs`")
+    """Return the path of the program, or call skip_outside_ci."""
+    return shutil.which(name) or skip_outside_ci(f"{name} is not on PATH; run `make test-programs`")
 
 
 def run_program(name: str, *arguments: object, cwd: Path | None = None, stdin: str = "") -> str:
