@@ -1,3 +1,4 @@
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -33,6 +34,15 @@ def test_help_needs_no_server_dependency(command: str) -> None:
     assert result.returncode == 0, result.stderr
     assert result.stdout.startswith(f"usage: splittune {command}")
     assert "default: None" not in result.stdout
+
+
+def test_help_lists_each_command_once_under_a_task(capsys: pytest.CaptureFixture[str]) -> None:
+    with pytest.raises(SystemExit, match="0"):
+        main(["--help"])
+
+    output = capsys.readouterr().out
+    assert sorted(re.findall(r"^  (\w[\w-]*)", output, re.MULTILINE)) == sorted(list_commands())
+    assert "\nBack up and recover:\n  backup " in output
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 Every public module of this package is a subcommand. Its docstring is the help text, and it defines
 `add_arguments(parser)` and `run_command(arguments) -> int`. Only the selected module is imported.
+Add a new one to COMMAND_GROUPS.
 """
 
 import argparse
@@ -10,8 +11,10 @@ import contextlib
 import importlib
 import logging
 import os
+import shutil
 import signal
 import sys
+import textwrap
 import threading
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -21,10 +24,22 @@ from typing import Any, NoReturn
 from splittune.common.errors import SplittuneError
 from splittune.common.logs import configure_logging
 
+# Each subcommand appears once, in the order of `splittune --help`.
+COMMAND_GROUPS = {
+    "Try it": "demo up generate-notes",
+    "Set up a job": "prepare enroll create-pool doctor compile-kernels",
+    "Train": "serve device",
+    "Use the model": "export evaluate complete pin",
+    "Watch and control a pool": "status pause resume extend revoke limit-site check-removal shrink",
+    "Manage certificates": "rotate-certificate issue-balancer-certificate issue-monitor-credential",
+    "Back up and recover": "backup restore confirm-access inspect-log recover-metadata",
+    "Measure and check": "compare verify bench fleet merge-reports",
+}
 FULL_EXTRA_COMMANDS = ("bench", "compare", "demo", "evaluate", "export", "prepare")  # They use PyTorch.
 _SERVER_INSTALL_COMMAND = "pip install '.[server]'"
 # Commands that remove their partial output when they are interrupted.
 _STAGING_COMMANDS = ("backup", "export", "prepare", "restore")
+_SUMMARY_COLUMN = 21
 
 
 class _HelpFormatter(argparse.ArgumentDefaultsHelpFormatter):
@@ -53,6 +68,21 @@ def list_commands() -> dict[str, str]:
         for path in sorted(Path(__file__).parent.glob("[!_]*.py"))
         if path.stem != "main"
     }
+
+
+def _format_command_groups(summaries: dict[str, str]) -> str:
+    width = max(shutil.get_terminal_size().columns - 2, 2 * _SUMMARY_COLUMN)
+    indent, lines = " " * _SUMMARY_COLUMN, []
+    for title, names in COMMAND_GROUPS.items():
+        lines.append(f"{title}:")
+        for name in names.split():
+            label = f"  {name}  ".ljust(_SUMMARY_COLUMN)
+            if len(label) > _SUMMARY_COLUMN:
+                lines.append(label.rstrip())
+                label = indent
+            lines += textwrap.wrap(summaries[name], width, initial_indent=label, subsequent_indent=indent)
+        lines.append("")
+    return "\n".join([*lines, "`splittune COMMAND --help` lists a command's options."])
 
 
 def _configure_logging() -> None:
@@ -89,11 +119,18 @@ def _defer_pause_signals() -> Iterator[None]:
 
 
 def _dispatch_command(argv: Sequence[str]) -> int:
-    parser = _Parser(prog="splittune", description="Fine-tune a model split between devices and servers.")
+    summaries = list_commands()
+    parser = _Parser(
+        prog="splittune",
+        usage="%(prog)s [-h] [--version] COMMAND ...",
+        description="Fine-tune a model split between devices and servers.",
+        epilog=_format_command_groups(summaries),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
     parser.add_argument("--version", action="store_true", dest="show_version", help="print the version")
-    subparsers = parser.add_subparsers(title="commands", metavar="COMMAND")
-    for name, summary in list_commands().items():
-        subparser = subparsers.add_parser(name, help=summary, description=summary)
+    subparsers = parser.add_subparsers(prog="splittune", metavar="COMMAND", help=argparse.SUPPRESS)
+    for name, summary in summaries.items():
+        subparser = subparsers.add_parser(name, description=summary)
         if name in argv[:1]:
             module = importlib.import_module(f"splittune.cli.{name.replace('-', '_')}")
             module.add_arguments(subparser)
