@@ -76,8 +76,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         for server in pool.servers:
             print(f"{server.member_id}  {server.url}  pid {server.get_process().pid}  {server.log_path}")
         print(pool.describe_dashboard())
-        print("The pool is serving. Press Ctrl-C to stop it.", flush=True)
-        while True:
-            time.sleep(0.5)
-            pool.restart_exited_servers()
+        with contextlib.suppress(KeyboardInterrupt):
+            print("The pool is serving. Press Ctrl-C to stop it.", flush=True)
+            while True:
+                time.sleep(0.5)
+                pool.restart_exited_servers()
+        pool.stop_servers()  # Only a planned stop saves the optimizer state. A second signal kills them.
     return 0

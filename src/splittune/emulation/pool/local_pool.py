@@ -203,6 +203,16 @@ class LocalPool:
         """Drain a server with SIGTERM and return its exit code."""
         return self._end_server(index, signal.SIGTERM, timeout_seconds)
 
+    def stop_servers(self, signal_number: int = signal.SIGTERM) -> list[int]:
+        """Signal all started servers at once, and return their exit codes."""
+        servers = [server for server in self.servers if server.process]
+        for server in servers:
+            server.get_process().send_signal(signal_number)
+        exit_codes = [server.get_process().wait() for server in servers]
+        for server in servers:
+            server.process = None
+        return exit_codes
+
     def pause_server(self, index: int) -> None:
         self.servers[index].get_process().send_signal(signal.SIGSTOP)
 
