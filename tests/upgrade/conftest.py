@@ -1,0 +1,47 @@
+import contextlib
+import fcntl
+import shutil
+from pathlib import Path
+
+import pytest
+
+from splittune.job.settings import JobDirectory
+from tests.support.etcd import EtcdCluster
+from tests.support.release import ReleasedPool, get_released_launcher, run_command
+from tests.upgrade.deployment import DEVICE_SITES, TOKEN_BUDGET, Deployment
+
+
+@pytest.fixture(scope="session")
+def released_files(tmp_path_factory, worker_id) -> Path:
+    """A directory with the job and the credentials that the release wrote. All workers share it."""
+    base_directory = tmp_path_factory.getbasetemp()
+    directory = (base_directory if worker_id == "master" else base_directory.parent) / "released-files"
+    launcher = get_released_launcher()
+    with directory.with_suffix(".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not directory.exists():
+            from tests.support.models import build_model, save_model
+
+            staged = tmp_path_factory.mktemp("released-files")
+            model = save_model(build_model(), tmp_path_factory.mktemp("model"))
+            job_option = f"--job-directory={staged / 'job'}"
+            run_command(launcher, "prepare", f"--model={model}", job_option, f"--token-budget={TOKEN_BUDGET}")
+            for device_id, site in DEVICE_SITES.items():
+                options = f"--device-id={device_id}", f"--site={site}", f"--output-directory={staged}"
+                run_command(launcher, "enroll", job_option, *options)
+            staged.rename(directory)
+    return directory
+
+
+@pytest.fixture
+def deployment(request, released_files, tmp_path):
+    """A serving pool of the release. The indirect parameter "etcd" selects that store."""
+    shutil.copytree(released_files, tmp_path, dirs_exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        endpoints = []
+        if getattr(request, "param", "sqlite") == "etcd":
+            endpoints = stack.enter_context(EtcdCluster(tmp_path / "etcd")).endpoints
+        job = JobDirectory(tmp_path / "job")
+        pool = stack.enter_context(ReleasedPool(job, tmp_path / "pool", etcd_endpoints=endpoints))
+        pool.start_servers()
+        yield Deployment(tmp_path, pool)

@@ -1,0 +1,124 @@
+"""Everything that release 0.1.0 stored, through its own commands, opens whole."""
+
+import hashlib
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+
+from splittune.job.settings import JobDirectory
+from tests.support.release import ReleasedPool, run_command
+from tests.upgrade.deployment import CURRENT, EXTENDED_TOKEN_BUDGET, assert_same_state, load_weights
+
+STEP_COUNT = 20  # Twice as many rounds pass the snapshot interval.
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
+@pytest.mark.parametrize("deployment", ["etcd", "sqlite"], indirect=True)
+def test_stopped_pool_and_its_devices_continue(deployment, signal_number):
+    released = deployment.released
+    results = deployment.train_on_release(STEP_COUNT)
+    deployment.run_operator_command(released, "pause")
+    expected_backup = deployment.create_backup(released, "before")
+
+    deployment.pool.upgrade_servers(signal_number)
+
+    assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
+    status = deployment.run_operator_command(CURRENT, "status")
+    assert (status["state"], status["step_count"]) == ("paused", 5 * STEP_COUNT)
+    assert (status["token_budget"], status["revoked_device_count"]) == (EXTENDED_TOKEN_BUDGET, 1)
+    assert (status["copy_count"], status["warnings"]) == (3, [])
+    deployment.run_operator_command(CURRENT, "resume")
+    assert deployment.run_device(CURRENT, "upgraded", 0) == results["upgraded"] | {"acked_step_count": 0}
+    for launcher, device_id in ((released, "kept"), (CURRENT, "upgraded")):
+        assert deployment.run_device(launcher, device_id, 5)["total_step_count"] == 2 * STEP_COUNT + 5
+    deployment.assert_device_is_revoked(released)
+    deployment.assert_promises_hold()
+
+    # The logs now hold entries of both releases.
+    trained_backup = deployment.create_backup(CURRENT, "trained")
+    deployment.pool.upgrade_servers(signal.SIGTERM)
+    assert_same_state(trained_backup, deployment.create_backup(CURRENT, "restarted"))
+
+
+def test_released_backup_restores_and_takes_the_same_next_step(deployment):
+    released, directory = deployment.released, deployment.directory
+    deployment.train_on_release(STEP_COUNT)
+    backup = deployment.create_backup(released, "backup")
+    shutil.copytree(directory / "kept", directory / "kept-at-backup")
+    deployment.run_device(released, "kept", 1)
+    expected_update = load_weights(deployment.create_backup(released, "released-step")) - load_weights(backup)
+    deployment.pool.stop_servers(signal.SIGKILL)
+    shutil.rmtree(directory / "kept")
+    (directory / "kept-at-backup").rename(directory / "kept")
+
+    with ReleasedPool(JobDirectory(backup / "job"), directory / "restored") as deployment.pool:
+        server = deployment.pool.servers[0]
+        run_command(
+            CURRENT,
+            "restore",
+            f"--backup-directory={backup}",
+            f"--data-directory={server.data_directory}",
+            f"--member-id={server.member_id}",
+            f"--metadata-file={directory / 'restored' / 'metadata.sqlite'}",
+        )
+        deployment.pool.use_launcher(CURRENT)
+        deployment.pool.start_servers()
+        deployment.run_operator_command(CURRENT, "confirm-access")
+        assert_same_state(backup, deployment.create_backup(CURRENT, "after"))
+        deployment.assert_device_is_revoked(CURRENT)
+        deployment.run_device(released, "kept", 1)
+        update = load_weights(deployment.create_backup(CURRENT, "current-step")) - load_weights(backup)
+
+    # The learning rate sets the update's norm, and the momentum most of its direction.
+    norm, expected_norm = np.linalg.norm(update), np.linalg.norm(expected_update)
+    assert norm == pytest.approx(expected_norm, rel=0.02)
+    assert update @ expected_update / (norm * expected_norm) > 0.95
+
+
+def test_released_job_exports_completes_and_has_a_successor(deployment):
+    released, directory = deployment.released, deployment.directory
+    deployment.train_on_release(5)
+    completion_arguments = [
+        "complete",
+        "aisle bin",
+        f"--credential={directory / 'kept.json'}",
+        "--max-tokens=4",
+    ]
+    expected_completion = run_command(released, *completion_arguments, *deployment.url_options)
+
+    def export_weights(launcher, name):
+        options = "--pinned", "--device-id=kept", f"--output-directory={directory / name}"
+        run_command(launcher, "export", *deployment.job_options, *options)
+        return hashlib.sha256((directory / name / "model.safetensors").read_bytes()).hexdigest()
+
+    expected_hash = export_weights(released, "released-model")
+
+    deployment.pool.upgrade_servers(signal.SIGTERM)
+
+    assert export_weights(CURRENT, "model") == expected_hash
+    for launcher in (released, CURRENT):
+        assert run_command(launcher, *completion_arguments, *deployment.url_options) == expected_completion
+    subprocess.run([*CURRENT, "issue-monitor-credential", deployment.job_options[0]], check=True)
+    monitor_option = f"--credential={deployment.pool.secrets.monitor_credential_path}"
+    assert run_command(CURRENT, "status", monitor_option, *deployment.url_options)["step_count"] == 25
+
+    successor = JobDirectory(directory / "job-2")
+    run_command(
+        CURRENT,
+        "prepare",
+        f"--model={directory / 'released-model'}",
+        f"--previous-job-directory={deployment.pool.job.path}",
+        f"--job-directory={successor.path}",
+    )
+    metadata_option = f"--metadata-file={directory / 'pool-2' / 'metadata.sqlite'}"
+    deployment.pool.stop_servers(signal.SIGKILL)
+    with ReleasedPool(successor, directory / "pool-2") as deployment.pool:
+        subprocess.run([*CURRENT, "create-pool", deployment.job_options[0], metadata_option], check=True)
+        deployment.pool.use_launcher(CURRENT)
+        deployment.pool.start_servers()
+        deployment.run_operator_command(CURRENT, "confirm-access")
+        assert deployment.run_device(released, "kept", 2)["job_id"] == successor.load_settings().job_id
+        deployment.assert_device_is_revoked(released)
