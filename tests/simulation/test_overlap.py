@@ -1,11 +1,15 @@
 """Rounds whose computation starts before the previous round has committed, in virtual time."""
 
 import asyncio
+import gc
 
 import pytest
 
 from splittune.protocol.control import SetPaused
 from splittune.protocol.messages import Ack
+from splittune.replication.computation import Computation
+from splittune.replication.round_channel import RoundChannel
+from splittune.replication.transaction import RoundAttempt
 from tests.simulation.harness import Simulation, StepQueue
 from tests.simulation.test_scenarios import run_after_warm_up
 
@@ -69,3 +73,22 @@ def test_no_step_commits_after_a_pause_that_an_open_round_contains():
             assert member.ledger.last_records["scored_version"].max() < version
             await member.execute_command(SetPaused(False))
             await simulation.wait_for_acks(1)
+
+
+def test_finished_rounds_are_freed_without_the_garbage_collector():
+    simulation = create_busy_pool(43)
+
+    def count_rounds():
+        return sum(type(item) in (Computation, RoundAttempt, RoundChannel) for item in gc.get_objects())
+
+    @run_after_warm_up(simulation)
+    async def run_rounds():
+        gc.collect()
+        gc.disable()
+        try:
+            initial_count = count_rounds()
+            await simulation.wait_for_acks(20)
+            # Each holds megabytes of uploads or tiles. A member has two rounds at most.
+            assert count_rounds() <= initial_count + 2 * 3 * len(simulation.names)
+        finally:
+            gc.enable()

@@ -61,7 +61,11 @@ class Computation:
 
     async def cancel(self) -> None:
         self._is_predicting = False
-        await cancel_tasks(self._tasks)
+        # send_gradient and a cancelled task's traceback lead back to this object. Such a reference cycle
+        # would retain the round's uploads and tiles until a full garbage collection.
+        self._emit_gradient = self._held_gradients.__setitem__
+        tasks, self._tasks = self._tasks, []
+        await cancel_tasks(tasks)
 
     def _predict_admitted_steps(self) -> list[PendingStep]:
         channel, ledger = self.channel, self._context.replica.ledger
