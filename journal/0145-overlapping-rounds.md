@@ -26,6 +26,12 @@ lost 5 ms instead of 65.
 **Lag detection.** A computation that waits for another member's tile is not work. Counted as such, it would hide a lagging
 owner and a lost update, so it counts only from the plan on.
 
+**Optimizer state goes last.** On 8 servers the exchange was bound by links of about 100 MB/s, and the states are 4 MB of each
+member's 28. They now leave once a member has all updates, and arrive during the log write. The gain was not measured by itself.
+
+**A leak.** The first version had a reference cycle between a round and its computation, so each round's uploads and tiles stayed
+until a full garbage collection. Servers' heaps had grown to 2 GB in that version. A test now runs rounds without the collector.
+
 **Acks precede the weights.** An ack needs only the ledger. A reader of the weights waits for the replica's lock.
 
 ## CPU time on the event loop

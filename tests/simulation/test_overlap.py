@@ -48,15 +48,16 @@ def test_abort_returns_the_steps_of_both_rounds(seed):
     @run_after_warm_up(simulation)
     async def abort_open_round():
         simulation.disks["s2"].latency_seconds = 1000.0
-        process = simulation.processes["s0"]
+        survivors = [simulation.processes[name] for name in ("s0", "s1")]
         await asyncio.sleep(0.5)
-        assert process.queue.scored_version == simulation.record.version + 1
-        steps = [step for steps in process.queue.last_takes for step in steps]
+        assert all(process.queue.scored_version == simulation.record.version + 1 for process in survivors)
+        steps = [step for process in survivors for steps in process.queue.last_takes for step in steps]
+        assert steps
         version = simulation.record.version
         simulation.kill_process("s2")
         simulation.disks["s2"].latency_seconds = 0.01
         await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.6)
-        assert process.member.get_status().aborted_round_count == 1
+        assert all(process.member.get_status().aborted_round_count == 1 for process in survivors)
         outcomes = [step.outcome.result() for step in steps]  # Delayed duplicates are rejected.
         assert max(ack.scored_version for ack in outcomes if isinstance(ack, Ack)) <= version
 

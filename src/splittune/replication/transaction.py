@@ -98,7 +98,7 @@ class RoundAttempt:
         finally:
             await self.computation.cancel()
         self.end_phase("reduce")
-        await self._persist_round(manifest)
+        await run_all([self._persist_round(manifest), self._receive_optimizer_states()])
         self.end_phase("persist")
         await self._commit_round(manifest)
         self.end_phase("commit")
@@ -154,7 +154,7 @@ class RoundAttempt:
                 self._finish_computation(),
                 self._persist_parent_state(),
                 *reductions,
-                *map(self._stage_tile, range(len(self._placement))),
+                self._stage_tiles(),
                 self._collect_scores(plan, computing_ranks, commands),
             ]
         )
@@ -206,19 +206,29 @@ class RoundAttempt:
             update, state = await self._context.activity.track_operation(reduction)
         # Starting after the own rank keeps all owners from sending to the same member at once.
         ranks = [*self._ranks[self._rank :], *self._ranks[: self._rank]]
+        self.optimizer_states[tile_index] = state
         self._channel.send_message(ranks, Topic.UPDATE, tile_index, body=update)
-        self._channel.send_message(self._placement[tile_index], Topic.OPTIMIZER_STATE, tile_index, body=state)
+
+    async def _stage_tiles(self) -> None:
+        await run_all(map(self._stage_tile, range(len(self._placement))))
+        # The next computation needs only the updates, so the states must not share the links with them.
+        for index in self._owned_tiles:
+            state = self.optimizer_states[index]
+            self._channel.send_message(self._placement[index][1:], Topic.OPTIMIZER_STATE, index, body=state)
 
     async def _stage_tile(self, tile_index: int) -> None:
-        holders = self._placement[tile_index]
-        _, update = await self._channel.mailbox[Topic.UPDATE, holders[0], tile_index]
+        _, update = await self._channel.mailbox[Topic.UPDATE, self._placement[tile_index][0], tile_index]
         self._context.replica.trainer.stage_update(self.version, tile_index, update)
         self._has_update.set()
         self.updates[tile_index] = update
         self._tile_checksums[tile_index] = compute_checksum(update)
-        if self._rank in holders:
-            _, state = await self._channel.mailbox[Topic.OPTIMIZER_STATE, holders[0], tile_index]
-            self.optimizer_states[tile_index] = state
+
+    async def _receive_optimizer_states(self) -> None:
+        for index in self._held_tiles:
+            if (owner := self._placement[index][0]) != self._rank:
+                _, self.optimizer_states[index] = await self._channel.mailbox[
+                    Topic.OPTIMIZER_STATE, owner, index
+                ]
 
     async def _collect_scores(
         self, plan: RoundPlan, computing_ranks: list[int], commands: list[Command]
