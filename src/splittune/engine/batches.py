@@ -19,7 +19,7 @@ from splittune.protocol.activations import get_row_size
 from splittune.protocol.messages import Encoding, StepPayload
 
 # The split depends on the notes alone, so results do not depend on thread_count.
-_MIN_MEAN_TOKEN_COUNT = 48  # Below this, reading the weights takes longer than multiplying by them.
+_MIN_MEAN_TOKEN_COUNT = 24  # Below this, reading the weights takes longer than multiplying by them.
 _MAX_MEAN_TOKEN_COUNT = 192  # Above this, a product's operands no longer fit the L2 cache.
 _PARALLEL_MICROBATCH_COUNT = 8
 # A stage's gradients wait for its slowest microbatch, so a round with few microbatches uses shorter ones.
