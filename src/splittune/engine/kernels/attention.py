@@ -13,6 +13,7 @@ from splittune.engine.kernels.matrices import (
     Matrix,
     get_address,
     load_vector,
+    prefetch_values,
     round_up,
     slice_columns,
     transpose_matrix,
@@ -176,6 +177,9 @@ def backpropagate_attention(
     score_gradients = _get_temporary(heads, _SCORE_GRADIENTS, length, length)
     for group in range(group_count):
         key_index, value_index = head_count + group, head_count + group_count + group
+        for row in range(length):  # The projections were saved long ago, and come from main memory.
+            for index in ((group + 1) * group_size, key_index + 1, value_index + 1):
+                prefetch_values(projections, row, index * heads.head_size, heads.head_size)
         key = _get_head(projections, key_index, heads)
         transposed_key = _transpose_head(key, _TRANSPOSED_KEY, heads)
         transposed_value = _transpose_head(

@@ -14,19 +14,19 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.matrices import Matrix, load_converted, slice_rows, store_converted
-from splittune.engine.kernels.vectors import LANE_COUNT, broadcast_scalar, multiply_add, reduce_sum
+from splittune.engine.kernels.matrices import Matrix, load_wide, slice_rows, store_vector
+from splittune.engine.kernels.vectors import WIDE_LANE_COUNT, broadcast_wide, multiply_add, reduce_sum
 
 SEGMENT_LENGTH = 64
 
 
 @compile_inline
 def _compute_size(segment: Matrix) -> float:
-    length, squares = max(segment.row_count, SEGMENT_LENGTH), broadcast_scalar(0.0)
-    for column in range(0, segment.column_count, LANE_COUNT):
-        total, column_squares = broadcast_scalar(0.0), broadcast_scalar(0.0)
+    length, squares = max(segment.row_count, SEGMENT_LENGTH), broadcast_wide(0.0)
+    for column in range(0, segment.column_count, WIDE_LANE_COUNT):
+        total, column_squares = broadcast_wide(0.0), broadcast_wide(0.0)
         for row in range(segment.row_count):
-            value = load_converted(segment, row, column)
+            value = load_wide(segment, row, column)
             total += value
             column_squares = multiply_add(value, value, column_squares)
         squares += multiply_add(total * (SEGMENT_LENGTH / length), total, column_squares)
@@ -48,7 +48,7 @@ def clip_gradients(
         for row in range(segment.row_count):
             sizes[start + row] = size
             if size > max_size:
-                for column in range(0, segment.column_count, LANE_COUNT):
-                    value = load_converted(segment, row, column) * (max_size / size)
-                    store_converted(segment, row, column, value)
+                for column in range(0, segment.column_count, WIDE_LANE_COUNT):
+                    value = load_wide(segment, row, column) * (max_size / size)
+                    store_vector(segment, row, column, value)
         start += segment.row_count

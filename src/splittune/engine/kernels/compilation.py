@@ -48,18 +48,18 @@ def compile_inline(function: Function) -> Function:
 
 
 def register_intrinsic(
-    function: Intrinsic, signature: Any, generate: Intrinsic, required_type: Any = None
+    function: Intrinsic, signature: Any, generate: Intrinsic, is_match: Callable[[Any], bool] = lambda _: True
 ) -> None:
     """Compile calls of function to the LLVM IR that generate(builder, *arguments) emits.
 
-    With required_type, only calls with an argument of that type match, as an overloaded operator needs.
+    Only calls for whose argument types is_match is true match, as an overloaded function needs.
     """
 
     class Template(AbstractTemplate):
         key = staticmethod(function)
 
         def generic(self, argument_types: Any, keyword_types: Any) -> Any:
-            return signature if required_type is None or required_type in argument_types else None
+            return signature if is_match(argument_types) else None
 
     def lower_call(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         result = generate(builder, *arguments)

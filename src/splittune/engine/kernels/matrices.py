@@ -12,6 +12,7 @@ from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.vectors import (
     LANE_COUNT,
     VECTOR_BYTES,
+    WIDE_LANE_COUNT,
     Vector,
     broadcast_scalar,
     multiply_add,
@@ -118,6 +119,27 @@ def load_converted(matrix: Matrix, row: int, column: int) -> Vector:
 
 
 @compile_inline
+def load_wide(matrix: Matrix, row: int, column: int) -> Vector:
+    """Like load_vector, for a wide vector. The functions that store take both widths."""
+    address = matrix.address + row * matrix.row_stride + column * FLOAT32_BYTES
+    return memory.load_wide_float32(address, matrix.column_count - column)
+
+
+@compile_inline
+def load_wide_converted(matrix: Matrix, row: int, column: int) -> Vector:
+    if matrix.item_size == BFLOAT16_BYTES:
+        return memory.load_wide_bfloat16(get_address(matrix, row, column), matrix.column_count - column)
+    return load_wide(matrix, row, column)
+
+
+@compile_inline
+def prefetch_values(matrix: Matrix, row: int, column: int, value_count: int) -> None:
+    address = get_address(matrix, row, column)
+    for offset in range(0, value_count * matrix.item_size, VECTOR_BYTES):
+        memory.prefetch_line(address + offset)
+
+
+@compile_inline
 def store_converted(matrix: Matrix, row: int, column: int, value: Vector) -> None:
     """Like store_vector, for a float32 or bfloat16 matrix."""
     if matrix.item_size == BFLOAT16_BYTES:
@@ -137,16 +159,18 @@ def clear_matrix(matrix: Matrix) -> None:
 def copy_matrix(source: Matrix, target: Matrix) -> None:
     """Copy float32 values, rounding them to the type of target."""
     for row in range(source.row_count):
-        for column in range(0, source.column_count, LANE_COUNT):
-            store_converted(target, row, column, load_vector(source, row, column))
+        for column in range(0, source.column_count, WIDE_LANE_COUNT):
+            store_converted(target, row, column, load_wide(source, row, column))
 
 
 @compile_kernel
 def add_rows(source: Matrix, totals: Matrix) -> None:
     """Add source to float32 totals. If the row_stride of totals is 0, it receives the column sums."""
     for row in range(source.row_count):
-        for column in range(0, source.column_count, LANE_COUNT):
-            total = load_vector(totals, row, column) + load_converted(source, row, column)
+        for column in range(0, source.column_count, WIDE_LANE_COUNT):
+            prefetch_values(source, row + 2, column, WIDE_LANE_COUNT)
+            prefetch_values(totals, row + 2, column, WIDE_LANE_COUNT)
+            total = load_wide(totals, row, column) + load_wide_converted(source, row, column)
             store_vector(totals, row, column, total)
 
 

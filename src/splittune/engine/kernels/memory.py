@@ -16,10 +16,14 @@ from splittune.engine.kernels.vectors import (
     LANE_COUNT,
     VECTOR,
     VECTOR_BYTES,
+    WIDE_LANE_COUNT,
+    WIDE_VECTOR,
     Vector,
+    define_vector_intrinsic,
     emit_call,
     emit_lane_mask,
     emit_shuffle,
+    get_integer_type,
     select_less,
 )
 
@@ -57,32 +61,47 @@ def _emit_store(builder: Any, address: Any, value: Any, alignment: int = 1) -> A
 
 def _emit_partial_load(builder: Any, address: Any, lane_count: Any, value_type: Any) -> Any:
     result = cgutils.alloca_once(builder, value_type)
-    is_full = builder.icmp_signed(">=", lane_count, lane_count.type(LANE_COUNT))
+    is_full = builder.icmp_signed(">=", lane_count, lane_count.type(value_type.count))
     with builder.if_else(is_full, likely=True) as (if_full, if_partial):
         with if_full:
             builder.store(_emit_load(builder, address, value_type), result)
         with if_partial:
-            name = f"llvm.masked.load.v16{value_type.element.intrinsic_name}.p0"
+            name = f"llvm.masked.load.v{value_type.count}{value_type.element.intrinsic_name}.p0"
             pointer = builder.inttoptr(address, value_type.as_pointer())
-            arguments = pointer, INT32(1), emit_lane_mask(builder, lane_count), value_type(None)
+            arguments = (
+                pointer,
+                INT32(1),
+                emit_lane_mask(builder, lane_count, value_type.count),
+                value_type(None),
+            )
             builder.store(emit_call(builder, name, value_type, *arguments), result)
     return builder.load(result)
 
 
 def _emit_partial_store(builder: Any, address: Any, lane_count: Any, value: Any) -> None:
-    is_full = builder.icmp_signed(">=", lane_count, lane_count.type(LANE_COUNT))
+    is_full = builder.icmp_signed(">=", lane_count, lane_count.type(value.type.count))
     with builder.if_else(is_full, likely=True) as (if_full, if_partial):
         with if_full:
             _emit_store(builder, address, value)
         with if_partial:
-            name = f"llvm.masked.store.v16{value.type.element.intrinsic_name}.p0"
+            name = f"llvm.masked.store.v{value.type.count}{value.type.element.intrinsic_name}.p0"
             pointer = builder.inttoptr(address, value.type.as_pointer())
             emit_call(
-                builder, name, ir.VoidType(), value, pointer, INT32(1), emit_lane_mask(builder, lane_count)
+                builder,
+                name,
+                ir.VoidType(),
+                value,
+                pointer,
+                INT32(1),
+                emit_lane_mask(builder, lane_count, value.type.count),
             )
 
 
 def _emit_bfloat16_rounding(builder: Any, value: Vector) -> Any:
+    if (middle := value.type.count // 2) >= LANE_COUNT:
+        halves = (emit_shuffle(builder, value, value, range(start, start + middle)) for start in (0, middle))
+        low, high = (_emit_bfloat16_rounding(builder, half) for half in halves)
+        return emit_shuffle(builder, low, high, range(2 * middle))
     if HAS_NATIVE_BFLOAT16:
         name, result_type = "llvm.x86.avx512bf16.cvtneps2bf16.512", ir.VectorType(BFloatType(), LANE_COUNT)
         return builder.bitcast(emit_call(builder, name, result_type, value), _SHORTS)
@@ -114,10 +133,25 @@ def load_float32(builder: Any, address: Any, lane_count: Any) -> Vector:
     return _emit_partial_load(builder, address, lane_count, FLOATS)
 
 
+@define_intrinsic(WIDE_VECTOR(int64, int64))
+def load_wide_float32(builder: Any, address: Any, lane_count: Any) -> Vector:
+    return _emit_partial_load(builder, address, lane_count, ir.VectorType(ir.FloatType(), WIDE_LANE_COUNT))
+
+
+def _emit_bfloat16_load(builder: Any, address: Any, lane_count: Any, total_count: int) -> Vector:
+    shorts = _emit_partial_load(builder, address, lane_count, ir.VectorType(ir.IntType(16), total_count))
+    bits = builder.zext(shorts, get_integer_type(shorts))
+    return builder.bitcast(builder.shl(bits, bits.type(16)), ir.VectorType(ir.FloatType(), total_count))
+
+
 @define_intrinsic(VECTOR(int64, int64))
 def load_bfloat16(builder: Any, address: Any, lane_count: Any) -> Vector:
-    bits = builder.zext(_emit_partial_load(builder, address, lane_count, _SHORTS), INTEGERS)
-    return builder.bitcast(builder.shl(bits, INTEGERS(16)), FLOATS)
+    return _emit_bfloat16_load(builder, address, lane_count, LANE_COUNT)
+
+
+@define_intrinsic(WIDE_VECTOR(int64, int64))
+def load_wide_bfloat16(builder: Any, address: Any, lane_count: Any) -> Vector:
+    return _emit_bfloat16_load(builder, address, lane_count, WIDE_LANE_COUNT)
 
 
 @define_intrinsic(VECTOR(int64, int64))
@@ -145,12 +179,12 @@ def store_int8(builder: Any, address: Any, lane_count: Any, value: Vector) -> No
     )
 
 
-@define_intrinsic(void(int64, int64, VECTOR))
+@define_vector_intrinsic(void(int64, int64, VECTOR))
 def store_float32(builder: Any, address: Any, lane_count: Any, value: Vector) -> None:
     _emit_partial_store(builder, address, lane_count, value)
 
 
-@define_intrinsic(void(int64, int64, VECTOR))
+@define_vector_intrinsic(void(int64, int64, VECTOR))
 def store_bfloat16(builder: Any, address: Any, lane_count: Any, value: Vector) -> None:
     _emit_partial_store(builder, address, lane_count, _emit_bfloat16_rounding(builder, value))
 

@@ -14,6 +14,7 @@ An int8 panel has 64 columns: three header rows, and then rows of words along th
 from typing import Any
 
 from llvmlite import ir
+from numba.core import cgutils
 from numba.core.types import UniTuple, boolean
 
 from splittune.engine.kernels import memory
@@ -64,7 +65,9 @@ _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
 # These signs have a flat spectrum, so the rotation does not concentrate a constant in one value.
 _SIGNS = [(-1.0) ** (index & index >> 3 & 7).bit_count() for index in range(_GROUP_SIZE)]
 _PREFETCH_BYTES = PANEL_STRIDE
-ROW_WORKSPACE_BYTES = DEPTH_BLOCK_SIZE * FLOAT32_BYTES
+_STRIP_HEIGHT = 4
+_STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
+ROW_WORKSPACE_BYTES = _STRIP_HEIGHT * _STAGING_STRIDE
 
 Group = tuple[Vector, Vector, Vector, Vector]
 
@@ -82,13 +85,12 @@ def _rotate_group(builder: Any, group: Any) -> Any:
     ]
     for _ in range(2):
         values = [combine(*values[i : i + 2]) for combine in (builder.fadd, builder.fsub) for i in (0, 2)]
-    for index, value in enumerate(values):
-        for distance in (1, 2, 4, 8):
+    for distance in (1, 2, 4, 8):
+        for index, value in enumerate(values):
             swapped = emit_shuffle(builder, value, value, (lane ^ distance for lane in range(LANE_COUNT)))
             signs = FLOATS([-1.0 if lane & distance else 1.0 for lane in range(LANE_COUNT)])
-            value = multiply_add(builder, value, signs, swapped)
-        group = builder.insert_value(group, value, index)
-    return group
+            values[index] = multiply_add(builder, value, signs, swapped)
+    return cgutils.pack_array(builder, values)
 
 
 def _emit_bitwise_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
@@ -165,29 +167,42 @@ def _subtract_groups(left: Group, right: Group) -> Group:
 @compile_kernel
 def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
     """Set the int8 rows of target to source minus the optional centers, using ROW_WORKSPACE_BYTES."""
-    for row in range(source.row_count):
+    # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
+    for first_row in range(0, source.row_count, _STRIP_HEIGHT):
+        height = min(_STRIP_HEIGHT, source.row_count - first_row)
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
-            size, magnitudes = (
-                min(DEPTH_BLOCK_SIZE, source.column_count - start),
-                broadcast_scalar(_MIN_MAGNITUDE),
-            )
-            for offset in range(0, size, _GROUP_SIZE):
-                group = _load_group(source, row, start + offset)
-                if centers.address:
-                    group = _subtract_groups(group, _load_group(centers, row, start + offset))
-                group = _rotate_group(group)
-                magnitudes = _raise_magnitudes(magnitudes, group)
-                address = workspace + offset * FLOAT32_BYTES
-                memory.store_full_vector(address, group[0])
-                memory.store_full_vector(address + VECTOR_BYTES, group[1])
-                memory.store_full_vector(address + 2 * VECTOR_BYTES, group[2])
-                memory.store_full_vector(address + 3 * VECTOR_BYTES, group[3])
-            magnitude = _spread_magnitude(magnitudes)
-            factor, address = MAX_CODE / magnitude, target.address + row * target.row_stride + start
-            memory.store_float32(get_scale_address(target, row, start), 1, magnitude * (1 / (8 * MAX_CODE)))
-            for offset in range(0, size, _GROUP_SIZE):
-                group = _load_strided(workspace + offset * FLOAT32_BYTES, VECTOR_BYTES)
-                memory.store_full_vector(address + offset, _encode_words(group, factor, is_left))
+            size = min(DEPTH_BLOCK_SIZE, source.column_count - start)
+            for row in range(first_row, first_row + height):
+                staging, magnitudes = (
+                    workspace + (row - first_row) * _STAGING_STRIDE,
+                    broadcast_scalar(_MIN_MAGNITUDE),
+                )
+                for offset in range(0, size, _GROUP_SIZE):
+                    group = _load_group(source, row, start + offset)
+                    if centers.address:
+                        group = _subtract_groups(group, _load_group(centers, row, start + offset))
+                    group = _rotate_group(group)
+                    magnitudes = _raise_magnitudes(magnitudes, group)
+                    address = staging + VECTOR_BYTES + offset * FLOAT32_BYTES
+                    memory.store_full_vector(address, group[0])
+                    memory.store_full_vector(address + VECTOR_BYTES, group[1])
+                    memory.store_full_vector(address + 2 * VECTOR_BYTES, group[2])
+                    memory.store_full_vector(address + 3 * VECTOR_BYTES, group[3])
+                    memory.prefetch_line(target.address + row * target.row_stride + start + offset)
+                magnitude = _spread_magnitude(magnitudes)
+                memory.store_full_vector(staging, MAX_CODE / magnitude)
+                memory.store_float32(
+                    get_scale_address(target, row, start), 1, magnitude * (1 / (8 * MAX_CODE))
+                )
+            for row in range(first_row, first_row + height):
+                staging = workspace + (row - first_row) * _STAGING_STRIDE
+                factor, address = (
+                    memory.load_full_vector(staging),
+                    target.address + row * target.row_stride + start,
+                )
+                for offset in range(0, size, _GROUP_SIZE):
+                    group = _load_strided(staging + VECTOR_BYTES + offset * FLOAT32_BYTES, VECTOR_BYTES)
+                    memory.store_full_vector(address + offset, _encode_words(group, factor, is_left))
 
 
 _ROW_STRIDE = DEPTH_BLOCK_SIZE + VECTOR_BYTES

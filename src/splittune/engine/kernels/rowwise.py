@@ -10,16 +10,17 @@ from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.matrices import (
     Matrix,
     get_address,
-    load_converted,
-    load_vector,
+    load_wide,
+    load_wide_converted,
+    prefetch_values,
     slice_columns,
     store_converted,
     store_vector,
 )
 from splittune.engine.kernels.vectors import (
-    LANE_COUNT,
+    WIDE_LANE_COUNT,
     Vector,
-    broadcast_scalar,
+    broadcast_wide,
     compute_exponential,
     keep_lanes,
     multiply_add,
@@ -43,23 +44,23 @@ ACTIVATION_CODES = {
 def subtract_rows(source: Matrix, centers: Matrix, target: Matrix) -> None:
     """Set target, in float32 or bfloat16, to source minus the optional centers."""
     for row in range(source.row_count):
-        for column in range(0, source.column_count, LANE_COUNT):
-            value = load_vector(source, row, column)
+        for column in range(0, source.column_count, WIDE_LANE_COUNT):
+            value = load_wide(source, row, column)
             store_converted(
-                target, row, column, value - load_vector(centers, row, column) if centers.address else value
+                target, row, column, value - load_wide(centers, row, column) if centers.address else value
             )
 
 
 @compile_inline
 def _compute_statistics(inputs: Matrix, row: int, is_centered: bool, epsilon: float) -> tuple[float, float]:
     """Return a row's mean (0 unless is_centered) and the reciprocal of its deviation from that mean."""
-    total, squares = broadcast_scalar(0.0), broadcast_scalar(0.0)
+    total, squares = broadcast_wide(0.0), broadcast_wide(0.0)
     if is_centered:
-        for column in range(0, inputs.column_count, LANE_COUNT):
-            total += load_vector(inputs, row, column)
+        for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
+            total += load_wide(inputs, row, column)
     mean = reduce_sum(total) / inputs.column_count
-    for column in range(0, inputs.column_count, LANE_COUNT):
-        centered = keep_lanes(load_vector(inputs, row, column) - mean, inputs.column_count - column, 0.0)
+    for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
+        centered = keep_lanes(load_wide(inputs, row, column) - mean, inputs.column_count - column, 0.0)
         squares = multiply_add(centered, centered, squares)
     return mean, 1 / math.sqrt(reduce_sum(squares) / inputs.column_count + epsilon)
 
@@ -69,10 +70,10 @@ def apply_norm(inputs: Matrix, weight: Matrix, bias: Matrix, outputs: Matrix, ep
     """Apply a layer norm, or an RMS norm if bias is absent. weight and bias have a row_stride of 0."""
     for row in range(inputs.row_count):
         mean, scale = _compute_statistics(inputs, row, bias.address != 0, epsilon)
-        for column in range(0, inputs.column_count, LANE_COUNT):
-            value = (load_vector(inputs, row, column) - mean) * scale * load_vector(weight, row, column)
+        for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
+            value = (load_wide(inputs, row, column) - mean) * scale * load_wide(weight, row, column)
             if bias.address:
-                value += load_vector(bias, row, column)
+                value += load_wide(bias, row, column)
             store_vector(outputs, row, column, value)
 
 
@@ -88,20 +89,21 @@ def backpropagate_norm(
     """Replace the gradients of a norm's outputs with those of its inputs, and add to weight_gradient."""
     for row in range(inputs.row_count):
         mean, scale = _compute_statistics(inputs, row, is_centered, epsilon)
-        total, projection = broadcast_scalar(0.0), broadcast_scalar(0.0)
-        for column in range(0, inputs.column_count, LANE_COUNT):
-            normalized = (load_vector(inputs, row, column) - mean) * scale
-            gradient = load_vector(gradients, row, column)
-            accumulated = multiply_add(gradient, normalized, load_vector(weight_gradient, row, column))
+        total, projection = broadcast_wide(0.0), broadcast_wide(0.0)
+        for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
+            normalized = (load_wide(inputs, row, column) - mean) * scale
+            prefetch_values(inputs, row + 2, column, WIDE_LANE_COUNT)
+            gradient = load_wide(gradients, row, column)
+            accumulated = multiply_add(gradient, normalized, load_wide(weight_gradient, row, column))
             store_vector(weight_gradient, row, column, accumulated)
-            weighted = gradient * load_vector(weight, row, column)
+            weighted = gradient * load_wide(weight, row, column)
             total += weighted
             projection = multiply_add(weighted, normalized, projection)
         mean_gradient = reduce_sum(total) / inputs.column_count if is_centered else 0.0
         mean_projection = reduce_sum(projection) / inputs.column_count
-        for column in range(0, inputs.column_count, LANE_COUNT):
-            normalized = (load_vector(inputs, row, column) - mean) * scale
-            weighted = load_vector(gradients, row, column) * load_vector(weight, row, column)
+        for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
+            normalized = (load_wide(inputs, row, column) - mean) * scale
+            weighted = load_wide(gradients, row, column) * load_wide(weight, row, column)
             store_vector(
                 gradients, row, column, (weighted - mean_gradient - normalized * mean_projection) * scale
             )
@@ -114,13 +116,13 @@ def _evaluate_activation(code: int, value: Vector) -> tuple[Vector, Vector]:
         # The normal distribution function, within 7.5e-8: Abramowitz and Stegun, formula 26.2.17.
         density = compute_exponential(value * value * -0.5) * (1 / math.sqrt(2 * math.pi))
         variable = 1.0 / multiply_add(select_maximum(value, 0.0 - value), 0.2316419, 1.0)
-        series = broadcast_scalar(1.330274429)
-        for coefficient in (-1.821255978, 1.781477937, -0.356563782, 0.319381530):
+        series = multiply_add(variable, 1.330274429, -1.821255978)
+        for coefficient in (1.781477937, -0.356563782, 0.319381530):
             series = multiply_add(series, variable, coefficient)
         tail = series * variable * density
         gate, gate_derivative = select_less(value, 0.0, tail, 1.0 - tail), density
     elif code == _RELU:
-        gate, gate_derivative = select_less(0.0, value, 1.0, 0.0), broadcast_scalar(0.0)
+        gate, gate_derivative = select_less(0.0, value, 1.0, 0.0), broadcast_wide(0.0)
     else:
         linear = 1.0 if code == _SILU else math.sqrt(8 / math.pi)
         quadratic = value * value * (0.0 if code == _SILU else 0.044715 * linear)
@@ -136,15 +138,17 @@ def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code:
     is_gated = inputs.column_count > width
     first_derivatives = slice_columns(derivatives, 0, width)
     for row in range(outputs.row_count):
-        for column in range(0, width, LANE_COUNT):
-            value, derivative = _evaluate_activation(code, load_vector(inputs, row, column))
+        for column in range(0, width, WIDE_LANE_COUNT):
+            prefetch_values(inputs, row + 1, column, WIDE_LANE_COUNT)
+            value, derivative = _evaluate_activation(code, load_wide(inputs, row, column))
             if is_gated:
                 if derivatives.address:
                     store_converted(derivatives, row, width + column, value)
-                factor = load_vector(inputs, row, width + column)
+                factor = load_wide(inputs, row, width + column)
                 value, derivative = value * factor, derivative * factor
             store_vector(outputs, row, column, value)
             if derivatives.address:
+                prefetch_values(derivatives, row + 1, column, WIDE_LANE_COUNT)
                 store_converted(first_derivatives, row, column, derivative)
 
 
@@ -157,8 +161,9 @@ def backpropagate_activation(derivatives: Matrix, output_gradients: Matrix, inpu
             slice_columns(input_gradients, start, width),
         )
         for row in range(targets.row_count):
-            for column in range(0, width, LANE_COUNT):
-                product = load_vector(output_gradients, row, column) * load_converted(factors, row, column)
+            for column in range(0, width, WIDE_LANE_COUNT):
+                prefetch_values(factors, row + 1, column, WIDE_LANE_COUNT)
+                product = load_wide(output_gradients, row, column) * load_wide_converted(factors, row, column)
                 store_vector(targets, row, column, product)
 
 
@@ -175,14 +180,15 @@ def compute_losses(
     for row in range(logits.row_count):
         label = labels[row]
         label_logit = memory.load_scalar(get_address(logits, row, label))
-        maxima, totals = broadcast_scalar(label_logit), broadcast_scalar(0.0)
-        for column in range(0, width, LANE_COUNT):
+        maxima, totals = broadcast_wide(label_logit), broadcast_wide(0.0)
+        for column in range(0, width, WIDE_LANE_COUNT):
+            prefetch_values(logits, row + 1, column, WIDE_LANE_COUNT)
             maxima = select_maximum(
-                maxima, keep_lanes(load_vector(logits, row, column), width - column, label_logit)
+                maxima, keep_lanes(load_wide(logits, row, column), width - column, label_logit)
             )
         maximum = reduce_maximum(maxima)
-        for column in range(0, width, LANE_COUNT):
-            exponential = compute_exponential(load_vector(logits, row, column) - maximum)
+        for column in range(0, width, WIDE_LANE_COUNT):
+            exponential = compute_exponential(load_wide(logits, row, column) - maximum)
             store_vector(logits, row, column, exponential)
             totals += keep_lanes(exponential, width - column, 0.0)
         total = np.float64(reduce_sum(totals))
@@ -191,5 +197,5 @@ def compute_losses(
             is_correct[row] = label_logit == maximum
             address = get_address(logits, row, label)
             memory.store_float32(address, 1, memory.load_scalar(address) - total)
-            for column in range(0, width, LANE_COUNT):
-                store_vector(logits, row, column, load_vector(logits, row, column) * (1 / total))
+            for column in range(0, width, WIDE_LANE_COUNT):
+                store_vector(logits, row, column, load_wide(logits, row, column) * (1 / total))

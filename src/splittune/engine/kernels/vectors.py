@@ -1,5 +1,8 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call, untyped-decorator"
-"""A SIMD vector of 16 float32 lanes for compiled code. A scalar argument is broadcast to all lanes.
+"""SIMD vectors of float32 lanes for compiled code. A scalar argument is broadcast to all lanes.
+
+A vector has 16 lanes. With AVX-512, a wide vector has 64: its four registers interleave their instructions,
+which hides the latency of a long chain of operations.
 
 Operations are never reassociated, so a value has the same bits in every kernel that computes it.
 """
@@ -13,9 +16,16 @@ from llvmlite import ir
 from numba.core import cgutils, types
 from numba.extending import lower_cast, models, register_model
 
-from splittune.engine.kernels.compilation import compile_inline, define_intrinsic, register_intrinsic
+from splittune.engine.kernels.compilation import (
+    HAS_AVX512,
+    Intrinsic,
+    compile_inline,
+    define_intrinsic,
+    register_intrinsic,
+)
 
 LANE_COUNT = 16
+WIDE_LANE_COUNT = 4 * LANE_COUNT if HAS_AVX512 else LANE_COUNT
 VECTOR_BYTES = 4 * LANE_COUNT
 
 Vector = Any  # VECTOR in compiled code, and FLOATS in an intrinsic's generator.
@@ -28,16 +38,48 @@ _ROUNDING_OFFSET = 1.5 * 2**23 + 127  # Adding it leaves round(x) plus the expon
 
 
 class _VectorType(types.Type):
-    pass
+    def __init__(self, name: str, lane_count: int) -> None:
+        super().__init__(name)
+        self.lane_count = lane_count
 
 
-VECTOR = _VectorType("float32x16")
+VECTOR, WIDE_VECTOR = _VectorType("vector", LANE_COUNT), _VectorType("wide_vector", WIDE_LANE_COUNT)
 
 
 @register_model(_VectorType)
 class _VectorModel(models.PrimitiveModel):
     def __init__(self, manager: Any, numba_type: Any) -> None:
-        super().__init__(manager, numba_type, FLOATS)
+        super().__init__(manager, numba_type, ir.VectorType(ir.FloatType(), numba_type.lane_count))
+
+
+def define_vector_intrinsic(signature: Any) -> Callable[[Intrinsic], Intrinsic]:
+    """Like `define_intrinsic`. A call with a wide argument has WIDE_VECTOR in place of each VECTOR."""
+
+    def decorate_generator(generate: Intrinsic) -> Intrinsic:
+        return _register_both_widths(generate, signature, generate)
+
+    return decorate_generator
+
+
+def _register_both_widths(
+    function: Intrinsic, signature: Any, generate: Intrinsic, *, is_operator: bool = False
+) -> Intrinsic:
+    result, *arguments = (
+        WIDE_VECTOR if item == VECTOR else item for item in (signature.return_type, *signature.args)
+    )
+    register_intrinsic(function, result(*arguments), generate, lambda given: WIDE_VECTOR in given)
+    register_intrinsic(
+        function,
+        signature,
+        generate,
+        lambda given: WIDE_VECTOR not in given and (VECTOR in given or not is_operator),
+    )
+    return function
+
+
+def get_integer_type(vector: Any, bit_count: int = 32) -> Any:
+    """Return the type with as many integer lanes as vector has lanes."""
+    return ir.VectorType(ir.IntType(bit_count), vector.type.count)
 
 
 def emit_call(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
@@ -52,14 +94,16 @@ def emit_shuffle(builder: Any, first: Any, second: Any, lane_indexes: Iterable[i
     return builder.shuffle_vector(first, second, ir.VectorType(INT32, len(indexes))(indexes))
 
 
-def emit_broadcast(builder: Any, scalar: Any) -> Any:
-    vector = builder.insert_element(ir.VectorType(scalar.type, LANE_COUNT)(None), scalar, INT32(0))
-    return emit_shuffle(builder, vector, vector, [0] * LANE_COUNT)
+def emit_broadcast(builder: Any, scalar: Any, lane_count: int = LANE_COUNT) -> Any:
+    vector = builder.insert_element(ir.VectorType(scalar.type, lane_count)(None), scalar, INT32(0))
+    return emit_shuffle(builder, vector, vector, [0] * lane_count)
 
 
 @lower_cast(types.Number, _VectorType)
-def _cast_scalar(context: Any, builder: Any, scalar_type: Any, _: Any, scalar: Any) -> Vector:
-    return emit_broadcast(builder, context.cast(builder, scalar, scalar_type, types.float32))
+def _cast_scalar(context: Any, builder: Any, scalar_type: Any, vector_type: Any, scalar: Any) -> Vector:
+    return emit_broadcast(
+        builder, context.cast(builder, scalar, scalar_type, types.float32), vector_type.lane_count
+    )
 
 
 for _operator, _generate in (
@@ -69,11 +113,16 @@ for _operator, _generate in (
     (operator.mul, ir.IRBuilder.fmul),
     (operator.truediv, ir.IRBuilder.fdiv),
 ):
-    register_intrinsic(_operator, VECTOR(VECTOR, VECTOR), _generate, required_type=VECTOR)
+    _register_both_widths(_operator, VECTOR(VECTOR, VECTOR), _generate, is_operator=True)
 
 
 @define_intrinsic(VECTOR(VECTOR))
 def broadcast_scalar(builder: Any, value: Vector) -> Vector:
+    return value
+
+
+@define_intrinsic(WIDE_VECTOR(WIDE_VECTOR))
+def broadcast_wide(builder: Any, value: Vector) -> Vector:
     return value
 
 
@@ -82,55 +131,61 @@ def compute_square_root(builder: Any, value: Vector) -> Vector:
     return emit_call(builder, "llvm.sqrt.v16f32", FLOATS, value)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))
+@define_vector_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))
 def multiply_add(builder: Any, left: Vector, right: Vector, addend: Vector) -> Vector:
-    return emit_call(builder, "llvm.fmuladd.v16f32", FLOATS, left, right, addend)
+    return emit_call(builder, f"llvm.fmuladd.v{left.type.count}f32", left.type, left, right, addend)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR, VECTOR))
+@define_vector_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR, VECTOR))
 def select_less(builder: Any, left: Vector, right: Vector, if_less: Vector, otherwise: Vector) -> Vector:
     return builder.select(builder.fcmp_ordered("<", left, right), if_less, otherwise)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR))
+@define_vector_intrinsic(VECTOR(VECTOR, VECTOR))
 def select_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
     """Return the larger value of each lane, or left if either is NaN."""
     return select_less(builder, left, right, right, left)
 
 
-def emit_lane_mask(builder: Any, lane_count: Any) -> Any:
-    """Emit a mask that selects the first lane_count lanes."""
-    limits = emit_broadcast(builder, builder.trunc(lane_count, INT32))
-    return builder.icmp_signed("<", INTEGERS(list(range(LANE_COUNT))), limits)
+def emit_lane_mask(builder: Any, lane_count: Any, total_count: int) -> Any:
+    """Emit a mask that selects the first lane_count of total_count lanes."""
+    limits = emit_broadcast(builder, builder.trunc(lane_count, INT32), total_count)
+    return builder.icmp_signed("<", limits.type(list(range(total_count))), limits)
 
 
-@define_intrinsic(VECTOR(VECTOR, types.int64, VECTOR))
+@define_vector_intrinsic(VECTOR(VECTOR, types.int64, VECTOR))
 def keep_lanes(builder: Any, value: Vector, lane_count: Any, fill: Vector) -> Vector:
     """Return value in the first lane_count lanes, and fill in the others."""
-    return builder.select(emit_lane_mask(builder, lane_count), value, fill)
+    return builder.select(emit_lane_mask(builder, lane_count, value.type.count), value, fill)
 
 
 def emit_reduction(builder: Any, value: Vector, combine: Callable[[Any, Vector, Vector], Vector]) -> Vector:
-    """Emit the combination of all lanes, in every lane."""
+    """Emit the combination of all lanes, in every lane of a 16-lane vector."""
+    while (middle := value.type.count // 2) >= LANE_COUNT:
+        value = combine(
+            builder,
+            *(emit_shuffle(builder, value, value, range(start, start + middle)) for start in (0, middle)),
+        )
     for distance in (8, 4, 2, 1):
         swapped = emit_shuffle(builder, value, value, (lane ^ distance for lane in range(LANE_COUNT)))
         value = combine(builder, value, swapped)
     return value
 
 
-@define_intrinsic(types.float32(VECTOR))
+@define_vector_intrinsic(types.float32(VECTOR))
 def reduce_sum(builder: Any, value: Vector) -> Any:
     return builder.extract_element(emit_reduction(builder, value, ir.IRBuilder.fadd), INT32(0))
 
 
-@define_intrinsic(types.float32(VECTOR))
+@define_vector_intrinsic(types.float32(VECTOR))
 def reduce_maximum(builder: Any, value: Vector) -> Any:
     return builder.extract_element(emit_reduction(builder, value, select_maximum), INT32(0))
 
 
-@define_intrinsic(VECTOR(VECTOR))
+@define_vector_intrinsic(VECTOR(VECTOR))
 def _shift_into_exponent(builder: Any, value: Vector) -> Vector:
-    return builder.bitcast(builder.shl(builder.bitcast(value, INTEGERS), INTEGERS(23)), FLOATS)
+    integers = get_integer_type(value)
+    return builder.bitcast(builder.shl(builder.bitcast(value, integers), integers(23)), value.type)
 
 
 @compile_inline
@@ -139,8 +194,8 @@ def compute_exponential(value: Vector) -> Vector:
     value = select_maximum(select_less(_MAX_EXPONENT, value, _MAX_EXPONENT, value), -_MAX_EXPONENT)
     power = multiply_add(value, 1 / math.log(2.0), _ROUNDING_OFFSET)
     remainder = multiply_add(power - _ROUNDING_OFFSET, -math.log(2.0), value)
-    series = broadcast_scalar(1 / 720)
-    for coefficient in (1 / 120, 1 / 24, 1 / 6, 0.5, 1.0, 1.0):
+    series = multiply_add(remainder, 1 / 720, 1 / 120)
+    for coefficient in (1 / 24, 1 / 6, 0.5, 1.0, 1.0):
         series = multiply_add(series, remainder, coefficient)
     return series * _shift_into_exponent(power)
 
