@@ -87,6 +87,7 @@ def _rotate_heads(matrix: Matrix, head_count: int, heads: Heads, direction: floa
                 load_vector(heads.sines, row, column) * direction,
             )
             for head in range(head_count):
+                prefetch_values(matrix, row + 1, head * heads.head_size, heads.head_size)
                 first_address, lane_count = (
                     get_address(matrix, row, head * heads.head_size + column),
                     pair_count - column,

@@ -14,52 +14,111 @@ from splittune.engine.kernels.layouts import (
     count_words,
     get_packed_size,
     get_scale_address,
+    get_weights_size,
 )
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, INT8_BYTES, Matrix, round_up, slice_rows
+from splittune.engine.kernels.matrices import (
+    ABSENT_MATRIX,
+    FLOAT32_BYTES,
+    INT8_BYTES,
+    Matrix,
+    round_up,
+    slice_columns,
+    slice_rows,
+)
 from splittune.engine.kernels.microkernel import BLOCK_WIDTH, build_int8_microkernel
 from splittune.engine.kernels.vectors import VECTOR_BYTES
 
 _BLOCK_HEIGHT = 6 if HAS_AVX512 else 4
 _GRADIENT_BLOCK_HEIGHT = 4  # Divides PANEL_WIDTH.
 _GRADIENT_STRIP_HEIGHT = 256  # Half of a tile's float32 total fits the L2 cache beside the operands.
+# In bytes per word: the blocks of half of a strip cover one panel and its header.
+_PREFETCH_STRIDE = PANEL_STRIDE * 2 * _GRADIENT_BLOCK_HEIGHT // _GRADIENT_STRIP_HEIGHT + 2
 
 _multiply_block = build_int8_microkernel(_BLOCK_HEIGHT, has_row_terms=False)
 _multiply_gradient_block = build_int8_microkernel(_GRADIENT_BLOCK_HEIGHT, has_row_terms=True)
 
 
 @compile_kernel
-def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, outputs: Matrix) -> None:
-    """Like `products.multiply_packed`. Without an addend, this adds the weights' terms, centers @ weights."""
-    block_count, adds_terms = (inputs.row_count + _BLOCK_HEIGHT - 1) // _BLOCK_HEIGHT, addend.address == 0
-    # The blocks of one panel together prefetch the next panel, at an even rate.
-    prefetch_stride = min(VECTOR_BYTES, PANEL_STRIDE // block_count + 1)
-    for depth_start in range(0, inputs.column_count, DEPTH_BLOCK_SIZE):
-        word_count = (
-            round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH) // WORD_BYTES
-        )
-        left, scales = inputs.address + depth_start, get_scale_address(inputs, 0, depth_start)
-        for panel_start in range(0, outputs.column_count, PANEL_WIDTH):
-            next_panel = weights + WORDS_OFFSET + word_count * PANEL_STRIDE
-            for column in range(panel_start, panel_start + PANEL_WIDTH, BLOCK_WIDTH):
-                right, offset = weights + (column - panel_start) * WORD_BYTES, column * FLOAT32_BYTES
-                for block_index in range(block_count):
-                    row = block_index * _BLOCK_HEIGHT
-                    _multiply_block(
-                        word_count,
-                        (left + row * inputs.row_stride, inputs.row_stride, WORD_BYTES),
-                        (scales + row * inputs.row_stride, inputs.row_stride),
-                        right,
-                        right + TERMS_OFFSET if adds_terms else 0,
-                        bias + offset if bias else 0,
-                        (
-                            addend.address + row * addend.row_stride + offset if addend.address else 0,
-                            addend.row_stride,
-                        ),
-                        (outputs.address + row * outputs.row_stride + offset, outputs.row_stride),
-                        (next_panel + block_index * word_count * prefetch_stride, prefetch_stride),
-                    )
-            weights = next_panel
-        bias, addend = 0, outputs
+def _multiply_panel(
+    inputs: Matrix,
+    depth_start: int,
+    panel: int,
+    constants: tuple[int, int],
+    addend: Matrix,
+    outputs: Matrix,
+    prefetches: bool,
+) -> None:
+    """Compute 64 columns of outputs over one depth block. constants has two rows to add, or zeros."""
+    word_count = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH) // WORD_BYTES
+    left, scales = inputs.address + depth_start, get_scale_address(inputs, 0, depth_start)
+    # The blocks together prefetch the next panel, at an even rate.
+    block_count = (inputs.row_count + _BLOCK_HEIGHT - 1) // _BLOCK_HEIGHT
+    prefetch = panel + WORDS_OFFSET + word_count * PANEL_STRIDE
+    prefetch_stride = (
+        min(VECTOR_BYTES, PANEL_STRIDE * BLOCK_WIDTH // PANEL_WIDTH // block_count + 1) if prefetches else 0
+    )
+    for offset in range(0, PANEL_STRIDE, BLOCK_WIDTH * FLOAT32_BYTES):
+        for row in range(0, inputs.row_count, _BLOCK_HEIGHT):
+            _multiply_block(
+                word_count,
+                (left + row * inputs.row_stride, inputs.row_stride, WORD_BYTES),
+                (scales + row * inputs.row_stride, inputs.row_stride),
+                panel + offset,
+                constants[0] + offset if constants[0] else 0,
+                constants[1] + offset if constants[1] else 0,
+                (
+                    addend.address + row * addend.row_stride + offset if addend.address else 0,
+                    addend.row_stride,
+                ),
+                (outputs.address + row * outputs.row_stride + offset, outputs.row_stride),
+                (prefetch, prefetch_stride),
+            )
+            prefetch += word_count * prefetch_stride
+
+
+@compile_kernel
+def multiply_passes(
+    inputs: Matrix, weights: int, bias: int, outputs: Matrix, differences: Matrix, minus_outputs: Matrix
+) -> None:
+    """Set outputs = (inputs + centers) @ weights + bias, and minus_outputs = outputs + differences @ weights.
+
+    bias and the last two are optional. Rows of bias and the outputs are padded to whole panels.
+    """
+    depth, width = inputs.column_count, outputs.column_count
+    block_count = (depth + DEPTH_BLOCK_SIZE - 1) // DEPTH_BLOCK_SIZE
+    # Both products share the last depth block's pass, while its weights and the outputs are cached.
+    for index in range(2 * block_count - 1 if differences.address else block_count):
+        depth_start = index % block_count * DEPTH_BLOCK_SIZE
+        panel = weights + get_weights_size(depth_start, width, INT8_BYTES)
+        panel_bytes = get_weights_size(min(DEPTH_BLOCK_SIZE, depth - depth_start), PANEL_WIDTH, INT8_BYTES)
+        has_difference = differences.address != 0 and index >= block_count - 1
+        for column in range(0, width, PANEL_WIDTH):
+            plus, minus = (
+                slice_columns(outputs, column, PANEL_WIDTH),
+                slice_columns(minus_outputs, column, PANEL_WIDTH),
+            )
+            if index < block_count:
+                constants = panel + TERMS_OFFSET, bias + column * FLOAT32_BYTES if bias and index == 0 else 0
+                _multiply_panel(
+                    inputs,
+                    depth_start,
+                    panel,
+                    constants,
+                    plus if index else ABSENT_MATRIX,
+                    plus,
+                    not has_difference,
+                )
+            if has_difference:
+                _multiply_panel(
+                    differences,
+                    depth_start,
+                    panel,
+                    (0, 0),
+                    plus if index < block_count else minus,
+                    minus,
+                    True,
+                )
+            panel += panel_bytes
 
 
 @compile_kernel
@@ -82,7 +141,9 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
                 for row in range(0, strip.row_count, _GRADIENT_BLOCK_HEIGHT):
                     if row == _GRADIENT_STRIP_HEIGHT // 2:
                         prefetch = next_left + column // PANEL_WIDTH * panel_bytes // 2
-                    prefetch_stride = 9 if row < _GRADIENT_STRIP_HEIGHT // 2 else 5
+                    prefetch_stride = (
+                        _PREFETCH_STRIDE if row < _GRADIENT_STRIP_HEIGHT // 2 else _PREFETCH_STRIDE // 2
+                    )
                     left_block = left + row // PANEL_WIDTH * panel_bytes + row % PANEL_WIDTH * WORD_BYTES
                     address = strip.address + row * strip.row_stride + column * FLOAT32_BYTES
                     _multiply_gradient_block(

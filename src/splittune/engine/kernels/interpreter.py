@@ -17,12 +17,19 @@ from splittune.engine.kernels import (
 )
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.layouts import get_row_capacity
-from splittune.engine.kernels.matrices import INT8_BYTES, Matrix, add_rows, clear_matrix, copy_matrix
+from splittune.engine.kernels.matrices import (
+    ABSENT_MATRIX,
+    INT8_BYTES,
+    Matrix,
+    add_rows,
+    clear_matrix,
+    copy_matrix,
+)
 
 # The columns of a token's results. The projection is dot(gradient of the summed losses, plus - minus).
 # IS_CORRECT is 1 if no logit of the plus pass exceeds that of the label, and otherwise 0.
 PLUS_LOSS, MINUS_LOSS, PROJECTION, IS_CORRECT, RESULT_COUNT = range(5)
-MAX_OPERAND_COUNT = 5
+MAX_OPERAND_COUNT = 6
 OPERAND_DTYPE = np.dtype(
     [(name, np.int64) for name in ("region", "offset", "offset_per_row", "row_stride", "width", "item_size")]
 )
@@ -46,7 +53,7 @@ class Opcode(IntEnum):
     MINUS_LOSS = auto()  # logits
     PROJECT_DIFFERENCE = auto()  # gradients at the cut
     # These work on the whole microbatch.
-    MULTIPLY = auto()  # inputs, packed weights, [bias], [addend], outputs
+    MULTIPLY = auto()  # inputs, packed weights, [bias], outputs, [minus - plus inputs], [minus outputs]
     PACK_INPUTS = auto()  # source, packed
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
     CLIP = auto()  # gradients
@@ -156,10 +163,13 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             first, microbatch.upload_addresses[tokens], microbatch.results[tokens, PROJECTION]
         )
     elif opcode == Opcode.MULTIPLY:
+        sixth = _resolve_operand(code.operands[index, 5], rows)
         if first.item_size == INT8_BYTES:
-            int8_products.multiply_packed(first, second.address, third.address, fourth, fifth)
+            int8_products.multiply_passes(first, second.address, third.address, fourth, fifth, sixth)
         else:
-            products.multiply_packed(first, second.address, third.address, fourth, fifth)
+            products.multiply_packed(first, second.address, third.address, ABSENT_MATRIX, fourth)
+            if fifth.address:
+                products.multiply_packed(fifth, second.address, 0, fourth, sixth)
     elif opcode == Opcode.CLIP:
         clip_index = code.clip_indexes[index]
         max_size, sizes = code.max_gradient_sizes[clip_index], microbatch.gradient_sizes[:, clip_index]

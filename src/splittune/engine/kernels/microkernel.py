@@ -1,7 +1,7 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call"
 """The innermost loop of all matrix products, which keeps one block of the output in registers.
 
-Operands consist of 32-bit words: one float32 value, or two bfloat16 values that are consecutive along
+Operands consist of 32-bit words: one float32 value, two bfloat16 values or four int8 codes, taken along
 the summed dimension (the depth).
 """
 
@@ -217,16 +217,8 @@ def build_int8_microkernel(row_count: int, *, has_row_terms: bool) -> Intrinsic:
         totals = {cell: cgutils.alloca_once(builder, INTEGERS) for cell in cells}
         for cell, total in totals.items():
             builder.store(builder.bitcast(offsets[cell[1]], INTEGERS), total)
-        addend_address, output_address = builder.extract_value(addend, 0), builder.extract_value(output, 0)
-        has_addend = cgutils.is_not_null(builder, addend_address)
         for cell in cells:
             prefetch_line(builder, _emit_cell_address(builder, output, *cell))
-        if not has_row_terms:
-            with builder.if_then(
-                builder.and_(has_addend, builder.icmp_signed("!=", addend_address, output_address))
-            ):
-                for cell in cells:
-                    prefetch_line(builder, _emit_cell_address(builder, addend, *cell))
         with cgutils.for_range(builder, word_count) as loop:
             prefetch_line(builder, _emit_cell_address(builder, prefetch, loop.index, 0))
             columns = load_row(emit_address(builder, right, loop.index, PANEL_STRIDE), WORDS_OFFSET)
@@ -260,6 +252,7 @@ def build_int8_microkernel(row_count: int, *, has_row_terms: bool) -> Intrinsic:
                     )
                     store_full_vector(builder, _emit_cell_address(builder, output, row, index), value)
 
+        has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
         with builder.if_else(has_addend) as (if_present, if_absent):
             with if_present:
                 emit_stores(True)

@@ -1,6 +1,5 @@
 """Instructions over symbolic operands, and the assignment of memory to those operands."""
 
-import collections
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -36,38 +35,56 @@ def encode_operands(instruction: Instruction) -> list[tuple[int, ...]]:
     return [tuple(getattr(operand, name) for name in OPERAND_DTYPE.names or ()) for operand in padded]
 
 
+class _Allocator:
+    """Assigns the first free range of offsets per row that is long enough."""
+
+    def __init__(self) -> None:
+        self.size = 0
+        self.operands: list[Operand] = []  # Those whose ranges are in use.
+
+    def allocate_range(self, operand: Operand) -> None:
+        operand.offset_per_row = 0
+        for other in sorted(self.operands, key=lambda other: other.offset_per_row):
+            if operand.offset_per_row + operand.row_stride <= other.offset_per_row:
+                break
+            operand.offset_per_row = other.offset_per_row + other.row_stride
+        self.operands.append(operand)
+        self.size = max(self.size, operand.offset_per_row + operand.row_stride)
+
+
 def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
     """Locate each operand that has no region, and return the regions' sizes in bytes per row.
 
-    Operands that a later stage or a weight gradient reads are saved. The others share scratch buffers,
-    which therefore stay in the cache.
+    Operands that a later stage or a weight gradient reads are saved; the others are in the scratch region,
+    which stays in the cache. An operand's memory is reused after its last use.
     """
     first_stages: dict[Operand, int] = {}
-    last_uses: dict[Operand, Instruction] = {}
-    saved_operands = set()
-    for stage_index, stage in enumerate(stages):
-        for instruction in stage:
-            if instruction.opcode in (Opcode.PACK_INPUTS, Opcode.PACK_GRADIENTS):
-                saved_operands.add(instruction.operands[1])
-            for operand in instruction.operands:
-                last_uses[operand] = instruction
-                if first_stages.setdefault(operand, stage_index) != stage_index:
-                    saved_operands.add(operand)
-
-    sizes = {Region.SCRATCH: 0, Region.SAVED: 0}
-    free_offsets = collections.defaultdict[int, list[int]](list)  # By row stride.
-    for instruction in (instruction for stage in stages for instruction in stage):
+    last_uses: dict[Operand, int] = {}
+    saved_operands, packed_operands = set(), set()
+    instructions = [(index, instruction) for index, stage in enumerate(stages) for instruction in stage]
+    for index, (stage_index, instruction) in enumerate(instructions):
+        if instruction.opcode in (Opcode.PACK_INPUTS, Opcode.PACK_GRADIENTS):
+            packed_operands.add(instruction.operands[1])
         for operand in instruction.operands:
-            if operand.region is not None:
-                continue
-            operand.region = Region.SAVED if operand in saved_operands else Region.SCRATCH
-            operand.row_stride = get_row_stride(operand.width, operand.item_size)
-            if operand.region is Region.SCRATCH and free_offsets[operand.row_stride]:
-                operand.offset_per_row = free_offsets[operand.row_stride].pop()
-            else:
-                operand.offset_per_row = sizes[operand.region]
-                sizes[operand.region] += operand.row_stride
-        for operand in dict.fromkeys(instruction.operands):
-            if operand.region is Region.SCRATCH and last_uses[operand] is instruction:
-                free_offsets[operand.row_stride].append(operand.offset_per_row)
-    return sizes
+            last_uses[operand] = index
+            if first_stages.setdefault(operand, stage_index) != stage_index or operand in packed_operands:
+                saved_operands.add(operand)
+
+    allocators, follows_barrier = {Region.SCRATCH: _Allocator(), Region.SAVED: _Allocator()}, False
+    for index, (_, instruction) in enumerate(instructions):
+        # Instructions that work on notes are interleaved, so none may reuse memory that another one reads.
+        is_barrier = instruction.opcode >= Opcode.MULTIPLY
+        if is_barrier or follows_barrier:
+            for allocator in allocators.values():
+                allocator.operands = [
+                    operand
+                    for operand in allocator.operands
+                    if last_uses[operand] >= index or operand in packed_operands
+                ]
+        follows_barrier = is_barrier
+        for operand in instruction.operands:
+            if operand.region is None:
+                operand.region = Region.SAVED if operand in saved_operands else Region.SCRATCH
+                operand.row_stride = get_row_stride(operand.width, operand.item_size)
+                allocators[operand.region].allocate_range(operand)
+    return {region: allocator.size for region, allocator in allocators.items()}

@@ -72,6 +72,7 @@ def apply_norm(inputs: Matrix, weight: Matrix, bias: Matrix, outputs: Matrix, ep
         mean, scale = _compute_statistics(inputs, row, bias.address != 0, epsilon)
         for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
             value = (load_wide(inputs, row, column) - mean) * scale * load_wide(weight, row, column)
+            prefetch_values(outputs, row + 2, column, WIDE_LANE_COUNT)
             if bias.address:
                 value += load_wide(bias, row, column)
             store_vector(outputs, row, column, value)

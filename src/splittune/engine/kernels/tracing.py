@@ -104,11 +104,9 @@ class Trace:
         packed_inputs = self._emit_instruction(
             Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_size)
         )
-        plus = self._emit_product(
-            factors[0], matrix, weights.get_vector(f"{name}.bias"), ABSENT, output_width
-        )
-        outputs = _Value(
-            plus, *(self._emit_product(factor, matrix, ABSENT, plus, output_width) for factor in factors[1:])
+        outputs, bias = _Value(*(Operand(output_width) for _ in factors)), weights.get_vector(f"{name}.bias")
+        self._emit_instruction(
+            Opcode.MULTIPLY, factors[0], matrix, bias, outputs.plus, *factors[1:], *outputs.passes[1:]
         )
         self._stage_weight_count += input_width * output_width
 
@@ -116,9 +114,9 @@ class Trace:
             matrix = weights.get_matrix(weight_name, Product.INPUT_GRADIENT)
             factor = self._emit_rounding(outputs.gradients, ABSENT, matrix.item_size)
             # Clipping changes the gradients in place, so a product that reads them directly comes first.
-            is_product_first = factor is outputs.gradients
+            is_product_first, term = factor is outputs.gradients, Operand(input_width)
             if is_product_first:
-                term = self._emit_product(factor, matrix, ABSENT, ABSENT, input_width)
+                self._emit_instruction(Opcode.MULTIPLY, factor, matrix, ABSENT, term)
             if name.endswith(("head", "attention_input")):
                 self._emit_clipping(outputs.gradients, is_propagated=False)
             packed, bias_gradient = (
@@ -127,7 +125,7 @@ class Trace:
             )
             self._emit_instruction(Opcode.PACK_GRADIENTS, outputs.gradients, packed, bias_gradient)
             if not is_product_first:
-                term = self._emit_product(factor, matrix, ABSENT, ABSENT, input_width)
+                self._emit_instruction(Opcode.MULTIPLY, factor, matrix, ABSENT, term)
             self._add_gradient(inputs, term)
             self.gradient_operands[weight_name] = GradientOperands(
                 packed, packed_inputs, len(self._stages) - 1
@@ -224,11 +222,6 @@ class Trace:
         if centers is ABSENT and item_size == source.item_size:
             return source
         return self._emit_instruction(Opcode.ROUND, source, centers, Operand(source.width, item_size))
-
-    def _emit_product(
-        self, inputs: Operand, matrix: Operand, bias: Operand, addend: Operand, width: int
-    ) -> Operand:
-        return self._emit_instruction(Opcode.MULTIPLY, inputs, matrix, bias, addend, Operand(width))
 
     def _emit_clipping(self, gradients: Operand, *, is_propagated: bool) -> None:
         self.is_clip_propagated.append(is_propagated)
