@@ -99,7 +99,12 @@ def keep_staged_weights_after_abort(monkeypatch):
 
 
 def trust_predicted_verdicts(monkeypatch):
-    monkeypatch.setattr(Computation, "confirm_steps", lambda *_: None)
+    def confirm_steps(original, computation, admitted_steps):
+        predicted_steps = computation._computed_steps
+        # With more steps than the plan, the index of a non-finite one would raise IndexError first.
+        original(computation, min(predicted_steps, admitted_steps, key=len))
+
+    wrap_method(monkeypatch, Computation, "confirm_steps", confirm_steps)
 
 
 def ack_before_commit(monkeypatch):
