@@ -28,12 +28,13 @@ def wait_for_acks(deployment, devices, step_count):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_released_devices_train_through_the_upgrade(deployment, signal_number):
+def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_number):
     deployment.run_operator_command(deployment.released, "extend", "--token-budget=1000000")
+    launchers = dict.fromkeys(DEVICE_SITES, deployment.released) | {"upgraded": CURRENT}
     with ProcessGroup() as group:
         devices = [
-            group.start_process([*deployment.released, *deployment.build_device_arguments(device_id)])
-            for device_id in DEVICE_SITES
+            group.start_process([*launcher, *deployment.build_device_arguments(device_id)])
+            for device_id, launcher in launchers.items()
         ]
         wait_for_acks(deployment, devices, 15)
 

@@ -8,11 +8,22 @@ import subprocess
 import numpy as np
 import pytest
 
+from splittune.device import Device
+from splittune.device.replay.front import Front
 from splittune.job.settings import JobDirectory
 from tests.support.release import ReleasedPool, run_command
 from tests.upgrade.deployment import CURRENT, EXTENDED_TOKEN_BUDGET, assert_same_state, load_weights
 
 STEP_COUNT = 20  # Twice as many rounds pass the snapshot interval.
+# The command takes a snapshot only after thousands of steps.
+DEVICE_SCRIPT = """
+import pathlib, sys
+from splittune.device import Device, DeviceOptions
+options = DeviceOptions(snapshot_interval_steps=4)
+with Device([sys.argv[1]], *map(pathlib.Path, sys.argv[2:]), options=options) as device:
+    device.train(10)
+    print(device.compute_digest())
+"""
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
@@ -76,6 +87,46 @@ def test_released_backup_restores_and_takes_the_same_next_step(deployment):
     norm, expected_norm = np.linalg.norm(update), np.linalg.norm(expected_update)
     assert norm == pytest.approx(expected_norm, rel=0.02)
     assert update @ expected_update / (norm * expected_norm) > 0.95
+
+
+def test_released_logs_recover_lost_metadata(deployment):
+    pool = deployment.pool
+    deployment.train_on_release(5)
+    expected_backup = deployment.create_backup(deployment.released, "before")
+    pool.stop_servers(signal.SIGKILL)
+    for path in pool.directory.glob("metadata.sqlite*"):
+        path.unlink()
+
+    job_option = deployment.job_options[0]
+    report_paths = [deployment.directory / f"{server.member_id}.json" for server in pool.servers]
+    for server, path in zip(pool.servers, report_paths, strict=True):
+        options = f"--data-directory={server.data_directory}", f"--member-id={server.member_id}"
+        subprocess.run([*CURRENT, "inspect-log", job_option, *options, f"--output-file={path}"], check=True)
+    metadata_option = f"--metadata-file={pool.directory / 'metadata.sqlite'}"
+    run_command(CURRENT, "recover-metadata", *report_paths, job_option, metadata_option)
+    pool.use_launcher(CURRENT)
+    pool.start_servers()
+
+    assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
+
+
+def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch):
+    directory = deployment.directory
+    arguments = deployment.pool.urls[0], directory / "kept.json", directory / "kept", directory / "notes.txt"
+    python_command = deployment.released[:-2]
+    expected_digest = subprocess.check_output([*python_command, "-c", DEVICE_SCRIPT, *arguments], text=True)
+    deployment.pool.stop_servers(signal.SIGKILL)
+    replayed_steps, apply_steps = [], Front.apply_steps
+
+    def record_steps(front, steps):
+        replayed_steps.extend(steps := list(steps))
+        apply_steps(front, steps)
+
+    monkeypatch.setattr(Front, "apply_steps", record_steps)
+
+    with Device([arguments[0]], *arguments[1:]) as device:
+        assert (device.step_count, device.compute_digest()) == (10, expected_digest.strip())
+    assert len(replayed_steps) == 2  # Those after the snapshot.
 
 
 def test_released_job_exports_completes_and_has_a_successor(deployment):
