@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
+import weakref
 
 import pytest
 import uvloop
@@ -53,7 +55,7 @@ class UploadServer:
 @contextlib.asynccontextmanager
 async def serve_uploads(tmp_path, uploads=None):
     server = UploadServer(tmp_path, uploads or UploadReader(10**6, 60))
-    task = asyncio.create_task(server.listener.serve_requests(server.handle_request))
+    task = asyncio.create_task(server.listener.serve_requests(lambda request: server.handle_request(request)))
     try:
         async with asyncio.timeout(60):
             yield server
@@ -201,3 +203,28 @@ def test_failed_certificate_reload_is_retried(tmp_path, monkeypatch):
 
     monkeypatch.setattr("splittune.server.tasks._CERTIFICATE_POLL_SECONDS", 0.01)
     uvloop.run(run_test())
+
+
+@pytest.mark.parametrize("missing_size_bytes", [0, 1])
+def test_closed_connection_is_freed_without_a_garbage_collection(tmp_path, missing_size_bytes):
+    async def run_test():
+        async def handle_request(request):
+            references.append(weakref.ref(request.connection))
+            await UploadServer.handle_request(server, request)
+
+        references = []
+        async with serve_uploads(tmp_path) as server:
+            server.handle_request = handle_request
+            await server.send_bytes(format_upload(1, missing_size_bytes))
+            while not references:
+                await asyncio.sleep(0.01)
+            server.writers[0].transport.abort()
+            async with asyncio.timeout(10):
+                while references[0]() is not None:
+                    await asyncio.sleep(0.01)
+
+    gc.disable()
+    try:
+        uvloop.run(run_test())
+    finally:
+        gc.enable()

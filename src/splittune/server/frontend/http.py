@@ -120,8 +120,10 @@ class HttpConnection(asyncio.Protocol):
         self.deadline = time.monotonic() + _IDLE_TIMEOUT_SECONDS
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._parser = None
         self._request.wake_reader()
+        # Both refer to this connection, and full garbage collections are rare.
+        self._parser = None
+        del self._request
         self.resume_writing()
         self._on_close(self)
 
@@ -183,7 +185,7 @@ class HttpConnection(asyncio.Protocol):
         self._request.is_complete = True
         self._request.wake_reader()
         if self._handler is None:
-            self._finish_request()
+            self._finish_request(self._request)
 
     def _count_head_bytes(self, size_bytes: int) -> None:
         self._head_bytes += size_bytes
@@ -204,11 +206,11 @@ class HttpConnection(asyncio.Protocol):
             self._handler = None
         request.discard_body()
         if request.is_complete or self._parser is None:
-            self._finish_request()
+            self._finish_request(request)
         else:
             self.deadline = time.monotonic() + _DISCARD_TIMEOUT_SECONDS
 
-    def _finish_request(self) -> None:
+    def _finish_request(self, request: Request) -> None:
         self.deadline = time.monotonic() + _IDLE_TIMEOUT_SECONDS
-        if not self._request.is_keep_alive:
+        if not request.is_keep_alive:
             self.transport.close()
