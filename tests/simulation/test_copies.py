@@ -6,6 +6,7 @@ from contextlib import suppress
 import pytest
 
 from splittune.common.errors import InvalidInputError
+from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.placement import place_tiles
@@ -242,5 +243,29 @@ def test_planned_stop_spills_no_tile(seed, caplog):
     async def stop_member():
         simulation.processes["s0"].member.leave()
         await simulation.wait_until(lambda: not simulation.processes["s0"].is_alive)
+
+    assert "from memory" not in caplog.text
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_pause", [False, True])
+def test_paused_or_joining_server_spills_no_tile(is_pause, seed, caplog):
+    simulation = Simulation(seed, server_count=7)
+
+    @run_after_warm_up(simulation)
+    async def disturb_server():
+        await simulation.processes["s0"].member.execute_command(SetPaused(True))
+        if is_pause:
+            simulation.processes["s6"].is_paused = True
+            await asyncio.sleep(1.5)
+            simulation.processes["s6"].resume()
+        else:
+            simulation.kill_process("s6")
+            await simulation.wait_until(lambda: len(simulation.record.holders) == 6)
+            simulation.cut_links.update((name, "s6") for name in simulation.names[1:])
+            simulation.start_server("s6")
+        await asyncio.sleep(5)
+        simulation.cut_links.clear()
+        await simulation.processes["s0"].member.execute_command(SetPaused(False))
 
     assert "from memory" not in caplog.text

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from splittune.replication.context import MemberContext
 from splittune.replication.records import PoolRecord
 
-_POLL_INTERVAL_SECONDS = 0.5
+_POLL_INTERVAL_SECONDS = 0.25
 _logger = logging.getLogger(__name__)
 
 
@@ -19,16 +19,21 @@ async def spill_tiles_forever(context: MemberContext, count_copies: Callable[[],
     # The version whose files this disk may hold. An earlier process may have left some.
     spilled_version: int | None = context.view.record.version
     spilled_indexes: set[int] = set()
+    unreachable_indexes: set[int] = set()
     while True:
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         record = context.view.record
+        previous_indexes, unreachable_indexes = unreachable_indexes, set()
         try:
             if spilled_version is not None and spilled_version < record.version:
                 spilled_indexes.clear()
                 await context.spilled_tiles.delete_tiles_before(record.version)
                 spilled_version = None
             elif record.holders and context.view.is_settled and context.replica.version == record.version:
-                indexes = {index for index, count in enumerate(count_copies()) if not count} - spilled_indexes
+                if not _is_pool_unheard(context, record):
+                    unreachable_indexes = {index for index, count in enumerate(count_copies()) if not count}
+                # After a pause of this process, one poll may precede the peers' heartbeats.
+                indexes = (unreachable_indexes & previous_indexes) - spilled_indexes
                 if indexes:
                     spilled_version = record.version
                     if await _write_tiles(context, record, sorted(indexes)):
@@ -36,6 +41,12 @@ async def spill_tiles_forever(context: MemberContext, count_copies: Callable[[],
         except OSError as error:
             _logger.warning("cannot update the spilled tiles: %s", error)
             await asyncio.sleep(context.settings.lag_timeout_seconds)
+
+
+def _is_pool_unheard(context: MemberContext, record: PoolRecord) -> bool:
+    """Return whether this server is outside an epoch that still runs, and may just not hear its members."""
+    live_ids = context.view.get_live_member_ids()
+    return context.info not in record.members and {holder.member_id for holder in record.holders} <= live_ids
 
 
 async def _write_tiles(context: MemberContext, record: PoolRecord, tile_indexes: list[int]) -> bool:
