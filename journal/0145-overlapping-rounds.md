@@ -34,6 +34,13 @@ until a full garbage collection. Servers' heaps had grown to 2 GB in that versio
 
 **Acks precede the weights.** An ack needs only the ledger. A reader of the weights waits for the replica's lock.
 
+## What remains
+
+In a trace of 24 servers at 11,000 steps/s, the period was about 0.5 s, of which the median member computed 0.32 s. The first block's
+updates arrived 30 to 130 ms after they were sent, probably behind their owners' remaining gradients on the same links. In about one
+round of five, the median member released nearly all its gradients at once, so the plan did come late. Not tried: a priority for
+updates in the transport, and the overlay, which would remove that wait.
+
 ## CPU time on the event loop
 
 `python -m benchmarks.round_overhead`: 24 members, 57 tiles, 7,000 steps a round and 60,000 to 88,000 sessions, on a busy
