@@ -45,9 +45,11 @@ class EmulatedMember:
         self.reports: list[ComputeReport] = []
 
     async def run_rounds(self, round_count: int, delay_seconds: float, is_sequential: bool) -> None:
-        previous = None
+        earlier = previous = None
         for _ in range(round_count):
             self.reports.append(report := ComputeReport())
+            await (earlier or asyncio.sleep(0))  # At most two versions are uncommitted.
+            earlier = previous
             previous = asyncio.create_task(self._run_round(self.version, delay_seconds, report, previous))
             self.version += 1
             await (previous if is_sequential else report.is_draining.wait())

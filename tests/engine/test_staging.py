@@ -37,8 +37,8 @@ def use_small_stages():
         yield
 
 
-def open_trainer(thread_count=3):
-    engine = Engine(build_settings(thread_count=thread_count), generate_weights(ARCHITECTURE))
+def open_trainer(thread_count=3, **overrides):
+    engine = Engine(build_settings(thread_count=thread_count, **overrides), generate_weights(ARCHITECTURE))
     return closing(EngineTrainer(engine))
 
 
@@ -98,6 +98,20 @@ def test_overlapping_rounds_equal_consecutive_rounds(trainer, rounds, seed):
     run_scenario(run_rounds())
 
 
+@pytest.mark.parametrize("max_activation_bytes", [1 << 20, 1 << 24, 1 << 26, 1 << 32])
+def test_concurrent_rounds_do_not_share_live_activations(max_activation_bytes):
+    """The limits give several chunks, no private microbatch, some, and only private ones."""
+    batches = [generate_payloads(ARCHITECTURE, count) for count in (90, 31, 60, 75)]
+
+    async def run_rounds():
+        expected = [await compute_round(trainer, 0, batch) for batch in batches]
+        for _ in range(5):
+            assert await asyncio.gather(*(compute_round(trainer, 0, batch) for batch in batches)) == expected
+
+    with open_trainer(max_activation_bytes=max_activation_bytes) as trainer:
+        run_scenario(run_rounds())
+
+
 def test_version_two_ahead_is_computed_and_discarded_without_trace(trainer, rounds):
     async def run_rounds():
         stage_version(trainer, 2, rounds[1].updates)
@@ -121,10 +135,11 @@ def test_blocks_run_before_the_head_is_staged_and_waiting_threads_sleep(trainer,
             if tile.kind is not TileKind.HEAD:
                 trainer.stage_update(1, index, rounds[0].updates[index])
         task = asyncio.create_task(compute_round(trainer, 1, PAYLOADS * 20, report))
-        await asyncio.sleep(0.5)
-        start_seconds = time.process_time()
-        await asyncio.sleep(0.5)
-        assert time.process_time() - start_seconds < 0.05
+        cpu_seconds = 1
+        while cpu_seconds > 0.025:  # Threads that poll would reach the scenario's timeout.
+            start_seconds = time.process_time()
+            await asyncio.sleep(0.5)
+            cpu_seconds = time.process_time() - start_seconds
         assert not task.done() and not report.is_draining.is_set()
         task.cancel()
         await asyncio.wait([task])

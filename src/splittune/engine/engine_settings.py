@@ -20,7 +20,6 @@ class EngineSettings:
     precision: Precision = "auto"
     thread_count: int = 1
     # A round whose saved activations exceed this runs in several chunks, and emits gradients in the last.
-    # Two rounds overlap only if one of them needs at most half of it.
     max_activation_bytes: int = 4 << 30
     uses_midpoint_gradient: bool = False  # See `PoolSettings.uses_midpoint_gradient`.
 

@@ -1,76 +1,101 @@
 """Shares the packed weights and the activation memory among overlapping rounds."""
 
 import contextlib
+import itertools
 import threading
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
 from dataclasses import dataclass, field
 
-from splittune.engine.kernels.matrices import Arena
+import numpy as np
+import numpy.typing as npt
+import psutil
+
+from splittune.engine.kernels.matrices import Arena, round_up
+from splittune.engine.kernels.synchronization import EventCount
+from splittune.engine.kernels.vectors import VECTOR_BYTES
 
 CANCELLATION_POLL_SECONDS = 0.02
 
+_PRIVATE_FRACTION = 1 / 32  # Of max_activation_bytes. By default it holds about one microbatch per thread.
+
 
 @dataclass(eq=False)
-class RoundMemory:
+class PrivateMemory:
     saved_activations: Arena = field(default_factory=Arena)
     vector_gradients: Arena = field(default_factory=Arena)
-    accumulators: Arena = field(default_factory=Arena)
-    is_used: bool = False
 
 
 class RoundResources:
     """Grants the packed weights to one round at a time, the earliest version first.
 
-    Two rounds can hold memory: one computes its last gradients while the next runs its first stages.
+    Two rounds can hold leases: one computes its last gradients while the next starts. Only the older may
+    use the shared memory, so the other starts with the few microbatches that fit its private memory.
     """
 
-    def __init__(self) -> None:
-        self.condition = threading.Condition()
-        self.waiting_versions: list[int] = []
-        self.weights_owner: RoundLease | None = None
-        self._memories = RoundMemory(), RoundMemory()
+    def __init__(self, max_activation_bytes: int, events: EventCount) -> None:
+        self.private_bytes = int(max_activation_bytes * _PRIVATE_FRACTION)
+        self.oldest_lease_number = np.zeros(1, np.int64)  # Compute threads read it.
+        self.accumulators = Arena()  # Part of the shared memory.
+        self._events = events
+        self._condition = threading.Condition()
+        self._waiting_versions: list[int] = []
+        self._weights_owner: RoundLease | None = None
+        self._leases: list[RoundLease] = []
+        self._lease_numbers = itertools.count(1)
+        self._free_memories = [PrivateMemory(), PrivateMemory()]
+        # Only touched pages take memory. Growing would fault them again, and free the old ones with the GIL.
+        size_bytes = min(max_activation_bytes * 9 // 8, psutil.virtual_memory().total // 2)
+        self._shared_memory = np.empty(size_bytes, np.uint8)
 
     @contextlib.contextmanager
-    def acquire_lease(
-        self, version: int, is_large: bool, cancellation: threading.Event
-    ) -> Iterator["RoundLease"]:
-        """Wait for the weights and for memory. The second memory never grows to hold a large round."""
-        with self.condition:
-            self.waiting_versions.append(version)
+    def acquire_lease(self, version: int, cancellation: threading.Event) -> Iterator["RoundLease"]:
+        """Wait for the packed weights and for private memory."""
+        with self._condition:
+            self._waiting_versions.append(version)
             try:
-                while not (memory := self._find_memory(version, is_large)):
+                while self._weights_owner or not self._free_memories or version > min(self._waiting_versions):
                     if cancellation.is_set():
                         raise CancelledError
-                    self.condition.wait(CANCELLATION_POLL_SECONDS)
+                    self._condition.wait(CANCELLATION_POLL_SECONDS)
             finally:
-                self.waiting_versions.remove(version)
-            memory.is_used = True
-            lease = self.weights_owner = RoundLease(self, version, memory)
+                self._waiting_versions.remove(version)
+            lease = self._weights_owner = RoundLease(next(self._lease_numbers), self._free_memories.pop())
+            self._leases.append(lease)
+            self._publish_oldest_lease()
         try:
             yield lease
         finally:
-            memory.is_used = False
-            lease.release_weights()
+            with self._condition:
+                self._leases.remove(lease)
+                self._free_memories.append(lease.private_memory)
+                self._publish_oldest_lease()
+                self.release_weights(lease)
 
-    def _find_memory(self, version: int, is_large: bool) -> RoundMemory | None:
-        if self.weights_owner or version > min(self.waiting_versions):
-            return None
-        return next((memory for memory in self._memories[: 2 - is_large] if not memory.is_used), None)
+    def reserve_shared_bytes(self, lease: "RoundLease", size_bytes: int) -> int:
+        """Return the address of the shared memory. The lease must own the weights."""
+        if len(self._shared_memory) < size_bytes + VECTOR_BYTES:
+            self._shared_memory = np.empty(size_bytes * 9 // 8 + VECTOR_BYTES, np.uint8)
+        lease.shared_memory = self._shared_memory
+        return round_up(self._shared_memory.ctypes.data, VECTOR_BYTES)
+
+    def release_weights(self, lease: "RoundLease") -> None:
+        with self._condition:
+            if self._weights_owner is lease:
+                self._weights_owner = None
+            self._condition.notify_all()
+
+    def has_earlier_waiter(self, version: int) -> bool:
+        with self._condition:
+            return min(self._waiting_versions, default=version) < version
+
+    def _publish_oldest_lease(self) -> None:
+        if self._leases:
+            self._events.publish_value(self.oldest_lease_number.ctypes.data, self._leases[0].number)
 
 
-@dataclass
+@dataclass(eq=False)
 class RoundLease:
-    resources: RoundResources
-    version: int
-    memory: RoundMemory
-
-    def release_weights(self) -> None:
-        with self.resources.condition:
-            if self.resources.weights_owner is self:
-                self.resources.weights_owner = None
-            self.resources.condition.notify_all()
-
-    def is_blocking_earlier_version(self) -> bool:
-        with self.resources.condition:
-            return any(version < self.version for version in self.resources.waiting_versions)
+    number: int
+    private_memory: PrivateMemory
+    shared_memory: npt.NDArray[np.uint8] | None = None  # Keeps it alive if a later round replaces it.

@@ -29,7 +29,7 @@ from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
 from splittune.engine.kernels.tracing import Trace
 from splittune.engine.optimizer import TileKind
-from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundMemory, RoundResources
+from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundLease, RoundResources
 from splittune.engine.tiles import VECTORS_NAME, Tile
 from splittune.engine.weight_store import WeightStore
 from splittune.protocol.messages import StepPayload
@@ -77,7 +77,7 @@ class RoundScheduler:
         self._tile_table = np.array(rows, task_graph.TILE_DTYPE)
         self._threads = ThreadPoolExecutor(settings.thread_count, "compute", _lower_thread_priority)
         self._scratch = ThreadArena()
-        self._resources = RoundResources()
+        self._resources = RoundResources(settings.max_activation_bytes, store.events)
 
     @property
     def max_gradient_sizes(self) -> npt.NDArray[np.float64]:
@@ -110,7 +110,7 @@ class RoundScheduler:
         def handle_values(values: list[int], squared_norms: npt.NDArray[np.float64]) -> None:
             for value in values:
                 if value == task_graph.WEIGHTS_RELEASED:
-                    lease.release_weights()
+                    self._resources.release_weights(lease)
                 elif value == task_graph.VERSION_LOST:
                     raise AssertionError(f"{version=} precedes the committed version={self._store.version}")
                 elif not (squared_norm := squared_norms[value]) <= _MAX_SQUARED_NORM:
@@ -122,16 +122,15 @@ class RoundScheduler:
             if control.cancellation.is_set():
                 raise CancelledError
             # This version's updates may depend on the result of that round.
-            if len(gradients) == len(shapes) and lease.is_blocking_earlier_version():
+            if len(gradients) == len(shapes) and self._resources.has_earlier_waiter(version):
                 raise _PreemptedError
 
-        is_large = 2 * len(tokens.labels) > max_token_count
         while gradients:
             with (
                 contextlib.suppress(_PreemptedError),
-                self._resources.acquire_lease(version, is_large, control.cancellation) as lease,
+                self._resources.acquire_lease(version, control.cancellation) as lease,
             ):
-                for chunk in self._allocate_chunks(partition, lease.memory):
+                for chunk in self._allocate_chunks(partition, lease):
                     self._run_chunk(inputs, tokens, chunk, views, handle_values, control)
         self._restore_projections(tokens)
         return tokens
@@ -154,7 +153,7 @@ class RoundScheduler:
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
 
-    def _allocate_chunks(self, partition: Partition, memory: RoundMemory) -> Iterator[Chunk]:
+    def _allocate_chunks(self, partition: Partition, lease: RoundLease) -> Iterator[Chunk]:
         """Yield the round's chunks. Each reuses the memory of the one before."""
         token_starts, note_starts, microbatch_starts = partition
         row_capacities = [get_row_capacity(count) for count in np.diff(token_starts).tolist()]
@@ -162,20 +161,34 @@ class RoundScheduler:
         chunks = list(itertools.starmap(range, itertools.pairwise(microbatch_starts.tolist())))
         offsets = np.cumsum([0, *sizes_bytes])
         saved_bytes = max(int(offsets[chunk.stop] - offsets[chunk.start]) for chunk in chunks)
-        saved_address = memory.saved_activations.reserve_bytes(saved_bytes)
+        # With several chunks, every task waits for the shared memory, because it holds the accumulators.
+        private_bytes = self._resources.private_bytes
+        private_count = int(np.searchsorted(offsets, private_bytes, "right")) - 1 if len(chunks) == 1 else 0
+        private_address = lease.private_memory.saved_activations.reserve_bytes(private_bytes)
+        shared_address = self._resources.reserve_shared_bytes(lease, saved_bytes) - offsets[private_count]
+        addresses = offsets + np.where(
+            np.arange(len(offsets)) < private_count, private_address, shared_address
+        )
         vector_size = self._trace.vector_size
-        vector_address = memory.vector_gradients.reserve_bytes(len(sizes_bytes) * vector_size * FLOAT32_BYTES)
+        vector_address = lease.private_memory.vector_gradients.reserve_bytes(
+            len(sizes_bytes) * vector_size * FLOAT32_BYTES
+        )
         accumulator_bytes = len(self._tiles) * task_graph.ACCUMULATOR_BYTES
         for chunk in chunks:
             boundaries = slice(chunk.start, chunk.stop + 1)
             yield Chunk(
                 token_starts=token_starts[boundaries],
                 note_starts=note_starts[boundaries],
-                saved_addresses=saved_address + offsets[boundaries] - offsets[chunk.start],
+                saved_addresses=addresses[boundaries] - offsets[chunk.start],
+                private_count=private_count,
+                lease_number=lease.number,
+                oldest_lease_number=self._resources.oldest_lease_number,
                 vector_gradients=Matrix(
                     vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, FLOAT32_BYTES
                 ),
-                accumulators=memory.accumulators.reserve_bytes(accumulator_bytes) if len(chunks) > 1 else 0,
+                accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes)
+                if len(chunks) > 1
+                else 0,
                 is_first=chunk is chunks[0],
                 is_last=chunk is chunks[-1],
             )

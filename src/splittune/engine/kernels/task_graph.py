@@ -82,6 +82,9 @@ class Chunk(NamedTuple):
     token_starts: Int64Array  # Each of these three has one element for each microbatch, and then the end.
     note_starts: Int64Array
     saved_addresses: Int64Array
+    private_count: int  # The later microbatches start only when lease_number is the oldest lease.
+    lease_number: int
+    oldest_lease_number: Int64Array
     vector_gradients: Matrix  # One row for each microbatch of this and the earlier chunks.
     accumulators: int  # The address of ACCUMULATOR_BYTES for each tile; 0 if the round has one chunk.
     is_first: bool
@@ -152,20 +155,22 @@ def _add_to_counter(counters: Int64Array, index: int, term: int) -> int:
 
 
 @compile_inline
-def _claim_task(
-    tiles: npt.NDArray[np.void], inputs: Inputs, microbatch_count: int, progress: Progress
-) -> int:
+def _claim_task(tiles: npt.NDArray[np.void], inputs: Inputs, chunk: Chunk, progress: Progress) -> int:
     result, first_gradient_task = _NO_TASK_LEFT, len(progress.claim_counts) - len(tiles)
+    microbatch_count = len(chunk.token_starts) - 1
+    has_shared_memory = _load_counter(chunk.oldest_lease_number, 0) == chunk.lease_number
     for task in range(len(progress.claim_counts)):
         if _load_counter(progress.claim_counts, task):
             continue
         if task < len(tiles):
             is_ready = is_tile_available(inputs.weights, inputs.version, tiles[task]["index"])
         elif task < first_gradient_task:
-            stage = (task - len(tiles)) // microbatch_count
-            is_ready = _load_counter(progress.missing_tile_counts, stage) == 0 and (
-                stage == 0 or _load_counter(progress.completion_counts, task - microbatch_count) > 0
-            )
+            stage, index = divmod(task - len(tiles), microbatch_count)
+            if stage == 0:
+                is_ready = has_shared_memory or index < chunk.private_count
+            else:
+                is_ready = _load_counter(progress.completion_counts, task - microbatch_count) > 0
+            is_ready = is_ready and _load_counter(progress.missing_tile_counts, stage) == 0
         else:
             stage = tiles[task - first_gradient_task]["last_stage"]
             is_ready = _load_counter(progress.stage_completion_counts, stage) == microbatch_count
@@ -253,7 +258,7 @@ def run_tasks(
         start_time, event_count = read_nanoseconds(), read_event_count(inputs.events)
         if _load_counter(progress.stop_flag, 0):
             return
-        task = _claim_task(tiles, inputs, microbatch_count, progress)
+        task = _claim_task(tiles, inputs, chunk, progress)
         if task == _NO_TASK_LEFT:
             return
         if task == _NO_READY_TASK:
