@@ -40,3 +40,5 @@ way found its cache through the link.
 `python -m benchmarks.upgrade`: the reference model on 3 one-thread servers and etcd, with 8 released devices at 4 steps/s, on 24 cores at a load average near 80.
 The longest gap between acks was 6.8, 8.3, 18.6, 7.3, 9.2, 6.5, 6.3 and 6.5 s. The third run coincided with a package installation and a 600 MB job on the same
 disk; its logs were not kept, so that cause is a guess. The last five runs observed 6 s before and after the stop instead of 20. Starting 24 machines over SSH is not included.
+
+In a ninth run the kernels' source changed just before the stop, which invalidated the cache. Its gap of 50.3 s is thus one without `compile-kernels`.
