@@ -38,6 +38,7 @@ Nearly all of the error is the forward products'. In Pythia it comes from the ke
 | Trained back | int8: correlation | Gradient error | bf16: correlation | Gradient error |
 |---|---|---|---|---|
 | Pythia after 4M tokens of GCIDE, 384 steps, int8 uploads | 0.9937 | 3.6 to 25% | 0.9990 | 2.6 to 5.8% |
+| SmolLM2 after 0.04M tokens of Banking77, 160 steps, int8 uploads | 0.9894 | 12 to 15% | 0.9977 | 2.2 to 4.2% |
 
 On a back that had memorized 200 steps (loss 0.42 after 700 rounds), int8 scalars correlated 0.999 with float32's on those steps and
 0.997 on new ones. After 120 rounds the figures were 0.991 and 0.971. Scalar agreement stayed within 0.015 of float32's.
@@ -54,8 +55,11 @@ The int8 runs also have int8 uploads. Two figures in a cell are two seeds.
 | GCIDE, 2M tokens | 42.44 | 42.47 |
 | GCIDE, 4M tokens | 44.68 | 44.65 |
 | GCIDE, 6M tokens | 45.86 | 45.92 |
+| GCIDE, 8M tokens | 46.71 | 46.57 |
 | SmolLM2-135M, Banking77, 0.04M tokens | 46.31 | 46.53 |
 | SmolLM2-135M, Banking77, 0.08M tokens | 48.63 | 48.74 |
+| SmolLM2-135M, Banking77, 0.12M tokens | 50.24 | 50.20 |
+| SmolLM2-135M, Banking77, 0.17M tokens | 50.98 | 51.07 |
 
 **Decision.** int8 in all products. `kernels/precision.py` can keep any product of any kind of layer in floating point.
 The first candidate would be the forward attention input, for about 8% more time by the operation count.
@@ -78,6 +82,13 @@ all weights, about 3 ms, which c286bea does outside of them.
 | 10,122 | 633; 679; 694; 673; 635 | 401; 401; 338; 373; 394 | 1.71 | 1.73 |
 
 The products run at oneDNN's int8 rate, about 530 GOP/s a core, so the rest of a round bounds the gain.
+
+At Pythia-1.4b's shapes (four blocks, random weights, 2,951 tokens), three alternating rounds took 1.43, 1.28 and 1.25 s in int8 and
+2.51, 2.30 and 2.35 s in bf16: 3.9 against 2.1 TOP/s.
+
+With Numba, oneDNN, MKL and ATen restricted to AVX2 on the same CPU, int8 took 1,028 µs a token and core, and float32 2,305. On
+three cores, whole rounds of 128 steps ran at 82 to 90 steps/s, and stock Transformers at 21 (one run). No CPU without AVX-512 was
+measured.
 
 Shares of a round's samples in `perf`, as the changes went in. The machine's other 24 cores were busy, and wall times
 varied by more than any one change gains.
