@@ -42,6 +42,18 @@ def run_steady(rate, duration_seconds=60, **options):
     return start_pool(rate, **options).run_for(duration_seconds)
 
 
+def run_network_bound(rate):
+    """Speeds and durations are close to those of eight real servers, one of which had unshared cores."""
+    conditions = Conditions(
+        stall_seconds=0.11,
+        commit_seconds=0.32,
+        device_seconds=(0.05, 0.25),
+        pause_interval_seconds=8,
+        speed_jitter=0.04,
+    )
+    return run_steady(rate, 120, speeds=[690, 690, 690, 620, 760, 650, 720, 1480], conditions=conditions)
+
+
 def run_second_shift():
     simulation = start_pool(3_000)
     simulation.add_devices(4_000, start_seconds=10)
@@ -67,6 +79,7 @@ SCENARIOS = {
     "slow exchange 8800": partial(
         run_steady, 8_800, conditions=Conditions(stall_seconds=0.07, commit_seconds=0.28)
     ),
+    **{f"network-bound {rate}": partial(run_network_bound, rate) for rate in (4_600, 9_000)},
     "cold 8000": partial(run_steady, 8_000, 10, warm_up_seconds=0),
     "one entry URL 3000": partial(run_steady, 3_000, 30, warm_up_seconds=0, start_seconds=20, urls=["0"]),
     "eight servers 3000": partial(run_steady, 3_000, speeds=np.linspace(353, 564, 8).tolist()),

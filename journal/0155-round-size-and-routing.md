@@ -7,7 +7,7 @@ of 100 free steps.
 **Method.** `experiments/scheduling_policies.py` drives the production scheduler in simulated time, one seed: 24 servers
 of 353 to 564 steps/s (11,000 in all) that drift by 8% and vary by 2% a round, a pause of 0.1 to 0.3 s every 15 s, 30 ms
 between two rounds' compute, 0.18 s from compute to ack, a 40 ms round trip, TLS handshakes, 0.1 to 0.4 s on the device
-and reports up to 0.2 s old. Alone, these servers would ack 10,200 steps/s in all. The saturated pool acks 9,700,
+and reports up to 0.2 s old. Alone, these servers would ack 10,200 steps/s in all. The saturated pool acks 9,500 to 9,700,
 because a round lasts as long as its slowest member. Differences of 0.1 s in p99 are noise.
 
 ## Round size
@@ -28,8 +28,11 @@ so it cannot oscillate. Lighter rounds are simply shorter. Share of steps within
   share within 2 s in the next 10 s from 97.0 to 99.6% if one server fails, and from 96.7 to about 99% if eight do. One
   such round gave 99.6 and 97.5%. Shortening every round whose oldest step is late fed on itself: at a quarter of the size,
   72% with eight servers lost.
-- Removed: the balanced take (no gain in 0051), longer rounds under overload, and the delay of replies, which another
-  process now writes.
+- **Longer rounds while most members have a backlog** (up to 1.3 times; `experiments/long_rounds.patch`) were rejected.
+  On eight servers with a gap of 0.11 s they raised the share at 4,600 steps/s from 91 to 97%, and overloaded goodput by
+  5%. On 24 servers at 9,400 they lowered it from 100 to 99.2%, or to 95% with devices that call `begin`, and raised the
+  overloaded p99 from upload to ack from 1.6 to 1.9 s. With such a gap, a fraction of 0.8 gives 95%.
+- Removed: the balanced take (no gain in 0051), and the delay of replies, which another process now writes.
 
 ## Routing
 
@@ -38,7 +41,7 @@ fraction of a peer's free steps.
 
 | Change | Result at 9,400 steps/s, unless stated |
 |---|---|
-| Chosen | 99.95% within 2 s, p99 1.80 s; 1.3% of steps change server |
+| Chosen | 100% within 2 s, p99 1.72 s; 1.2% of steps change server |
 | No routing | 72%, and 0.3 refusals per ack |
 | The measured queue counts as load, besides the predicted one (kept) | p99 1.95 to 1.83 s. Four times its weight doubled the redirects, and gave 1.94 s. |
 | A margin of 0.3 or 1.5 standard deviations, not 0.7 | No change. On three servers, 1.5 left busy times 20% apart. |

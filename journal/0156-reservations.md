@@ -12,6 +12,7 @@ measured queue in 2.8 s. A refusal's retry-after is the next free slot. The mode
 | No convergence on the measured queue | 9,505 | 1.92 s | 0.79 |
 | Slots for all of the capacity, not 80% | 9,533 | 2.32 s | 1.03 |
 
+These runs predate the last change to routing; the chosen design now gives 9,511 and 1.60 s.
 The unreserved fifth goes to new requests. It is the only control without the delay of a reservation. A device that
 asks every server could win it each time, so the ledger limits any device to two steps per wait.
 
