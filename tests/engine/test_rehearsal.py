@@ -82,3 +82,18 @@ def test_a_third_teacher_replaces_one_and_takes_its_sites(run_turns):
 @pytest.mark.parametrize("settings", [{"token_budget": 10**9}, {"rehearsal_ratio": 0}])
 def test_rehearsal_is_disabled(run_turns, settings):
     assert run_turns("ab", **settings) == [{}, {}]
+
+
+def test_teacher_continues_for_its_other_sites_when_one_returns(monkeypatch):
+    monkeypatch.setattr(rehearsal_module, "Teacher", FakeTeacher)
+    rehearsal, counts = Rehearsal(None, TrainingSettings(rehearsal_ratio=1), random.Random(0)), Counter()
+
+    for present_sites in ("abc", "c", "ac"):
+        for _ in range(100):
+            counts.update(dict.fromkeys(present_sites, 1000))
+            rehearsal.update_counts(counts)
+            if rehearsal.needs_teacher:
+                rehearsal.add_teacher(present_sites, {})
+
+    assert rehearsal.due_token_count > 0
+    assert rehearsal.take_step()[0] == "c"

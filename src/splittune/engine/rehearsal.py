@@ -78,7 +78,7 @@ class Rehearsal:
         """Take each site's committed tokens so far. Tokens of sites that are present make others due."""
         new_count = self._shares.update_counts(site_token_counts)
         for teacher, sites in list(self._teachers.items()):
-            sites &= self._shares.absent_shares.keys()
+            sites.intersection_update(self._shares.absent_shares)
             if self._sum_shares(sites) < _MIN_TEACHER_SHARE / 2:
                 self._remove_teacher(teacher)
         share = sum(map(self._sum_shares, self._teachers.values()))
