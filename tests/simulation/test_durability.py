@@ -8,6 +8,7 @@ import pytest
 from splittune.protocol.control import SetPaused
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.messages import Ack
+from splittune.replication.epoch import EpochRunner
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from splittune.replication.placement import place_tiles
 from splittune.replication.records import POOL_KEY, encode_record
@@ -192,3 +193,33 @@ def test_pool_restarts_without_an_absent_member_of_the_open_round():
         simulation.start_server("s1")
         simulation.start_server("s2")
         await simulation.wait_until(lambda: len(simulation.record.members) == 2, 30)
+
+
+def test_resumed_member_withholds_the_acks_of_a_round_that_lacks_copies(monkeypatch):
+    # A suspended machine's clock stops, so no timeout makes it refuse its steps.
+    monkeypatch.setattr(EpochRunner, "refuse_pending_work", lambda _: None)
+    simulation = Simulation(27)
+
+    @run_after_warm_up(simulation)
+    async def restart_during_a_pause():
+        others = [simulation.processes[name] for name in ("s1", "s2")]
+
+        def interrupt_round(_):
+            simulation.cut_power(["s0"])
+            for process in others:
+                process.is_paused = True
+
+        simulation.crash_triggers["before swap"] = interrupt_round
+        await simulation.wait_until(lambda: not simulation.crash_triggers)
+        simulation.start_server("s0")
+        await simulation.wait_until(lambda: simulation.record.lacks_copies, 30)
+        simulation.cut_power(["s0"])
+        process = max(others, key=lambda process: sum(map(len, process.queue.last_takes)))
+        steps = [step for steps in process.queue.last_takes for step in steps if not step.outcome.done()]
+        process.resume()
+        await simulation.wait_until(lambda: process.replica_version == simulation.record.version, 10)
+        assert steps and simulation.record.lacks_copies
+        assert not any(step.outcome.done() and isinstance(step.outcome.result(), Ack) for step in steps)
+        for process in others:
+            process.resume()
+        simulation.start_server("s0")

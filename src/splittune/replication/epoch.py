@@ -231,7 +231,8 @@ class EpochRunner:
             )
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
         verdicts = dict(zip(attempt.computation.proposed_steps, attempt.verdicts, strict=True))
-        for step in attempt.steps:
+        # If `roll_forward` committed the round without all copies, the next round answers its steps.
+        for step in () if self._context.view.record.lacks_copies else attempt.steps:
             answer = replica.ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
             if outcome := answer or _VERDICT_OUTCOMES.get(verdicts.get(step, Verdict.DUPLICATE)):
                 step.set_outcome(outcome)
