@@ -32,3 +32,19 @@ def test_failover_tries_every_server_once(tmp_path):
 
     assert tried_urls[0] == urls[0]
     assert sorted(tried_urls) == sorted(urls)
+
+
+def test_failover_from_a_silent_server_skips_other_silent_ones(tmp_path):
+    credential = create_secrets(tmp_path / "secrets").issue_credential("device")
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=0)) for _ in range(4)]
+        for listener in listeners:  # With a full accept queue, the kernel drops further connection requests.
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+        listeners.append(stack.enter_context(socket.create_server(("127.0.0.1", 0))))
+        urls = [f"https://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        for _ in range(5):
+            connection = PoolConnection(urls, credential)
+            with pytest.raises(ConnectionFailedError, match="timed out"):
+                connection.send_request("GET", "/v1/job", timeout_seconds=0.3)
+
+            assert connection.url == urls[-1]

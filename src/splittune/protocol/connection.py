@@ -1,10 +1,12 @@
 """One keep-alive HTTPS connection to a pool, with failover between its servers."""
 
 import contextlib
+import errno
 import functools
 import http.client
 import math
 import random
+import selectors
 import socket
 import ssl
 import time
@@ -22,6 +24,8 @@ from splittune.protocol.proxy import find_proxy
 # As the `Prefer` header, asks for `102 Processing` responses until the final one is ready.
 PROGRESS_PREFERENCE = "processing"
 _CHUNK_SIZE_BYTES = 1 << 20
+# A silent server may be one of a whole zone. If a third are silent, all probes fail for 1 device in 80.
+_PROBE_COUNT = 4
 _REQUEST_ERRORS = (OSError, UnicodeError, http.client.HTTPException)
 
 
@@ -138,6 +142,27 @@ def _read_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
         raise http.client.HTTPException(f"the last {response.length} bytes are missing")
 
 
+def _find_reachable_url(urls: Sequence[str], timeout_seconds: float) -> str | None:
+    """Return the URL whose server first accepts a direct TCP connection, or None if none does in time."""
+    deadline = time.monotonic() + timeout_seconds
+    with contextlib.ExitStack() as stack, selectors.PollSelector() as selector:
+        for url in urls:
+            if not (target := _TlsConnection(url)).proxy:
+                with contextlib.suppress(OSError, UnicodeError):
+                    family, _, _, _, address = socket.getaddrinfo(
+                        target.host, target.port, type=socket.SOCK_STREAM
+                    )[0]
+                    probe = stack.enter_context(socket.socket(family))
+                    probe.setblocking(False)
+                    if probe.connect_ex(address) in (0, errno.EINPROGRESS):
+                        selector.register(probe, selectors.EVENT_WRITE, (probe, url))
+        while selector.get_map() and (events := selector.select(deadline - time.monotonic())):
+            probe, url = selector.unregister(events[0][0].fileobj).data
+            if not probe.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                return str(url)
+    return None
+
+
 class PoolConnection:
     """Sends requests to one server at a time, starting with urls[0]. Not thread-safe."""
 
@@ -168,17 +193,24 @@ class PoolConnection:
             self.url = url
             self.add_urls([url])
 
-    def fail_over(self) -> None:
-        """Select a random other server. Every server is selected once before any is selected again."""
+    def fail_over(self, probe_seconds: float = 0.0) -> None:
+        """Select a random other server. Every server is selected once before any is selected again.
+
+        With probe_seconds, prefers the first of several servers that accepts a connection within that time.
+        """
         self._failed_urls.add(self.url)
         if self._failed_urls.issuperset(self.urls):
             self._failed_urls = {self.url}
         if candidates := [url for url in self.urls if url not in self._failed_urls]:
-            self.select_server(random.choice(candidates))
+            candidates = random.sample(candidates, min(len(candidates), _PROBE_COUNT))
+            is_probing = probe_seconds > 0 and len(candidates) > 1
+            self.select_server(
+                (is_probing and _find_reachable_url(candidates, probe_seconds)) or candidates[0]
+            )
 
     def connect(self, limits: SilenceLimits) -> None:
         """Connect to `url` ahead of a request. limits must be finite. Fails as `send_request` does."""
-        with self._handle_failure("connecting to", ""):
+        with self._handle_failure("connecting to", "", limits):
             self._open_connection(limits)
 
     def send_request(
@@ -201,7 +233,7 @@ class PoolConnection:
         """
         deadline = time.monotonic() + (timeout_seconds if limits.request_seconds < math.inf else math.inf)
         limits = SilenceLimits(*(min(seconds, timeout_seconds) for seconds in limits))
-        with self._handle_failure(method, path):
+        with self._handle_failure(method, path, limits):
             while True:
                 is_reused = self._connection is not None and self._connection.sock is not None
                 try:
@@ -242,7 +274,7 @@ class PoolConnection:
         self._has_saved_session = True
 
     @contextlib.contextmanager
-    def _handle_failure(self, action: str, path: str) -> Iterator[None]:
+    def _handle_failure(self, action: str, path: str, limits: SilenceLimits) -> Iterator[None]:
         try:
             yield
         except _REQUEST_ERRORS as error:
@@ -250,7 +282,7 @@ class PoolConnection:
             route = f" through the proxy {proxy.host}:{proxy.port}" if proxy else ""
             message = f"{action} {self.url}{path}{route} failed: {error}"
             self.close()
-            self.fail_over()
+            self.fail_over(limits.connect_seconds if isinstance(error, TimeoutError) else 0.0)
             if isinstance(error, ssl.SSLCertVerificationError):
                 hint = "check that the credential belongs to this pool, and this machine's clock"
                 raise UntrustedServerError(f"{message}; {hint}") from error
