@@ -2,6 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
+
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
@@ -12,7 +14,7 @@ from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS
 from tests.support.jobs import copy_tiny_job
 
 
-def test_pool_rehearses_an_absent_site_and_deep_verification_repeats_it(tmp_path):
+def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repeats_it(tmp_path):
     job = copy_tiny_job(
         tmp_path / "job",
         device={"mean_step_tokens": 100, "max_step_tokens": 128, "max_passes_per_note": 100},
@@ -43,6 +45,13 @@ def test_pool_rehearses_an_absent_site_and_deep_verification_repeats_it(tmp_path
         pool.start_servers()
         assert len(train_site("day", 70)) == 0
         assert any(len(set(train_site("night", 30)["member_rank"])) == 2 for _ in range(40))
+        children = psutil.Process(pool.servers[1].get_process().pid).children()
+        pool.kill_server(1)
+        assert psutil.wait_procs(children, timeout=30)[1] == []
+        pool.start_server(1)
+        pool.wait_until_ready()
+        earlier_count = len(train_site("night", 1))
+        assert any(len(set(train_site("night", 30)[earlier_count:]["member_rank"])) == 2 for _ in range(40))
         report = verify_run(tmp_path, job.path, client=client, is_deep=True)
 
     assert set(report.verdicts.values()) == {Verdict.PASSED}, report

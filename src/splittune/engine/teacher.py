@@ -6,11 +6,14 @@ import os
 import random
 import signal
 import struct
+import threading
 from collections import deque
 from collections.abc import Callable
 from functools import partial
 from multiprocessing.connection import Connection
 from typing import NamedTuple, Self
+
+import numpy as np
 
 from splittune.job.settings import JobDirectory
 from splittune.model.generation import generate_steps
@@ -50,13 +53,15 @@ class Teacher:
         self._process = context.Process(target=_serve_requests, args=(job, child_connection), daemon=True)
         with child_connection:
             self._process.start()
-        self._connection.send(back)
+        self._connection.send({name: np.shape(weight) for name, weight in back.items()})
+        for weight in back.values():  # Pickling would hold the GIL for seconds with a large model.
+            self._connection.send_bytes(np.ascontiguousarray(weight, np.float32).reshape(-1).data)
         self._seed = self._request_batch()
 
     def close(self) -> None:
-        """May be called while another thread waits in take_step."""
+        """Does not block. May be called while another thread waits in take_step."""
         self._process.kill()
-        self._process.join()
+        threading.Thread(target=self._process.join, daemon=True).start()
 
     def take_step(self) -> tuple[StepOrigin, StepPayload]:
         if not self._steps:
@@ -81,6 +86,9 @@ def _serve_requests(job: JobDirectory, connection: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(19)
     with contextlib.suppress(EOFError, ConnectionError):  # The parent has exited.
-        generate_batch = load_step_generator(job, connection.recv())
+        back = {name: np.empty(shape, np.float32) for name, shape in connection.recv().items()}
+        for weight in back.values():
+            connection.recv_bytes_into(weight.reshape(-1).data)
+        generate_batch = load_step_generator(job, back)
         while True:
             connection.send(generate_batch(connection.recv()))

@@ -20,7 +20,7 @@ from splittune.server.reads import PoolReader
 _logger = logging.getLogger(__name__)
 _DEVICES_PER_MEMBER = 64  # A device has one step in flight.
 _MAX_ROUND_FILL = 0.9
-_TEACHER_COPY_COUNT = 6  # Peak memory while a teacher starts, in units of the back's size.
+_TEACHER_COPY_COUNT = 3  # Peak memory while a teacher starts, in units of the back's size.
 _RETRY_SECONDS = 30.0
 
 
