@@ -1,16 +1,22 @@
-"""Rehearsal with real server processes and real devices."""
+"""Rehearsal with real server processes and real devices, and its failures."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psutil
+import pytest
 
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.job.training_settings import TrainingSettings
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence
 from splittune.operations.verification.report import Verdict
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS
+from splittune.replication.ledger import Ledger
+from splittune.server.rehearsal import RehearsalService
 from tests.support.jobs import copy_tiny_job
 
 
@@ -55,3 +61,26 @@ def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repe
         report = verify_run(tmp_path, job.path, client=client, is_deep=True)
 
     assert set(report.verdicts.values()) == {Verdict.PASSED}, report
+
+
+@pytest.mark.parametrize("has_defect", [False, True])
+def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(caplog, has_defect):
+    # A member learns of its eviction from the record before its supervisor makes it stop serving.
+    status = SimpleNamespace(member_id="evicted", members=[SimpleNamespace(member_id="other")])
+    member = SimpleNamespace(
+        is_serving=True, ledger=Ledger("job", 100), get_status=lambda: None if has_defect else status
+    )
+    scheduler = SimpleNamespace(
+        round_observers=[], is_draining=False, capacity=SimpleNamespace(round_token_budget=100)
+    )
+    settings = SimpleNamespace(training=TrainingSettings(rehearsal_ratio=1))
+
+    async def report_round():
+        task = asyncio.create_task(RehearsalService(None, settings, member, None, scheduler).submit_steps())
+        scheduler.round_observers[0](SimpleNamespace(local_token_count=0))
+        await asyncio.wait([task], timeout=0.05)
+        assert task.cancel(), task.exception()
+
+    asyncio.run(report_round())
+
+    assert ("rehearsal failed" in caplog.text) == has_defect

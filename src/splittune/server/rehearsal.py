@@ -51,6 +51,8 @@ class RehearsalService:
                 await self._run_rehearsal(rehearsal)
             except (EOFError, OSError, MemoryError) as error:
                 _logger.warning("rehearsal failed, and restarts in %g seconds: %r", _RETRY_SECONDS, error)
+            except Exception:  # All members see the same counts, so a defect would stop them all at once.
+                _logger.exception("rehearsal failed, and restarts in %g seconds", _RETRY_SECONDS)
             finally:
                 rehearsal.close()
             await asyncio.sleep(_RETRY_SECONDS)
@@ -59,15 +61,17 @@ class RehearsalService:
         while True:
             await self._has_new_round.wait()
             self._has_new_round.clear()
-            if not self._can_submit():
-                continue
             statistics, status = self._member.ledger.statistics, self._member.get_status()
+            member_ids = [info.member_id for info in status.members]
+            # An evicted member counts as serving until its epoch's task has ended.
+            if not self._can_submit() or status.member_id not in member_ids:
+                continue
             counts = statistics.sites["token_count"].tolist()
             site_token_counts = {site: counts[index] for site, index in statistics.site_indexes.items()}
-            rehearsal.update_counts(site_token_counts, len(status.members))
+            rehearsal.update_counts(site_token_counts, len(member_ids))
             if rehearsal.needs_teacher:
                 await self._add_teacher(rehearsal)
-            rank = [info.member_id for info in status.members].index(status.member_id)
+            rank = member_ids.index(status.member_id)
             for device_key in REHEARSAL_DEVICE_KEYS[rank * _DEVICES_PER_MEMBER :][:_DEVICES_PER_MEMBER]:
                 if rehearsal.due_token_count <= 0 or self._spare_token_count <= 0:
                     break
