@@ -19,10 +19,12 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
 from splittune.engine.workers import WorkerPool
+from splittune.replication.waiting import run_until_first
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
 from splittune.server.api.device_api import DeviceApi
 from splittune.server.api.operator_api import OperatorApi
+from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.link import Start
 from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
@@ -32,7 +34,6 @@ from splittune.server.monitoring.metrics import build_metrics_route
 from splittune.server.rehearsal import RehearsalService
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings
-from splittune.server.tasks import run_until_first_exit, watch_certificate
 
 _logger = logging.getLogger(__name__)
 # Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.
@@ -98,7 +99,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
         gc.freeze()
         _logger.info("member_id=%s listens at %s", config.member_id, services.info.url)
         try:
-            await run_until_first_exit(coroutines)
+            await run_until_first(*coroutines)
         finally:
             services.scheduler.is_draining = True
             services.steps.refuse_pending_steps()

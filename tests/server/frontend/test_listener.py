@@ -11,11 +11,11 @@ import uvloop
 
 from splittune.common.credentials import create_client_context
 from splittune.common.secrets import create_secrets
+from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.uploads import UploadReader
 from splittune.server.interface import RequestError
 from splittune.server.replies import encode_reply
-from splittune.server.tasks import watch_certificate
 
 BODY_SIZE_BYTES = 100
 
@@ -201,7 +201,7 @@ def test_failed_certificate_reload_is_retried(tmp_path, monkeypatch):
         task.cancel()
         assert outcomes == ["failed", "loaded"]
 
-    monkeypatch.setattr("splittune.server.tasks._CERTIFICATE_POLL_SECONDS", 0.01)
+    monkeypatch.setattr("splittune.server.certificate_watcher._CERTIFICATE_POLL_SECONDS", 0.01)
     uvloop.run(run_test())
 
 

@@ -13,11 +13,12 @@ import uvloop
 
 from splittune.common.logs import configure_logging
 from splittune.common.secrets import SecretsDirectory
+from splittune.replication.waiting import run_until_first
+from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.frontend.gateway import RemoteGateway
 from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, Report
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
-from splittune.server.tasks import run_until_first_exit, watch_certificate
 
 _BATCH_SECONDS = 0.01
 _MIN_BATCHED_REQUESTS_PER_SECOND = 150
@@ -35,7 +36,7 @@ async def run_front_end(bound_socket: socket.socket, link_socket: socket.socket)
         await gateway.link.is_closed.wait()
         await asyncio.sleep(_FLUSH_SECONDS)  # The last answers reach the kernel.
 
-    await run_until_first_exit([_serve_requests(bound_socket, gateway), wait_for_server_exit()])
+    await run_until_first(_serve_requests(bound_socket, gateway), wait_for_server_exit())
 
 
 async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -> None:
@@ -60,12 +61,10 @@ async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -
         router.upload_bytes = 0
 
     gateway.on_tick = handle_tick
-    await run_until_first_exit(
-        [
-            _batch_events(lambda: router.request_count, lambda: gateway.link.unsent_bytes > 0),
-            listener.serve_requests(router.handle_request),
-            watch_certificate(secrets.server_certificate_path, certificate, reload_certificate),
-        ]
+    await run_until_first(
+        _batch_events(lambda: router.request_count, lambda: gateway.link.unsent_bytes > 0),
+        listener.serve_requests(router.handle_request),
+        watch_certificate(secrets.server_certificate_path, certificate, reload_certificate),
     )
 
 

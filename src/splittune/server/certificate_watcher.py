@@ -1,28 +1,14 @@
-"""Background tasks that both the server and its front end run."""
+"""Reloads a renewed certificate, in both the server and its front end."""
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 from splittune.common.errors import InvalidInputError
 
 _logger = logging.getLogger(__name__)
 _CERTIFICATE_POLL_SECONDS = 1.0
-
-
-async def run_until_first_exit(coroutines: list[Coroutine[Any, Any, None]]) -> None:
-    """Run coroutines until one returns or raises, then cancel the others."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
-    for task in finished:
-        task.result()
 
 
 async def watch_certificate(path: Path, certificate: bytes, reload_certificate: Callable[[], None]) -> None:
