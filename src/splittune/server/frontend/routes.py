@@ -34,6 +34,7 @@ _OPERATOR_PREFIX = OPERATOR_PREFIX.encode()
 _PROGRESS_PREFERENCE = PROGRESS_PREFERENCE.encode()
 _MAX_SMALL_BODY_BYTES = 2_048
 _MAX_CONCURRENT_FULL_UPLOADS = 256
+_MAX_DOWNLOADS_PER_DEVICE = 8  # Each holds over 1 MB of buffers while its client reads nothing.
 _MAX_SESSION_COUNT = 100_000
 _REQUEST_BURST = 100
 _REQUESTS_PER_ROUND = 5  # A step takes two requests, and a device takes at most one step per round.
@@ -79,6 +80,7 @@ class Router:
         )
         # The key is the verified identity: many spellings of a header decode to the same token.
         self._sessions: OrderedDict[Identity, _Session] = OrderedDict()
+        self._downloads: dict[int, list[Request]] = {}  # By device key; oldest first.
         self._heartbeat_times: dict[Request, float] = {}  # When each is due; earliest first.
 
     def send_heartbeats(self) -> None:
@@ -142,7 +144,19 @@ class Router:
                 request.send_response(*encode_reply(await self._gateway.describe_job(caller)))
             case _:
                 request.discard_body()
-                await self._device_forwarder.forward_request(request)
+                await self._forward_download(request, caller.device_key)
+
+    async def _forward_download(self, request: Request, device_key: int) -> None:
+        downloads = self._downloads.setdefault(device_key, [])
+        downloads.append(request)
+        for oldest in downloads[:-_MAX_DOWNLOADS_PER_DEVICE]:  # Its connection may be silently lost.
+            oldest.connection.transport.abort()
+        try:
+            await self._device_forwarder.forward_request(request)
+        finally:
+            downloads.remove(request)
+            if not downloads:
+                del self._downloads[device_key]
 
     async def _handle_other_request(self, request: Request) -> None:
         """The server checks the role. Only an operator's body is worth memory here."""

@@ -1,0 +1,49 @@
+"""The front end's routes, in front of a server whose every response is an endless download."""
+
+import asyncio
+import contextlib
+import uuid
+
+import uvloop
+
+from splittune.common.secrets import SecretsDirectory
+from splittune.server.frontend.gateway import RemoteGateway
+from splittune.server.frontend.routes import Router
+from tests.server.frontend.test_listener import read_status, serve_uploads
+from tests.support.jobs import copy_tiny_job
+
+
+def test_a_device_holds_few_stalled_downloads_and_displaces_only_its_own(tmp_path):
+    job, api_address = copy_tiny_job(tmp_path / "job"), f"\0splittune-test-{uuid.uuid4().hex}"
+    secrets, open_targets = SecretsDirectory(job.secrets_directory), set()
+
+    async def send_download(reader, writer):
+        target = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode()
+        open_targets.add(target)
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000000000\r\n\r\n")
+            while not writer.is_closing():
+                writer.write(bytes(1 << 18))
+                await writer.drain()
+        open_targets.remove(target)
+
+    async def run_test():
+        async with (
+            await asyncio.start_unix_server(send_download, api_address),
+            serve_uploads(tmp_path) as server,
+        ):
+            server.handle_request = Router(
+                settings=job.load_settings(),
+                signer=secrets.signer,
+                gateway=RemoteGateway(),
+                api_address=api_address,
+                record_authentication=server.listener.record_authentication,
+            ).handle_request
+            for index, device_id in enumerate(["other", *["stalled"] * 12]):
+                authorization = secrets.issue_credential(device_id).authorization
+                request = f"GET /v1/{index} HTTP/1.1\r\nAuthorization: {authorization}\r\n\r\n"
+                assert await read_status(await server.send_bytes(request.encode())) == 200
+            while open_targets != {f"/v1/{index}" for index in (0, *range(5, 13))}:
+                await asyncio.sleep(0.01)
+
+    uvloop.run(run_test())
