@@ -13,6 +13,7 @@ from splittune.replication.interface import PoolMismatchError, PoolUnavailableEr
 from splittune.replication.placement import place_tiles
 from splittune.replication.records import POOL_KEY, encode_record
 from splittune.replication.storage.blob_file import BlobFile, write_blob_file
+from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.test_scenarios import run_after_warm_up
@@ -223,3 +224,34 @@ def test_resumed_member_withholds_the_acks_of_a_round_that_lacks_copies(monkeypa
         for process in others:
             process.resume()
         simulation.start_server("s0")
+
+
+async def stop_the_only_holder_of_a_rolled_forward_round(simulation):
+    """Let s0 alone log and commit a round, then run only s1 and s2. Return the last acked record."""
+    simulation.crash_triggers["before swap"] = lambda _: simulation.cut_power(simulation.names)
+    await simulation.wait_until(lambda: not simulation.crash_triggers)
+    record = simulation.record
+    open_names = {LogEntry(kind, record.epoch, record.version + 1).file_name for kind in EntryKind}
+    for name in ("s1", "s2"):
+        files = simulation.disks[name].files
+        simulation.replace_disk(name, {key: files[key] for key in sorted(files.keys() - open_names)})
+    simulation.start_server("s0")
+    await simulation.wait_until(lambda: simulation.record.lacks_copies, 30)
+    simulation.cut_power(["s0"])
+    for name in ("s1", "s2"):
+        simulation.start_server(name)
+    await asyncio.sleep(10)
+    return record
+
+
+def test_logs_keep_the_acked_version_until_its_successor_has_all_copies():
+    simulation = Simulation(28, snapshot_interval_versions=1)
+
+    @run_after_warm_up(simulation)
+    async def interrupt_roll_forward():
+        record = await stop_the_only_holder_of_a_rolled_forward_round(simulation)
+        file_name = LogEntry(EntryKind.SNAPSHOT, record.epoch, record.version).file_name
+        assert all(file_name in simulation.disks[name].files for name in ("s1", "s2"))
+        simulation.start_server("s0")
+        await simulation.wait_for_acks()
+        assert file_name not in simulation.disks["s1"].files

@@ -253,7 +253,8 @@ class Member:
         while True:
             record = self._context.view.record
             self._context.optimizer_states.discard_obsolete_states(record)
-            if truncated_at != (record.epoch, record.snapshot_version):
+            # A round that lacks copies may be lost with one disk, and its parent is acked.
+            if not record.lacks_copies and truncated_at != (record.epoch, record.snapshot_version):
                 truncated_at = (record.epoch, record.snapshot_version)
                 await self._committed_log.delete_obsolete_entries(record)
             await self._wait_for_record_change(record, None)

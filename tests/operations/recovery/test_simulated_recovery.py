@@ -4,14 +4,21 @@ import asyncio
 import os
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
-from splittune.operations.recovery.commit_record import recover_record, select_last_round
+from splittune.operations.recovery.commit_record import (
+    InsufficientEvidenceError,
+    recover_record,
+    select_last_round,
+)
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.replication.records import POOL_KEY, encode_record
 from tests.simulation import schedules
 from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.ports import TILE_COUNT, SimulatedDisk, SimulatedTrainer
+from tests.simulation.test_durability import stop_the_only_holder_of_a_rolled_forward_round
+from tests.simulation.test_scenarios import run_after_warm_up
 
 SCHEDULE_COUNT = int(os.environ.get("RECOVERY_SCHEDULE_COUNT", "40"))
 FAULTS = [
@@ -23,14 +30,25 @@ FAULTS = [
 CRASH_POINTS = ["write round", "sync round", "sync snapshot", "before swap", "after swap", "write history"]
 
 
+def build_store(encoded_record):
+    return SimpleNamespace(
+        get=lambda _: asyncio.sleep(0, encoded_record), compare_and_swap=lambda *_: asyncio.sleep(0, True)
+    )
+
+
+async def build_reports(simulation, lost_names):
+    reader = SimpleNamespace(rng=simulation.rng, sleep=asyncio.sleep, reach_point=lambda _: None)
+    return [
+        await build_log_report(SimulatedDisk(reader, image), name, JOB_ID, TILE_COUNT)
+        for name, image in simulation.disks.items()
+        if name not in lost_names
+    ]
+
+
 @pytest.mark.parametrize("seed", range(SCHEDULE_COUNT))
 def test_recovery_keeps_every_committed_round(seed):
     simulation = Simulation(seed, server_count=(2, 3, 4, 6, 7)[seed % 5], zone_count=1 + seed % 3)
     rng = simulation.rng
-    reader = SimpleNamespace(rng=rng, sleep=asyncio.sleep, reach_point=lambda _: None)
-    empty_store = SimpleNamespace(
-        get=lambda _: asyncio.sleep(0), compare_and_swap=lambda *_: asyncio.sleep(0, result=True)
-    )
 
     async def run_scenario():
         await simulation.wait_for_full_pool()
@@ -47,14 +65,10 @@ def test_recovery_keeps_every_committed_round(seed):
         for name in lost_names:
             simulation.replace_disk(name)
 
-        reports = [
-            await build_log_report(SimulatedDisk(reader, image), name, JOB_ID, TILE_COUNT)
-            for name, image in simulation.disks.items()
-            if name not in lost_names
-        ]
+        reports = await build_reports(simulation, lost_names)
         manifest = select_last_round(reports, SimulatedTrainer.tile_sizes, lost_names)
         assert original.manifest_hash in (manifest.compute_hash(), manifest.parent_hash)
-        record = await recover_record(empty_store, reports, manifest, original.base_digest)
+        record = await recover_record(build_store(None), reports, manifest, original.base_digest)
         simulation.metadata_values[POOL_KEY] = encode_record(record)
         if record.version > original.version:
             simulation.committed_version = record.version
@@ -65,3 +79,26 @@ def test_recovery_keeps_every_committed_round(seed):
         await simulation.check_promises()
 
     simulation.run(run_scenario)
+
+
+@pytest.mark.parametrize("snapshot_interval_versions", [1, 100])
+def test_recovery_drops_a_rolled_forward_round_whose_only_copy_is_lost(snapshot_interval_versions):
+    simulation = Simulation(28, snapshot_interval_versions=snapshot_interval_versions)
+
+    @run_after_warm_up(simulation)
+    async def recover_pool():
+        acked = await stop_the_only_holder_of_a_rolled_forward_round(simulation)
+        simulation.cut_power(simulation.names)
+        simulation.replace_disk("s0")
+        reports = await build_reports(simulation, ["s0"])
+        manifest = select_last_round(reports, SimulatedTrainer.tile_sizes, ["s0"])
+        assert manifest.compute_hash() == acked.manifest_hash
+
+        def recover_from(stored):
+            return recover_record(build_store(encode_record(stored)), reports, manifest, acked.base_digest)
+
+        with pytest.raises(InsufficientEvidenceError, match="old or incomplete"):
+            await recover_from(msgspec.structs.replace(simulation.record, lacks_copies=msgspec.UNSET))
+        simulation.metadata_values[POOL_KEY] = encode_record(await recover_from(simulation.record))
+        for name in simulation.names:
+            simulation.start_server(name)

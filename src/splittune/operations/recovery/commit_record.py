@@ -47,7 +47,10 @@ async def recover_record(
                 f"but the reports are of pool_id={pool_id}; recover with a new --etcd-prefix"
             )
         stored_round = (stored.commit_epoch, stored.version)
-        if stored.pool_id == pool_id and stored_round > (manifest.epoch, manifest.version):
+        # No server acks a round that lacks copies, and the reports prove that it never had them all.
+        is_unacked_child = stored.lacks_copies is True and stored.version == manifest.version + 1
+        is_ahead = stored_round > (manifest.epoch, manifest.version) and not is_unacked_child
+        if stored.pool_id == pool_id and is_ahead:
             raise InsufficientEvidenceError(
                 f"the metadata store has committed (epoch, version)={stored_round}, which is later than "
                 f"{manifest.epoch, manifest.version} in the reports; they are old or incomplete"
