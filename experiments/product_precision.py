@@ -158,6 +158,14 @@ def perturb_front(settings, weights):
     return passes
 
 
+def import_weights(engine, settings, weights):
+    names = settings.architecture.get_back_shapes(settings.cut_layer)
+    matrices = {name: weights[name].numpy() for name in names}
+    matrices["vectors"] = np.concatenate([value for value in matrices.values() if value.ndim == 1])[None]
+    for index, tile in enumerate(engine.tiles):
+        engine.import_tile(index, matrices[tile.matrix_name][tile.rows, tile.columns].tobytes())
+
+
 def measure_errors(job, corpus, weights_file, *variants):
     settings, base_weights = build_settings(job, "auto")[0], load_base_weights(job)
     trained = base_weights | ({} if weights_file == "base" else torch.load(weights_file))
@@ -190,12 +198,7 @@ def measure_errors(job, corpus, weights_file, *variants):
         settings = dataclasses.replace(settings, training=training)
         with open_engine(settings, types, base_weights) as engine:
             engine._scheduler.max_gradient_sizes[:] = np.inf
-            matrices = {name: trained[name].numpy() for name in names}
-            matrices["vectors"] = np.concatenate([value for value in matrices.values() if value.ndim == 1])[
-                None
-            ]
-            for index, tile in enumerate(engine.tiles):
-                engine.import_tile(index, matrices[tile.matrix_name][tile.rows, tile.columns].tobytes())
+            import_weights(engine, settings, trained)
             results = {encoding: compute_round(engine, payloads[encoding]) for encoding in Encoding}
         row = {
             f"{encoding} uploads": np.corrcoef(scalars, [score.scalar for score in scores])[0, 1]

@@ -43,6 +43,10 @@ Nearly all of the error is the forward products'. In Pythia it comes from the ke
 On a back that had memorized 200 steps (loss 0.42 after 700 rounds), int8 scalars correlated 0.999 with float32's on those steps and
 0.997 on new ones. After 120 rounds the figures were 0.991 and 0.971. Scalar agreement stayed within 0.015 of float32's.
 
+The base SmolLM2 is much worse on Banking77 than on GCIDE. With int8 uploads, it correlated 0.866 over 96 steps (gradient error 15 to 38%)
+and 0.914 over 128 with other directions, where bf16 gave 0.999. Keeping the forward MLP output in bf16 gave 0.983 (6 to 12%), and keeping any
+other forward product 0.86 to 0.91. After 0.03M tokens of training, the 96 steps correlated 0.990 with all products in int8.
+
 ## Accuracy
 
 `experiments/product_precision.py train`: frozen fronts, the open-ended schedule, the averaged weights scored in float32.

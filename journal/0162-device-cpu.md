@@ -33,7 +33,44 @@ share their multipliers: 130 to 150 GFLOP/s at moderate load, and 92 at full loa
 journal/0036 rejected the arena and the mapping for their memory. Its arena reached 57 to 69 MB. These runs are shorter, and their
 largest process had 53 MB; the page faults cost twice what it measured.
 
-**Not built.** An int8 product takes 0.45 to 0.5 ms against 1.0 to 1.3 in float32. For the difference pass alone that would
-save about 1 ms a step. For both passes it would save about 4 ms, less the rounding, and the float32 front could then be updated in
-batches, for 2 ms more. But the uploaded activations would no longer be those of the device's front, the graph's interface
-would change for every client, and the effect on accuracy is unmeasured. It is the only route that we see to 12 ms on saturated cores.
+## int8 products in the front: not adopted
+
+`experiments/int8_front.py` exports the graph with ONNX Runtime's `MatMulInteger`. Weights have one scale per row, and inputs one
+per token. The minus pass is a difference on its own scale, as in the servers (0130), and the rank-one perturbation stays in float32.
+"Rotated" adds the servers' Hadamard rotation of each 64 inputs.
+
+The times are ms per run of the reference graph: steps of 32 tokens on average, cold weights, three runs in which the variants
+alternate, on a loaded Zen 5 with VNNI. The correlations are those of the pool's scalars with the float64 loss difference, for base
+models on held-out text: 256 steps for Pythia-70m and 128 for SmolLM2-135M, with one direction for each 8 steps. A cell has the default
+int8 servers with int8 uploads, then bf16 servers with float16 uploads, which isolate the front's error.
+The trained back had 0.03M tokens of Banking77. Cells with one figure have int8 servers only.
+
+| int8 in the front | Time | Pythia, GCIDE | Pythia, Banking77 | SmolLM2, GCIDE | SmolLM2, Banking77 | The same, trained back |
+|---|---|---|---|---|---|---|
+| **None (kept)** | 14.2; 11.4; 10.6 | 0.990; 0.9996 | 0.993 | 0.986; 0.9996 | 0.914; 0.999 | 0.994 |
+| Both passes | 9.0; 7.5; 7.2 | 0.984; 0.993 | 0.989 | 0.943; 0.963 | 0.812; 0.961 | 0.972 |
+| Both passes, rotated | 9.6; 7.9; 7.5 | 0.989; 0.998 | 0.992 | 0.975; 0.993 | 0.903; 0.997 | 0.990 |
+| The difference | 13.2; 10.8; 10.3 | 0.989; 0.9995 | 0.993 | 0.985; 0.999 | 0.908; 0.999 | 0.994 |
+| The difference, rotated | 13.8; 11.3; 10.6 | 0.990; 0.9995 | 0.993 | 0.986; 0.999 | 0.916; 0.999 | 0.994 |
+
+- Both passes, rotated, save 3.1 to 4.6 ms. They meet the required 0.98 on Pythia and on the trained SmolLM2, but take the base
+  SmolLM2 on GCIDE below it: the servers' int8 products have spent most of that margin. Its 0.914 on Banking77 is the servers' alone (0130).
+- The difference alone is accurate, and saves at most 1.0 ms. It reads the float32 weights as well as the int8 ones.
+- These gains are upper bounds. They exclude deriving the int8 copy again as the weights move, and the correlations assume a copy
+  that is current. Even so, a step of 20 ms would cost 15 or more.
+
+The rotated variant is the one to continue with. It still needs a rule for refreshing the copy, a second graph in the bundle, the float32
+graph on CPUs without VNNI, and a measurement of held-out accuracy.
+
+## Cheaper updates: rejected
+
+| Attempt | Result |
+|---|---|
+| Updating directly before the next forward pass, which then reads cached weights (`experiments/front_update_order.py`) | Update and pass took 12.4, 11.6, 11.7 and 11.5 ms, against 12.7, 11.6, 11.8 and 11.5. It would also put the update between `begin` and `submit`. |
+| Applying updates in batches, with the pending ones as a low-rank term of the graph | A batch of 32 takes 56 ms with today's `add_updates`, so 1.7 ms a step against 2.8. By its operation count, the term costs another 0.4 ms or more. Not built. |
+
+ONNX Runtime's profiler, whose overhead is included, divides the float32 graph into 8.3 ms for the 8 weight products and 3.8 ms for the
+rest. No other operator exceeds 0.55 ms in total: 14 transpositions take 0.53, 42 multiplications 0.47 and 22 additions 0.43.
+
+**Wrong guess: the route to 12 ms.** We expected int8 products and batched updates to reach it. By these figures they would
+save 4 to 6 ms together.
