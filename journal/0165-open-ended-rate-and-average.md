@@ -15,7 +15,7 @@ round (2M: 4,096) and one seed. Cells are held-out accuracy (loss), with `averag
 |---|---|---|---|---|---|
 | **As chosen** | 43.3 (3.42) | 50.2 (3.11) | 30.0 (3.99) | 36.9 (3.36) | 42.4 (2.92) |
 | Half (2M: 0.6 times) | 42.8 (3.46) | 49.9 (3.10) | 30.3 (3.89) | 37.0 (3.34) | 42.2 (2.93) |
-| Full training, best run | 43.6 (3.63) | 50.0 (3.33) | 30.1 (4.12) | 37.2 (3.36) |  |
+| Full training, best run | 43.6 (3.63) | 50.0 (3.33) | 30.1 (4.12) | 37.2 (3.36) | 42.8 (2.91), `8e-4:8192` only |
 
 | `average_power` | MaintNorm, 30k | 300k | Banking77, 300k | GCIDE, 30k | 300k | 2M |
 |---|---|---|---|---|---|---|
