@@ -1,3 +1,5 @@
+import fcntl
+
 import numba
 import pytest
 
@@ -38,3 +40,14 @@ def test_inaccessible_file_only_disables_caching(cache_path):
     cache_path.unlink()
     cache_path.mkdir()
     assert [is_loaded_from_cache(), is_loaded_from_cache()] == [False, False]
+
+
+def test_failed_compilation_releases_the_file_lock(cache_path):
+    function = compile_entry_point(double_value)
+    with pytest.raises(numba.TypingError):
+        function(None)
+
+    [path] = set(cache_path.parent.glob("*.kernel")) - {cache_path}
+    with path.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Raises BlockingIOError if the lock is held.
+    assert function(1.5) == 3

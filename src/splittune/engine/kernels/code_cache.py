@@ -15,14 +15,34 @@ from typing import Any, BinaryIO
 
 import numba
 from numba.core import caching, serialize
+from numba.core.compiler_lock import global_compiler_lock
 
 _SOURCES = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
 
 
-class CodeCache(caching.FunctionCache):
+def attach_code_cache(dispatcher: Any) -> None:
+    """Make a Numba dispatcher load and store its compiled code."""
+    try:
+        cache = dispatcher._cache = _CodeCache(dispatcher.py_func)
+    except RuntimeError:  # No cache directory is writable, so each process compiles anew.
+        return
+    compile_signature = dispatcher.compile
+
+    def compile_and_unlock(signature: Any) -> Any:
+        # Numba does not notify a cache of a failed or interrupted compilation.
+        with global_compiler_lock, cache.file_lock:
+            return compile_signature(signature)
+
+    dispatcher.compile = compile_and_unlock
+
+
+class _CodeCache(caching.FunctionCache):
     """One file for each function, signature and CPU type, with a checksum that also covers the sources."""
 
-    _locked_file: BinaryIO | None = None
+    def __init__(self, function: Any) -> None:
+        super().__init__(function)
+        self.file_lock = contextlib.ExitStack()  # Its exit closes the locked file.
+        self._locked_file: BinaryIO | None = None
 
     def _load_overload(self, signature: Any, context: Any) -> Any:
         key = repr((signature, context.codegen().magic_tuple(), numba.__version__, sys.version))
@@ -31,16 +51,15 @@ class CodeCache(caching.FunctionCache):
         with contextlib.suppress(OSError):
             if (data := _read_verified(path)) is None:
                 # Of the processes that start together, one compiles, and the others wait for its result.
-                self._locked_file = path.open("ab")
+                self._locked_file = self.file_lock.enter_context(path.open("ab"))
                 fcntl.flock(self._locked_file, fcntl.LOCK_EX)
                 if (data := _read_verified(path)) is not None:
-                    self._locked_file.close()
-                    self._locked_file = None
+                    self.file_lock.close()
         return None if data is None else self._impl.rebuild(context, pickle.loads(data))
 
     def _save_overload(self, signature: Any, result: Any) -> None:
         file, self._locked_file = self._locked_file, None
-        if file is not None:
+        if file is not None and not file.closed:
             with contextlib.suppress(OSError), file:
                 assert self._impl.check_cachable(result)
                 data = serialize.dumps(self._impl.reduce(result))

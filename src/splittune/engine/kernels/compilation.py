@@ -1,7 +1,6 @@
 # mypy: disable-error-code="attr-defined, no-untyped-call"
 """Decorators that compile kernels with Numba, and the features of the CPU that they target."""
 
-import contextlib
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
@@ -10,7 +9,7 @@ from numba.core import codegen, config, types
 from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import lower_builtin, register_jitable
 
-from splittune.engine.kernels.code_cache import CodeCache
+from splittune.engine.kernels.code_cache import attach_code_cache
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Intrinsic = Callable[..., Any]
@@ -31,9 +30,7 @@ _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}
 def compile_entry_point(function: Function) -> Function:
     """Compile a function that Python calls. It releases the GIL."""
     dispatcher = numba.njit(nogil=True, **_OPTIONS)(function)
-    # Without a writable cache directory, Numba raises RuntimeError; each process then compiles anew.
-    with contextlib.suppress(RuntimeError):
-        dispatcher._cache = CodeCache(function)
+    attach_code_cache(dispatcher)
     return cast(Function, dispatcher)
 
 
