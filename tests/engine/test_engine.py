@@ -30,7 +30,9 @@ from tests.support.engines import (
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.1), ("int8", 0.2)])
+@pytest.mark.parametrize(
+    ("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.1), ("int8", 0.2), ("auto", 0.2)]
+)
 def test_round_matches_autograd(family, precision, tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
     payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
@@ -93,6 +95,20 @@ def test_each_product_can_have_its_own_type(product, monkeypatch):
         _, gradients = compute_round(engine, payloads)
     for name, expected in compute_reference(engine.settings, engine.weights, payloads)[1].items():
         assert (gradients[name] - expected).norm() <= 0.06 * expected.norm(), name
+
+
+def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default():
+    settings, weights = build_settings("llama"), generate_weights(ARCHITECTURES["llama"])
+    for layer in (1, 2):  # This scales one activation of each MLP without changing the MLP's output.
+        weights[f"blocks.{layer}.mlp_input.weight"][settings.architecture.mlp_size] *= 1024
+        weights[f"blocks.{layer}.mlp_output.weight"][:, 0] /= 1024
+    payloads = generate_payloads(settings.architecture, 30)
+
+    with closing(Engine(settings, weights)) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+
+    expected = [score.scalar for score in compute_reference(settings, weights, payloads)[0]]
+    assert np.corrcoef(scalars, expected)[0, 1] > 0.98
 
 
 @pytest.mark.parametrize("field", ["plus", "minus"])
@@ -166,10 +182,11 @@ def test_wrong_sizes_are_rejected():
             compute_round(engine, [])
 
 
-def test_results_do_not_depend_on_thread_count():
+@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8"])
+def test_results_do_not_depend_on_thread_count(precision):
     payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
     for thread_count in (1, 2, 5):
-        with open_engine("opt", thread_count=thread_count) as engine:
+        with open_engine("opt", precision=precision, thread_count=thread_count) as engine:
             results.append((engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()))
     assert results[0] == results[1] == results[2]
 
@@ -187,12 +204,28 @@ def test_round_in_chunks_equals_the_whole_round(max_activation_bytes):
         assert (gradients[name] - expected).norm() <= 1e-5 * expected.norm(), name
 
 
-def test_score_does_not_depend_on_the_other_steps_of_its_round():
-    payloads = generate_payloads(ARCHITECTURES["llama"], 12)
-    with open_engine("llama") as engine:
-        assert [compute_round(engine, [step])[0][0] for step in payloads] == compute_round(engine, payloads)[
-            0
-        ]
+@pytest.mark.parametrize("family", ARCHITECTURES)
+@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8", "auto"])
+@pytest.mark.parametrize("uses_midpoint_gradient", [False, True])
+def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision, uses_midpoint_gradient):
+    architecture = ARCHITECTURES[family]
+    payloads = generate_payloads(architecture, 8)
+    payloads += generate_payloads(architecture, 2, seed=1, max_note_length=150)
+    payloads += generate_payloads(architecture, 6, seed=2, max_note_length=2, encoding=Encoding.INT8)
+    for step, factor in zip(payloads[:3], (0, 1e-6, 1e4), strict=True):
+        plus, minus = (
+            (np.frombuffer(data, "<f2") * np.float32(factor)).astype("<f2").tobytes()
+            for data in (step.plus, step.minus)
+        )
+        payloads.append(msgspec.structs.replace(step, plus=plus, minus=minus))
+    rng = np.random.default_rng(0)
+
+    with open_engine(family, precision=precision, uses_midpoint_gradient=uses_midpoint_gradient) as engine:
+        expected = [engine.compute_steps([step], lambda *_: None)[0] for step in payloads]
+        for step_count in (2, 7, 60):
+            indexes = rng.integers(len(payloads), size=step_count)
+            scores = engine.compute_steps([payloads[index] for index in indexes], lambda *_: None)
+            assert scores == [expected[index] for index in indexes]
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)

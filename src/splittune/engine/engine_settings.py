@@ -41,7 +41,7 @@ class EngineSettings:
 
     @cached_property
     def product_types(self) -> ProductTypes:
-        return select_product_types(self.precision)
+        return select_product_types(self.precision, has_gated_mlp=self.architecture.has_gated_mlp)
 
     @property
     def gradient_encoding(self) -> TensorEncoding:

@@ -1,20 +1,15 @@
 import os
 import pickle
-import platform
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from llvmlite import binding
 
 from tests.support.engines import ARCHITECTURES, PROGRESS, generate_payloads, open_engine
+from tests.support.instruction_levels import LEVELS, build_level_environment
 
 ROOT_DIRECTORY = Path(__file__).parents[3]
-_AVX2 = ("avx", "avx2", "fma")
-_AVX512 = (*_AVX2, "avx512f", "avx512vl", "avx512bw", "avx512dq")
-# The other tests cover the host's own level.
-LEVELS = {"sse2": (), "avx2": _AVX2, "avx-vnni": (*_AVX2, "avxvnni"), "avx512": _AVX512}
 _APPLY_UPDATES = """
 import pickle, sys
 from tests.support.engines import open_engine
@@ -24,16 +19,9 @@ with open_engine("opt") as engine:
 """
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="names x86 instruction levels")
 @pytest.mark.parametrize("level", LEVELS)
 def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
-    if not all(map(binding.get_host_cpu_features().get, LEVELS[level])):
-        pytest.skip(f"this CPU lacks {level}")
-    environment = os.environ | {
-        "NUMBA_CPU_NAME": "x86-64",
-        "NUMBA_CPU_FEATURES": ",".join(f"+{feature}" for feature in LEVELS[level]),
-        "NUMBA_CACHE_DIR": str(ROOT_DIRECTORY / ".cache" / f"numba-{level}"),
-    }
+    environment = os.environ | build_level_environment(level)
 
     def run_python(*arguments, data=b""):
         command = [sys.executable, *arguments]
@@ -44,6 +32,8 @@ def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
     test_paths = [
         "tests/engine/test_codecs.py",
         "tests/engine/test_engine.py::test_round_matches_autograd",
+        "tests/engine/test_engine.py::test_score_does_not_depend_on_the_other_steps_of_its_round",
+        "tests/engine/kernels/test_int8_products.py",
         "tests/engine/kernels/test_memory_bounds.py",
     ]
     run_python("-m", "pytest", "-q", "-p", "no:cacheprovider", *test_paths)

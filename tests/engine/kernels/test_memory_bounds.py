@@ -10,6 +10,7 @@ import pytest
 from splittune.engine.engine import Engine
 from splittune.engine.kernels.matrices import Arena, round_up
 from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.round_resources import RoundResources
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.protocol.messages import Encoding
 from tests.support.engines import (
@@ -60,12 +61,21 @@ def generate_architecture(rng):
 
 
 @pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.1), ("int8", 0.2)])
+@pytest.mark.parametrize(
+    ("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.1), ("int8", 0.2), ("auto", 0.2)]
+)
 def test_random_architecture_stays_within_its_memory(seed, precision, tolerance, monkeypatch):
     monkeypatch.setattr(Arena, "reserve_bytes", reserve_guarded_bytes)
+    shared_arena = Arena()
+    monkeypatch.setattr(
+        RoundResources, "reserve_shared_bytes", lambda _, __, size: shared_arena.reserve_bytes(size)
+    )
     rng = np.random.default_rng(seed)
     architecture = generate_architecture(rng)
-    settings = build_settings(architecture=architecture, precision=precision)
+    # With 1 byte, each microbatch is a chunk, and its saved activations end at the inaccessible page.
+    settings = build_settings(
+        architecture=architecture, precision=precision, max_activation_bytes=1 if seed % 2 else 1 << 30
+    )
     weights = generate_weights(architecture, seed)
     with closing(Engine(settings, weights)) as engine:
         for max_note_length, encoding in ((2, Encoding.INT8), (70, Encoding.FLOAT16)):

@@ -38,9 +38,12 @@ class ProductTypes:
         return INT8_BYTES if (matrix_name.split(".")[-2], product) in self.int8_products else self.float_size
 
 
-def select_product_types(precision: Precision) -> ProductTypes:
-    """Resolve precision for the CPU that the kernels target; "auto" selects the fastest types."""
+def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -> ProductTypes:
+    """Resolve precision for the CPU that the kernels target; "auto" selects the fastest accurate types."""
     if precision in ("float32", "bfloat16"):
         return ProductTypes(FLOAT32_BYTES if precision == "float32" else BFLOAT16_BYTES)
     float_size = BFLOAT16_BYTES if HAS_NATIVE_BFLOAT16 else FLOAT32_BYTES
+    if precision == "auto" and HAS_AVX2 and has_gated_mlp:
+        # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
+        return ProductTypes(float_size, _INT8_PRODUCTS - {("mlp_output", Product.FORWARD)})
     return ProductTypes(float_size, _INT8_PRODUCTS if precision == "int8" or HAS_AVX2 else frozenset())
