@@ -31,7 +31,8 @@ run on GCIDE. At 300,000 tokens of GCIDE, `4e-4:2048`, `7e-4:2048` and `1.2e-3:4
 
 At 8M tokens of GCIDE, the int8 engine with the midpoint gradient and 8,192 tokens a round gave 46.0 (2.66), where the linear
 schedule had given 45.4 (2.72) with 31,000 a round. Smaller rounds explain some of that, and would probably help full
-training too. A full run with 12,288 tokens a batch was stopped at a third for lack of CPU time.
+training too. A full run with 12,288 tokens a batch was stopped at a third for lack of CPU time. A running pool with 160 devices,
+their own fronts and 2,650 tokens a round gave 45.7 (2.69).
 
 ## After months
 
