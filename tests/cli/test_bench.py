@@ -28,6 +28,7 @@ def test_bench_reports_consistent_figures_and_labels_its_load(tmp_path: Path) ->
     )
     assert result["speedup_over_stock"] > 0
     assert "compute" in result["phase_seconds"]
+    assert 0 <= result["core_contention_fraction"] <= 1
     assert result["promises"] == {
         "P1": "passed",
         "P2": "passed",

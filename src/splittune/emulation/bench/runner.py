@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from splittune.common.errors import InvalidInputError, SplittuneError
-from splittune.common.machine import count_usable_cores, list_usable_cores
+from splittune.common.errors import SplittuneError
 from splittune.emulation.bench.capacity_search import search_capacity
+from splittune.emulation.bench.cores import ContentionMeter, assign_cores
 from splittune.emulation.bench.references import measure_references
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.fleet.report import LoadSource, format_stage, summarize_reports
@@ -30,6 +30,7 @@ ON_TIME_TARGET_FRACTION = 0.99
 _WARMUP_SECONDS = 5.0
 _DRAIN_SECONDS = 4.0
 _INITIAL_ROOFLINE_FRACTION = 0.8
+_MAX_CONTENTION_FRACTION = 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -44,19 +45,6 @@ class BenchOptions:
     duration_seconds: float
     load_source: LoadSource
     compare_stock: bool
-
-
-def assign_cores(server_count: int, cores_per_server: int | None) -> tuple[list[list[int]], list[int]]:
-    """Return the cores of each server, and the remaining ones."""
-    cores = list_usable_cores()[::-1][: count_usable_cores()]  # Core 0 serves most interrupts.
-    size = cores_per_server or max(1, min(8, len(cores) * 3 // 4 // server_count))
-    if server_count * size > len(cores):
-        raise InvalidInputError(
-            f"{server_count} servers with {size} cores each need more than the {len(cores)} usable cores"
-        )
-    return [cores[index * size : (index + 1) * size] for index in range(server_count)], cores[
-        server_count * size :
-    ]
 
 
 def run_bench(options: BenchOptions, directory: Path) -> tuple[dict[str, Any], Report]:
@@ -143,6 +131,10 @@ def _run_stage(
             drain_seconds=_DRAIN_SECONDS,
         ),
     )
+    contention = ContentionMeter(
+        [core for server in pool.servers for core in server.cores],
+        [server.get_process().pid for server in pool.servers],
+    )
     before = client.get_status()
     summary = summarize_reports([run_fleet(settings, report_progress=lambda _: pool.check_servers())])
     after = client.get_status()
@@ -150,9 +142,15 @@ def _run_stage(
         raise SplittuneError(summary["errors"][0])
     stage: dict[str, Any] = summary["stages"][0]
     _logger.info("%s", format_stage(stage))
+    if (contention_fraction := contention.measure_fraction()) > _MAX_CONTENTION_FRACTION:
+        _logger.warning(
+            "Other processes used %.0f%% of the servers' cores, so this stage understates their capacity",
+            100 * contention_fraction,
+        )
     step_count = max(1, after.step_count - before.step_count)
     return stage | {
         "meets_latency_target": stage["on_time_fraction"] >= ON_TIME_TARGET_FRACTION,
+        "core_contention_fraction": contention_fraction,
         **{
             name: summary[name]
             for name in ("device_count", "device_cpu_seconds_per_step", "private_bytes_per_device")
