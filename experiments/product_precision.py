@@ -24,7 +24,7 @@ from torch.nn import functional
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress
-from splittune.engine.kernels.precision import LAYER_KINDS, Product, ProductTypes, select_product_types
+from splittune.engine.kernels.precision import LAYER_KINDS, Product, ProductTypes
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import TensorEncoding
 from splittune.model.definition import run_back, run_blocks
@@ -42,7 +42,7 @@ STEP_TOKEN_COUNT, BATCH_STEP_COUNT = 40, 8
 def build_settings(job, variant):
     name, *exceptions = variant.split("-")
     settings = EngineSettings.from_job(job.load_settings(), THREAD_COUNT)
-    types = select_product_types("int8" if name == "all" else name)
+    types = dataclasses.replace(settings, precision="int8" if name == "all" else name).product_types
     if name == "all":
         pairs = itertools.product(LAYER_KINDS, Product)
         kept = (pair for pair in pairs if not {*pair, ".".join(pair)} & set(exceptions))
