@@ -14,6 +14,7 @@ Each was reproduced before its fix, and has a test.
 | Every server exits at once when one of several absent sites returns. | `set &= dict.keys()` builds a new set, so the teacher kept the site, and looking up its share raised `KeyError`. The tests had let one site leave at a time. | Update the set in place. Any other exception now only restarts rehearsal. |
 | A power loss, and then one lost disk, lose the weights. | One server that starts alone commits a round that only it logged. If the round had a snapshot, the others deleted the previous one on starting, before they had any copy of the new one. | No truncation while the record says `lacks_copies`. `recover-metadata` may return to that round's parent. |
 | A round that lacks copies is acked. | Only retries and reads checked `lacks_copies`. A running member that applied its own attempt was stopped by a timeout alone, which a suspended machine's clock does not reach. | The next round answers those steps. |
+| After `recover-metadata`, a retry can be acked from one copy. | It adopted a round that few members had logged without setting `lacks_copies`. | Set it if a reporting holder lacks the round. |
 | One device takes gigabytes of a server's memory. | A download whose client reads nothing holds its buffers for 120 s, and a device may start 50 a second. 400 of them added 541 MB to the two processes. | A device's ninth download closes its oldest. The same 400 add 34 MB. |
 | An evicted server exits. | `is_serving` lags the record, and rehearsal looked up the member's rank in it. Reproduced with a stub of the member. | Check the membership. |
 
@@ -38,6 +39,4 @@ These come from reading, and were not measured.
   on an unpinned pool copy each version under the replica's lock, which delays that member's commit.
 - `optimizer_resets` grows by one entry for each reset, and every round scans it for each owned tile. It would take
   hundreds of crashes of all holders to matter.
-- `recover-metadata` adopts a complete round that few members logged without setting `lacks_copies`, so a retry can be
-  acked before the next commit restores the copies.
 - A server that is still copying the state does not know the revocations, and answers `job` for a revoked device.

@@ -77,7 +77,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     holders: tuple[Holder, ...] = ()
     # UNSET is not encoded, so a compare-and-swap matches a record of release 0.1.0.
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
-    # Set if `roll_forward` committed version without all of its holders. The next commit restores the copies.
+    # Set if version was committed although a holder may not have it. The next commit restores the copies.
     lacks_copies: Literal[True] | msgspec.UnsetType = msgspec.UNSET
 
     @property

@@ -14,6 +14,7 @@ from splittune.operations.recovery.commit_record import (
 )
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.replication.records import POOL_KEY, encode_record
+from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation import schedules
 from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.ports import TILE_COUNT, SimulatedDisk, SimulatedTrainer
@@ -70,6 +71,10 @@ def test_recovery_keeps_every_committed_round(seed):
         assert original.manifest_hash in (manifest.compute_hash(), manifest.parent_hash)
         record = await recover_record(build_store(None), reports, manifest, original.base_digest)
         simulation.metadata_values[POOL_KEY] = encode_record(record)
+        file_name = LogEntry(EntryKind.ROUND, manifest.epoch, manifest.version).file_name
+        holder_names = {holder.member_id for holder in manifest.holders}.difference(lost_names)
+        assert record.lacks_copies or all(file_name in simulation.disks[name].files for name in holder_names)
+        assert not record.lacks_copies or record.version > original.version
         if record.version > original.version:
             simulation.committed_version = record.version
             simulation.round_members[record.version] = original.members

@@ -8,6 +8,8 @@ therefore adopted whenever its data is complete.
 
 from collections.abc import Collection, Iterator, Sequence
 
+import msgspec
+
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.operations.recovery.log_report import LogReport
 from splittune.replication.placement import place_tiles
@@ -58,6 +60,11 @@ async def recover_record(
     record = PoolRecord(
         pool_id=pool_id, job_id=reports[0].job_id, base_digest=base_digest, epoch=epoch + _EPOCH_MARGIN
     ).commit_round(manifest)
+    if any(
+        record.has_holder(report.member_id) and all(item.manifest != manifest for item in report.entries)
+        for report in reports
+    ):
+        record = msgspec.structs.replace(record, lacks_copies=True)
     if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
         raise SplittuneError("the pool record changed during the recovery; stop every server first")
     return record
