@@ -13,6 +13,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.interface import NonFiniteStepsError
 from splittune.engine.kernels import precision as precision_module
 from splittune.engine.kernels import tracing
+from splittune.engine.kernels.microkernel import MAX_CODE
 from splittune.engine.kernels.precision import LAYER_KINDS, Product
 from splittune.engine.scheduler import RoundControl
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
@@ -59,7 +60,10 @@ def test_plus_and_minus_take_the_same_numerical_path(precision):
     assert [score.scalar for score in scores] == [0] * len(payloads)
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.02), ("int8", 0.05)])
+@pytest.mark.parametrize(
+    ("precision", "tolerance"),
+    [("float32", 2e-5), ("bfloat16", 0.02), ("int8", 0.05 if MAX_CODE == 127 else 0.1)],
+)
 def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
     """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
@@ -68,6 +72,15 @@ def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
         scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
         negated_scalars = [-score.scalar for score in compute_round(engine, swapped)[0]]
     assert negated_scalars == pytest.approx(scalars, rel=0, abs=tolerance)
+
+
+@pytest.mark.parametrize("precision", ["bfloat16", "int8"])
+def test_rounding_neither_shifts_nor_scales_the_scalars(precision):
+    payloads, scalars = generate_payloads(ARCHITECTURES["neox"], 1000), []
+    for name in ("float32", precision):
+        with open_engine(precision=name) as engine:
+            scalars.append([score.scalar for score in compute_round(engine, payloads)[0]])
+    assert np.polyfit(*scalars, 1) == pytest.approx([1, 0], abs=0.005)
 
 
 @pytest.mark.parametrize("precision", ["bfloat16", "int8"])

@@ -29,10 +29,16 @@ def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
         assert result.returncode == 0, (result.stdout + result.stderr).decode()
         return result.stdout.decode()
 
+    independence_test = (
+        "tests/engine/test_engine.py::test_score_does_not_depend_on_the_other_steps_of_its_round"
+    )
     test_paths = [
         "tests/engine/test_codecs.py",
         "tests/engine/test_engine.py::test_round_matches_autograd",
-        "tests/engine/test_engine.py::test_score_does_not_depend_on_the_other_steps_of_its_round",
+        "tests/engine/test_engine.py::test_swapping_plus_and_minus_negates_the_scalar",
+        "tests/engine/test_engine.py::test_rounding_neither_shifts_nor_scales_the_scalars",
+        f"{independence_test}[False-auto-llama]",
+        f"{independence_test}[False-int8-opt]",
         "tests/engine/kernels/test_int8_products.py",
         "tests/engine/kernels/test_memory_bounds.py",
     ]
