@@ -168,14 +168,14 @@ def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
     run_schedule(seed)  # The removal caused the failure.
 
 
-def collect_memberships_during_partition(seed):
-    simulation = Simulation(seed, server_count=7)
+def collect_memberships_during_partition(seed, server_count=7):
+    simulation = Simulation(seed, server_count=server_count)
     memberships = set()
 
     async def partition_pool():
         await simulation.wait_for_full_pool()
         epoch = simulation.record.epoch
-        for link in product(["s0", "s1", "s2"], ["s3", "s4", "s5", "s6"]):
+        for link in product(simulation.names[: server_count // 2], simulation.names[server_count // 2 :]):
             simulation.cut_links.update([link, link[::-1]])
         for _ in range(500):
             await asyncio.sleep(0.02)
@@ -189,6 +189,7 @@ def collect_memberships_during_partition(seed):
 def test_only_a_majority_evicts_live_members(monkeypatch):
     # Without the rule the two sides race, so one seed may not show it.
     assert all(collect_memberships_during_partition(seed) == {("s3", "s4", "s5", "s6")} for seed in range(10))
+    assert all(collect_memberships_during_partition(seed, 5) == {("s2", "s3", "s4")} for seed in range(10))
 
     monkeypatch.setattr(membership, "_has_quorum", lambda _: True)
     assert any(("s0", "s1", "s2") in collect_memberships_during_partition(seed) for seed in range(10))

@@ -129,18 +129,19 @@ def test_one_remaining_disk_restores_the_pool():
         restart_pool(simulation)
 
 
-def test_pool_names_the_members_that_hold_unreachable_data():
+# With a logged but uncommitted round, the servers first wait 20 s for votes on it.
+@pytest.mark.parametrize(("point", "timeout_seconds"), [("after swap", 15), ("before swap", 35)])
+def test_pool_names_the_members_that_hold_unreachable_data(point, timeout_seconds):
     simulation = Simulation(6, server_count=6)
 
     @run_after_warm_up(simulation)
     async def restart_without_one_triple():
-        # With a logged but uncommitted round, the servers would first wait for votes on it.
-        simulation.crash_triggers["after swap"] = lambda _: simulation.cut_power(simulation.names)
+        simulation.crash_triggers[point] = lambda _: simulation.cut_power(simulation.names)
         await simulation.wait_until(lambda: not simulation.crash_triggers)
         version = simulation.record.version
         for name in ("s1", "s3", "s5"):
             simulation.start_server(name)
-        await asyncio.sleep(15)
+        await asyncio.sleep(timeout_seconds)
         member = simulation.processes["s1"].member
         assert not member.is_serving
         assert "one of [s0, s2, s4]" in member.get_status().detail
