@@ -1,1 +1,1 @@
-"""An independent check of the promises, which imports nothing from splittune. See `__main__.py`."""
+"""An independent check of the promises. See `__main__.py`."""

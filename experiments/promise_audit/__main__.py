@@ -2,7 +2,7 @@
 
     python -m experiments.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
 
-The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0090.
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0190.
 """
 
 import argparse
@@ -27,9 +27,15 @@ _SCENARIO_TIMEOUT_SECONDS = 120
 _SUITES = {
     "disks": [
         faults.kill_coordinator,
-        faults.stop_server_and_copy_disk,
+        faults.kill_front_ends,
+        faults.pause_front_end,
         faults.pause_coordinator,
         faults.kill_all_and_delete_two_disks,
+        operations.wait_for_rehearsal,
+        operations.export_model,
+    ],
+    "old-disks": [
+        faults.stop_server_and_copy_disk,
         faults.restart_with_old_and_empty_disks,
         faults.restart_all_with_old_and_corrupt_disks,
         faults.withhold_all_copies,
@@ -41,22 +47,35 @@ _SUITES = {
         faults.block_coordinator_from_etcd,
         faults.kill_etcd_quorum,
         faults.pause_etcd,
+        operations.submit_late_steps,
     ],
-    "random": [*[faults.inject_overlapping_faults] * 4, operations.overload_pool],
+    "random": [faults.inject_overlapping_faults] * 4,
     "operations": [
         operations.revoke_device,
         operations.pin_and_back_up,
         operations.pause_and_resume,
         operations.finish_and_extend,
         operations.recover_deleted_etcd,
+        operations.check_pin_and_revocation,
+    ],
+    "replacement": [
+        operations.revoke_device,
+        operations.pin_and_back_up,
         faults.replace_every_server,
         operations.check_pin_and_revocation,
+        operations.export_model,
+    ],
+    "float32": [
+        faults.kill_coordinator,
+        *[faults.inject_overlapping_faults] * 2,
+        faults.kill_all_and_delete_two_disks,
     ],
     "reference": [
         faults.kill_coordinator,
         faults.pause_coordinator,
         faults.isolate_coordinator,
         faults.kill_all_and_delete_two_disks,
+        operations.overload_pool,
     ],
 }
 
@@ -77,20 +96,25 @@ async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) 
 
 async def record_suite(suite: str, directory: Path, seed: int) -> None:
     is_reference = suite == "reference"
-    deployment = Deployment(directory, *((3, 2) if is_reference else (5, 1)))
+    sample_interval = 12 if is_reference else 1
+    deployment = Deployment(directory, *((3, 2) if is_reference else (5, 1)), sample_interval)
     workload = Workload(deployment, seed)
     record = workload.recorder.record
+    record.sample_interval = sample_interval
 
     async def start_pool(workload: Workload) -> None:
         deployment.start_etcd()
         await deployment.create_pool()
         deployment.start_servers(deployment.indexes)
-        await workload.start_clients(*((24, 0.5, 8.0) if is_reference else (40, 0.3, 0.12)))
+        await workload.start_clients(*((24, 0.5, 8.0) if is_reference else (40, 0.3, 1.0)))
+        await operations.wait_for_rehearsal(workload)
 
     async def run_and_recover(scenario) -> None:
         await scenario(workload)
         await workload.wait_for_all_servers()
         await workload.wait_for_steps(80)
+        if not is_reference:  # Its files take too long to search.
+            deployment.retain_files()
 
     async def verify_history() -> None:
         await workload.stop_clients()
@@ -108,6 +132,7 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
         await record_scenario(record, "restore_backup", operations.restore_backup(workload, record))
     await record_scenario(record, "stop_pool", deployment.stop_processes(list(deployment.processes)))
     await workload.recorder.session.close()
+    deployment.retain_files()
     (directory / "record.msgpack").write_bytes(msgspec.msgpack.encode(record))
 
 

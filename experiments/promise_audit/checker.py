@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import json
 import math
+import multiprocessing
 import struct
 import sys
 import tomllib
@@ -17,6 +18,7 @@ import numpy as np
 
 from experiments.promise_audit.findings import Findings
 from experiments.promise_audit.front import Bundle, Front, derive_device_key, derive_seed, hash_payload
+from experiments.promise_audit.leaks import check_server_files
 from experiments.promise_audit.recomputation import RoundChecker
 from experiments.promise_audit.recorder import Exchange, Record
 
@@ -32,7 +34,8 @@ _STEP_DTYPE = np.dtype(
     ]
 )
 _ACK_FIELDS = ("sequence", "step_number", "scalar", "scored_version", "staleness", "payload_hash")
-_READ_PATHS = ("/v1/operator/version", "/v1/operator/checkpoint")
+_READ_PATHS = ("/v1/operator/version", "/v1/operator/checkpoint", "export")
+_SHARD_COUNT = 3
 
 
 def get_acks(exchange: Exchange) -> list[dict]:
@@ -69,7 +72,20 @@ class RecordChecker:
                 sequences == list(range(1, len(steps) + 1)),
                 sequences,
             )
+            self._add_result(
+                "P1 each record names its device's preceding step",
+                [step["previous_step_number"] for step in steps]
+                == [0, *(step["step_number"] for step in steps[:-1])],
+                steps[0],
+            )
         for exchange in self._exchanges:
+            if grant := exchange.response.get("next_grant"):
+                expected_seed = derive_seed(
+                    self._job["job_id"], exchange.actor, exchange.response["sequence"] + 1
+                )
+                self._add_result(
+                    "A grant on an ack is for the next sequence", grant["seed"] == expected_seed, exchange
+                )
             for ack in get_acks(exchange):
                 self._check_ack(exchange.actor, ack)
             if exchange.response.get("type") == "ack":
@@ -89,8 +105,44 @@ class RecordChecker:
                     exchange,
                 )
 
+    def check_step_origins(self, process_ids: list[str], payloads: dict) -> None:
+        uploads = {
+            (derive_device_key(item.actor), item.request["sequence"], item.request["payload_hash"])
+            for item in self._exchanges
+            if item.path == "/v1/submit" and item.request["fault"] != "nan"
+        }
+        process_keys = set(map(derive_device_key, process_ids))
+        token_counts = {False: 0, True: 0}
+        for step in self._steps:
+            is_rehearsal = int.from_bytes(step["device_key"], "little") >= 2**64 - 2**20
+            token_counts[is_rehearsal] += step["token_count"]
+            if is_rehearsal:
+                is_valid = int.from_bytes(step["payload_hash"][:4], "little") <= step["scored_version"]
+                self._add_result(
+                    "A rehearsal step has an earlier teacher and no scalar",
+                    is_valid and not step["scalar"],
+                    step,
+                )
+                continue
+            is_valid = (step["device_key"], step["sequence"], step["payload_hash"]) in uploads
+            is_valid |= step["device_key"] in process_keys
+            is_valid &= (
+                len(payloads.get(step["payload_hash"], {}).get("labels", b"")) == 4 * step["token_count"]
+            )
+            self._add_result("P1 a device's step is one that it uploaded", is_valid, step)
+        is_valid = 0 < token_counts[True] <= self._job["training"]["rehearsal_ratio"] * token_counts[False]
+        self._add_result("Rehearsal runs, within its ratio", is_valid, token_counts)
+
     def check_device_processes(self, directory: Path) -> None:
         bundle = Bundle(directory / "job/bundle")
+        for export in (item for item in self._exchanges if item.path == "export"):
+            front = Front(bundle)
+            steps = self._steps_by_device[derive_device_key(export.actor)]
+            count = sum(step["step_number"] <= export.response["step_count"] for step in steps)
+            for seed, scalar in self._get_acked_list(export.actor)[:count]:
+                front.apply_ack(seed, scalar)
+            is_equal = front.compute_digest() == export.response["front_digest"]
+            self._add_result("P3 exported front is the replay of its version", is_equal, export)
         for path in directory.glob("history/*.jsonl"):
             front = Front(bundle)
             digests = [front.compute_digest()]
@@ -183,16 +235,17 @@ class RecordChecker:
         ]
 
 
-def check_server_files(directory: Path, payloads: list[dict], findings: Findings) -> None:
-    patterns = [payload[name][:48] for payload in payloads for name in ("labels", "plus", "minus")]
-    for path in (*directory.glob("server-*/**/*"), *directory.glob("server-*.log")):
-        if path.is_file():
-            content = path.read_bytes()
-            findings.add_result(
-                "Server file has no labels or activations",
-                not any(pattern in content for pattern in patterns),
-                path,
-            )
+def check_shard(directory: Path, job: dict, record: Record, shard_index: int) -> Findings:
+    findings, steps = Findings(), np.frombuffer(record.step_records, _STEP_DTYPE)
+    final_version = [item for item in record.exchanges if item.path == _READ_PATHS[1] and item.status == 200][
+        -1
+    ]
+    checker = RoundChecker(job, directory, record, findings)
+    checker.check_rounds(steps, final_version.response, shard_index, _SHARD_COUNT)
+    check_server_files(
+        directory, list(record.payloads.values()), findings, slice(shard_index, None, _SHARD_COUNT)
+    )
+    return findings
 
 
 def main() -> int:
@@ -208,16 +261,21 @@ def main() -> int:
     responses = {item.path: item.response for item in record.exchanges if item.status == 200}
     checker = RecordChecker(job, record, findings)
     checker.check_acks()
-    checker.check_device_processes(directory)
+    checker.check_step_origins([path.stem for path in directory.glob("history/*.jsonl")], record.payloads)
     checker.check_reads()
-    checker.check_refusals(job["pool"]["max_staleness_versions"])
+    checker.check_refusals(responses["/v1/operator/status"]["max_staleness_versions"])
+    with multiprocessing.get_context("fork").Pool(_SHARD_COUNT) as pool:
+        shards = pool.starmap_async(
+            check_shard, [(directory, job, record, index) for index in range(_SHARD_COUNT)]
+        )
+        checker.check_device_processes(directory)
+        for shard_findings in shards.get():
+            findings.merge_findings(shard_findings)
+    for name in ("recomputed rounds that overlapped their parent", "recomputed rehearsal steps"):
+        findings.add_result("Coverage is not empty", findings.counts[f"Coverage: {name}"] > 0, name)
     steps = np.frombuffer(record.step_records, _STEP_DTYPE)
-    RoundChecker(job, directory, record.payloads, findings).check_rounds(
-        steps, responses["/v1/operator/checkpoint"]
-    )
-    check_server_files(
-        directory, [record.payloads[key] for key in steps["payload_hash"][-3:].tolist()], findings
-    )
+    final_version = responses["/v1/operator/checkpoint"]
+    print(f"version={final_version['version']}, optimizer resets: {len(final_version['optimizer_resets'])}")
     findings.print_report()
     failure_count = sum(map(len, findings.failures.values()))
     print(f"{len(record.exchanges)} requests, {len(steps)} steps, {failure_count} failures")

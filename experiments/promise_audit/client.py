@@ -6,7 +6,7 @@ import random
 from experiments.promise_audit.front import Bundle, Front, generate_note, hash_payload
 from experiments.promise_audit.recorder import Recorder
 
-_FLOAT16_NAN = b"\x00\x7e"
+_NAN = b"\x00\x7e\xc0\x7f"  # As two float16 values, and as an int8 row's float32 scale.
 
 
 class AuditDevice:
@@ -19,19 +19,22 @@ class AuditDevice:
         self._urls = urls
         self._rng = random.Random(seed)
         self._url = self._rng.choice(urls)
+        self._is_released_client = self._rng.random() < 0.15  # Uploads float16, and always calls `begin`.
         self._submits: list[tuple[dict, dict]] = []
 
     async def run_steps(self, interval_seconds: float, stop: asyncio.Event) -> None:
+        next_grant = None
         while not stop.is_set():
             await asyncio.sleep(self._rng.uniform(0, 2 * interval_seconds))
-            response = await self.begin_step()
+            response = next_grant | {"type": "grant"} if next_grant else await self.begin_step()
             if response.get("type") == "grant":
                 self._url = response["upload_url"] or self._url
                 response = await self._submit_step(response)
+            next_grant = response.get("next_grant")
             if response.get("type") == "ack":
                 await self._apply_acks([response])
                 if self._rng.random() < 0.01:  # The device loses its state.
-                    self.front = Front(self._bundle)
+                    self.front, next_grant = Front(self._bundle), None
             elif response.get("cause") == "behind":
                 await self._restore_history()
             else:
@@ -47,6 +50,20 @@ class AuditDevice:
         }
         return (await self._recorder.send_request(self.credential, self._url, "/v1/begin", body)).response
 
+    async def submit_payload(self, payload: dict) -> None:
+        """Attempt one step, and ignore its outcome."""
+        if (grant := await self.begin_step()).get("type") == "grant":
+            await self._send_submit(self._record_submit(grant, payload, "none"), self._url)
+
+    async def submit_late_step(self, staleness: int) -> dict:
+        """Upload once the ticket is at least staleness versions old, and return the answer."""
+        while (grant := await self.begin_step()).get("type") != "grant":
+            await asyncio.sleep(grant.get("retry_after_seconds", 0.2))
+        submit = await self._build_submit(grant, "delay")
+        while self._recorder.max_version < grant["version"] + staleness:
+            await asyncio.sleep(0.02)
+        return await self._send_submit(submit, self._url)
+
     async def _submit_step(self, grant: dict) -> dict:
         rng = self._rng
         weights = {"none": 76, "duplicate": 6, "other_notes": 6, "abandon": 6, "replay": 4, "delay": 2}
@@ -57,7 +74,7 @@ class AuditDevice:
             return {}
         if fault == "none" and rng.random() < 0.03:
             body, summary = submit
-            payload = body["payload"] | {"plus": _FLOAT16_NAN + body["payload"]["plus"][2:]}
+            payload = body["payload"] | {"plus": _NAN + body["payload"]["plus"][4:]}
             return await self._send_submit(
                 (body | {"payload": payload}, summary | {"fault": "nan"}), self._url
             )
@@ -74,9 +91,13 @@ class AuditDevice:
 
     async def _build_submit(self, grant: dict, fault: str) -> tuple[dict, dict]:
         notes = [generate_note(self._rng) for _ in range(self._rng.randint(1, self.max_note_count))]
+        encoding = "float16" if self._is_released_client else "int8"
         payload = await asyncio.to_thread(
-            self._bundle.build_payload, self.front.weights, grant["seed"], notes
+            self._bundle.build_payload, self.front.weights, grant["seed"], notes, encoding
         )
+        return self._record_submit(grant, payload, fault)
+
+    def _record_submit(self, grant: dict, payload: dict, fault: str) -> tuple[dict, dict]:
         summary = {
             "sequence": self.front.sequence + 1,
             "ticket_version": grant["version"],
@@ -84,7 +105,8 @@ class AuditDevice:
             "fault": fault,
         }
         self._recorder.record.payloads[summary["payload_hash"]] = payload
-        self._submits.append(({"ticket": grant["ticket"], "payload": payload}, summary))
+        body = {"ticket": grant["ticket"], "payload": payload}
+        self._submits.append((body | {"requests_next_grant": not self._is_released_client}, summary))
         return self._submits[-1]
 
     async def _send_submit(self, submit: tuple[dict, dict], url: str, timeout_seconds: float = 5) -> dict:

@@ -1,6 +1,7 @@
 """Servers in network namespaces on one bridge, and a 3-member etcd. The caller has its own namespace."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
@@ -17,7 +18,7 @@ SPLITTUNE = [sys.executable, "-m", "splittune"]
 
 
 class Deployment:
-    def __init__(self, directory: Path, server_count: int, thread_count: int) -> None:
+    def __init__(self, directory: Path, server_count: int, thread_count: int, sample_interval: int) -> None:
         self.directory = directory
         self.indexes = list(range(server_count))
         self.addresses = [f"192.0.2.{10 + index}" for index in self.indexes]
@@ -27,6 +28,9 @@ class Deployment:
         self.etcd_options = [f"--etcd=http://{ETCD_ADDRESS}:{2370 + index}" for index in range(3)]
         self.processes: dict[str, subprocess.Popen] = {}
         self._thread_count = thread_count
+        self._sample_interval = sample_interval
+        self.observed_directory = directory / "observed"
+        (directory / "retained").mkdir()
         self._blocked_links: set[tuple[int, str]] = set()
         self._run_ip(
             [],
@@ -37,6 +41,8 @@ class Deployment:
             "link set bridge0 up",
         )
         self._namespace_prefixes = [self._create_namespace(index) for index in self.indexes]
+        proxy_command = [sys.executable, "-m", "experiments.promise_audit.delay_proxy", ETCD_ADDRESS]
+        self.start_process("delay-proxy", [*proxy_command, "2370", "2371", "2372"])
 
     def get_data_directory(self, index: int) -> Path:
         return self.directory / f"server-{index}"
@@ -60,7 +66,7 @@ class Deployment:
 
     async def create_pool(self) -> None:
         """Wait until etcd has a leader, and create the job's pool."""
-        command = ["etcdctl", f"--endpoints=http://{ETCD_ADDRESS}:2370", "--command-timeout=60s"]
+        command = ["etcdctl", "--endpoints=http://127.0.0.1:2370", "--command-timeout=60s"]
         await asyncio.to_thread(
             subprocess.run,
             [*command, "--dial-timeout=60s", "endpoint", "health"],
@@ -71,7 +77,13 @@ class Deployment:
 
     def start_servers(self, indexes: Iterable[int]) -> None:
         for index in indexes:
-            command = [*self._namespace_prefixes[index], *SPLITTUNE, "serve", self.job_option]
+            command = [
+                *self._namespace_prefixes[index],
+                sys.executable,
+                "-m",
+                "experiments.promise_audit.observer",
+            ]
+            command += [str(self.observed_directory), str(self._sample_interval), "serve", self.job_option]
             command += [*self.get_member_options(index), *self.etcd_options, f"--zone=zone-{index % 3}"]
             command += [f"--threads={self._thread_count}", f"--advertise-url={self.urls[index]}"]
             self.start_process(
@@ -87,14 +99,29 @@ class Deployment:
         for index in indexes:
             name, url, peer_url = f"etcd-{index}", f"http://{ETCD_ADDRESS}:{2370 + index}", peer_urls[index]
             command = ["etcd", "--pre-vote", f"--name={name}", f"--data-dir={self.directory / name}"]
-            command += [f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
+            command += [
+                f"--listen-client-urls=http://127.0.0.1:{2370 + index}",
+                f"--advertise-client-urls={url}",
+            ]
             command += [f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}"]
             self.start_process(name, [*command, f"--initial-cluster={cluster}"])
 
     async def kill_servers_and_etcd(self) -> None:
         await self.stop_processes([name for name in self.processes if name.startswith(("server", "etcd"))])
 
+    def retain_files(self) -> None:
+        """Link every file of the servers and etcd into retained/, so that its deletion hides no leak."""
+        for path in (
+            *self.directory.glob("server-*/**/*"),
+            *self.directory.glob("server-*.log"),
+            *self.directory.glob("etcd-*/**/*"),
+        ):
+            with contextlib.suppress(FileNotFoundError, FileExistsError):
+                if path.is_file():
+                    os.link(path, self.directory / f"retained/{path.stat().st_ino}-{path.name}")
+
     def delete_disks(self, indexes: Iterable[int]) -> None:
+        self.retain_files()
         for index in indexes:
             shutil.rmtree(self.get_data_directory(index))
 

@@ -4,6 +4,8 @@ import asyncio
 import shutil
 import signal
 
+import psutil
+
 from experiments.promise_audit.deployment import ETCD_ADDRESS
 from experiments.promise_audit.workload import Workload
 
@@ -38,6 +40,26 @@ async def kill_coordinator(workload: Workload) -> None:
 
 async def pause_coordinator(workload: Workload) -> None:
     await _pause_process(workload, f"server-{await _find_coordinator(workload)}", 4)
+
+
+def _find_front_end(workload: Workload, index: int) -> psutil.Process:
+    children = psutil.Process(workload.deployment.processes[f"server-{index}"].pid).children()
+    [front_end] = [child for child in children if "splittune.server.frontend" in child.cmdline()]
+    return front_end
+
+
+async def kill_front_ends(workload: Workload) -> None:
+    for index in workload.deployment.indexes:
+        _find_front_end(workload, index).kill()
+        await asyncio.sleep(0.3)
+
+
+async def pause_front_end(workload: Workload) -> None:
+    """It delivers its old uploads and acks afterwards."""
+    front_end = _find_front_end(workload, await _find_coordinator(workload))
+    front_end.suspend()
+    await asyncio.sleep(4)
+    front_end.resume()
 
 
 async def kill_all_and_delete_two_disks(workload: Workload) -> None:
@@ -83,8 +105,9 @@ async def withhold_all_copies(workload: Workload) -> None:
     for path in map(deployment.get_data_directory, indexes):
         path.rename(path.with_suffix(".withheld"))
     deployment.start_servers(deployment.indexes)
-    while "needs intact data" not in str(await workload.call_operator("status")):
-        await asyncio.sleep(0.3)
+    for url in deployment.urls:
+        while "needs intact data" not in str(await workload.call_operator("status", url=url)):
+            await asyncio.sleep(0.3)
     await asyncio.sleep(3)
     await deployment.stop_servers(indexes)
     deployment.delete_disks(indexes)

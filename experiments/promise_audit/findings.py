@@ -18,6 +18,12 @@ class Findings:
         self.samples[name].append(error)
         self.add_result(name, error <= tolerance, (error, evidence))
 
+    def merge_findings(self, other: "Findings") -> None:
+        self.counts.update(other.counts)
+        for own, others in ((self.failures, other.failures), (self.samples, other.samples)):
+            for name, values in others.items():
+                own[name] += values
+
     def print_report(self) -> None:
         for name, count in sorted(self.counts.items()):
             failures = self.failures.get(name, [])

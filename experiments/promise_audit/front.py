@@ -4,6 +4,7 @@ import hashlib
 import json
 import math
 import random
+import string
 import struct
 from pathlib import Path
 
@@ -11,6 +12,9 @@ import numpy as np
 import onnxruntime
 import safetensors.numpy
 from tokenizers import Tokenizer
+
+EVENTS = ("short pick", "carton crushed", "barcode wont scan", "wrong item in slot")
+_GROUP_SIZE = 64  # The audited models' hidden sizes are multiples of it.
 
 
 def derive_device_key(device_id: str) -> bytes:
@@ -22,14 +26,46 @@ def derive_seed(job_id: str, device_id: str, sequence: int) -> int:
     return int.from_bytes(hashlib.sha256(message).digest()[:8], "little") % 2**53
 
 
+def is_generated(steps: np.ndarray) -> np.ndarray:
+    """Return whether each step record is one of rehearsal."""
+    return np.asarray(steps["device_key"]).copy().view("<u8") >= 2**64 - 2**20
+
+
 def hash_payload(payload: dict) -> bytes:
     parts = [payload[name] for name in ("note_lengths", "labels", "plus", "minus")]
-    return hashlib.sha256(b"".join(struct.pack("<I", len(part)) + part for part in parts)).digest()[:16]
+    parts += [b"int8"] if payload.get("encoding") == "int8" else []
+    digest = hashlib.sha256(b"".join(struct.pack("<I", len(part)) + part for part in parts)).digest()
+    return digest[:8] + (payload.get("pass_marker") or digest[8:16])
+
+
+def digest_tensors(tensors: dict[str, np.ndarray]) -> str:
+    return hashlib.sha256(b"".join(tensors[name].tobytes() for name in sorted(tensors))).hexdigest()
+
+
+def quantize_rows(rows: np.ndarray) -> bytes:
+    groups = rows.reshape(len(rows), -1, _GROUP_SIZE)
+    scales = np.maximum(np.abs(groups).max(2) / np.float32(127), np.float32(2**-40))
+    values = np.rint(groups / scales[..., None]).astype("i1").reshape(len(rows), -1)
+    return np.hstack([scales.view("i1"), values]).tobytes()
+
+
+def decode_passes(payload: dict) -> list[np.ndarray]:
+    """Return the float32 inputs of the plus pass and of the minus pass."""
+    token_count, passes = len(payload["labels"]) // 4, []
+    for name in ("plus", "minus"):
+        if payload.get("encoding") != "int8":
+            passes.append(np.frombuffer(payload[name], "<f2").astype("<f4").reshape(token_count, -1))
+            continue
+        rows = np.frombuffer(payload[name], "i1").reshape(token_count, -1)
+        scales, values = np.hsplit(rows, [4 * rows.shape[1] // (4 + _GROUP_SIZE)])
+        passes.append(scales.copy().view("<f4").repeat(_GROUP_SIZE, 1) * values + sum(passes))
+    return passes
 
 
 def generate_note(rng: random.Random) -> str:
-    event = rng.choice(["short pick", "carton crushed", "barcode wont scan", "wrong item in slot"])
-    return f"aisle {rng.choice('ABCDEF')} {rng.randrange(999)}, {event}, picked {rng.randrange(99)}"
+    """The random code makes the gradients of different steps linearly independent."""
+    code = "".join(rng.choices(string.ascii_letters, k=6))
+    return f"aisle {code} {rng.randrange(999)}, {rng.choice(EVENTS)}, picked {rng.randrange(99)}"
 
 
 class Bundle:
@@ -48,23 +84,35 @@ class Bundle:
         octets = np.frombuffer(stream.digest(math.ceil(self._sign_count / 8)), np.uint8)
         return 1 - 2 * np.unpackbits(octets, count=self._sign_count, bitorder="little").astype(np.float32)
 
-    def build_payload(self, weights: dict, seed: int, notes: list[str]) -> dict:
-        end_id = self.manifest["end_of_text_id"]
-        token_lists = [self._tokenizer.encode(note, add_special_tokens=False).ids for note in notes]
-        lengths = [len(tokens) + 1 for tokens in token_lists]
+    def encode_text(self, text: str) -> list[int]:
+        return self._tokenizer.encode(text, add_special_tokens=False).ids
+
+    def compute_passes(
+        self, weights: dict, seed: int, token_ids: list[int], note_lengths: list[int], epsilon: float
+    ) -> np.ndarray:
         inputs = {
-            "embedded": self._embedding[[token for tokens in token_lists for token in (end_id, *tokens)]],
-            "positions": np.concatenate([np.arange(length) for length in lengths]),
+            "embedded": self._embedding[token_ids],
+            "positions": np.concatenate([np.arange(length) for length in note_lengths]),
             "signs": self.derive_signs(seed),
-            "epsilon": np.array([self.manifest["device"]["epsilon"]], np.float32),
+            "epsilon": np.array([epsilon], np.float32),
         }
-        plus, minus = self._graph.run(["activations"], inputs | weights)[0].astype("<f2")
+        return self._graph.run(["activations"], inputs | weights)[0]
+
+    def build_payload(self, weights: dict, seed: int, notes: list[str], encoding: str) -> dict:
+        end_id = self.manifest["end_of_text_id"]
+        token_lists = list(map(self.encode_text, notes))
+        lengths = [len(tokens) + 1 for tokens in token_lists]
+        token_ids = [token for tokens in token_lists for token in (end_id, *tokens)]
+        plus, minus = self.compute_passes(
+            weights, seed, token_ids, lengths, self.manifest["device"]["epsilon"]
+        )
         labels = [token for tokens in token_lists for token in (*tokens, end_id)]
         return {
             "note_lengths": np.array(lengths, "<u2").tobytes(),
             "labels": np.array(labels, "<i4").tobytes(),
-            "plus": plus.tobytes(),
-            "minus": minus.tobytes(),
+            "plus": quantize_rows(plus) if encoding == "int8" else plus.astype("<f2").tobytes(),
+            "minus": quantize_rows(minus - plus) if encoding == "int8" else minus.astype("<f2").tobytes(),
+            "encoding": encoding,
         }
 
 

@@ -1,13 +1,32 @@
 """Operator procedures under load. Each asserts what the manual says about it."""
 
 import asyncio
+import itertools
 import json
 import shutil
 import time
+import tomllib
 
-from experiments.promise_audit.front import Front
+import safetensors.numpy
+
+from experiments.promise_audit.client import AuditDevice
+from experiments.promise_audit.front import Front, digest_tensors, generate_note
 from experiments.promise_audit.recorder import Exchange, Record
 from experiments.promise_audit.workload import Workload
+
+_CHECKPOINT_NAMES = {
+    "gpt_neox.": "",
+    "layers.": "blocks.",
+    "input_layernorm": "attention_norm",
+    "post_attention_layernorm": "mlp_norm",
+    "attention.query_key_value": "attention_input",
+    "attention.dense": "attention_output",
+    "mlp.dense_h_to_4h": "mlp_input",
+    "mlp.dense_4h_to_h": "mlp_output",
+    "final_layer_norm": "final_norm",
+    "embed_out": "head",
+    "lm_head": "head",
+}
 
 
 def _select_exchanges(workload: Workload, start_time: float) -> list[Exchange]:
@@ -20,18 +39,66 @@ async def _wait_for_cause(workload: Workload, cause: str) -> None:
         await asyncio.sleep(0.3)
 
 
+async def wait_for_rehearsal(workload: Workload) -> None:
+    """Return once a further generated step has committed."""
+
+    async def count_steps() -> int:
+        sites = (await workload.call_operator("status"))["sites"]
+        return sum(site["acked_step_count"] for site in sites if site["site"] == "(rehearsal)")
+
+    initial_count = await count_steps()
+    while await count_steps() <= initial_count:
+        await asyncio.sleep(0.5)
+
+
+async def submit_late_steps(workload: Workload) -> None:
+    """Upload with tickets on both sides of the staleness bound."""
+    bound = (await workload.call_operator("status"))["max_staleness_versions"]
+    offsets = [offset for offset in range(-12, 3) for _ in range(2)]
+    devices = [workload.build_device(60 + index) for index in range(len(offsets))]
+    responses = await asyncio.gather(
+        *(device.submit_late_step(bound + offset) for device, offset in zip(devices, offsets, strict=True))
+    )
+    assert any(response.get("cause") == "stale" for response in responses), f"{responses=}"
+    assert any(response.get("type") == "ack" for response in responses), f"{responses=}"
+
+
+async def export_model(workload: Workload) -> None:
+    """Record `splittune export` as a read, with the digest of its back under the checkpoint's names."""
+    deployment = workload.deployment
+    exchange = Exchange("device-3", "export", "", {}, time.monotonic())
+    directory = workload.directory / f"export-{exchange.sent_time}"
+    options = [deployment.job_option, *deployment.url_options, f"--output-directory={directory}", "--json"]
+    summary = json.loads(await deployment.run_command("export", *options, f"--device-id={exchange.actor}"))
+    exchange.received_time, exchange.status = time.monotonic(), 200
+    job = tomllib.loads((workload.directory / "job/job.toml").read_text())
+    back = {}
+    for name, value in safetensors.numpy.load_file(directory / "model.safetensors").items():
+        if "query_key_value" in name:  # Transformers interleaves the three by head.
+            value = value.reshape(job["architecture"]["head_count"], 3, -1).swapaxes(0, 1)
+        for source, target in _CHECKPOINT_NAMES.items():
+            name = name.replace(source, target)
+        if "embed_in" not in name and not (
+            name.startswith("blocks") and int(name.split(".")[1]) < job["cut_layer"]
+        ):
+            back[name] = value
+    exchange.response = summary | {"digest": digest_tensors(back)}
+    workload.recorder.record.exchanges.append(exchange)
+
+
 async def overload_pool(workload: Workload) -> None:
-    stop = asyncio.Event()
-    devices = [workload.build_device(index) for index in range(100, 500)]
-    for device in devices:
-        device.max_note_count = 6
-    burst = asyncio.gather(*(device.run_steps(0.2, stop) for device in devices))
-    try:
-        await asyncio.wait_for(_wait_for_cause(workload, "overloaded"), 20)
-        await asyncio.sleep(3)
-    finally:
-        stop.set()
-        await burst
+    """Upload payloads that were computed before, so that the pool is the bottleneck, not this process."""
+    bundle, payloads = workload.bundle, []
+    for seed in range(32):
+        notes = [generate_note(workload.rng) for _ in range(6)]
+        payloads.append(
+            await asyncio.to_thread(bundle.build_payload, bundle.base_weights, seed, notes, "int8")
+        )
+    start_time = time.monotonic()
+    devices = map(workload.build_device, range(100, 500))
+    await asyncio.gather(*map(AuditDevice.submit_payload, devices, itertools.cycle(payloads)))
+    causes = {item.response.get("cause") for item in _select_exchanges(workload, start_time)}
+    assert "overloaded" in causes, f"{causes=}"
 
 
 async def revoke_device(workload: Workload) -> None:
@@ -113,6 +180,7 @@ async def restore_backup(workload: Workload, record: Record) -> None:
     deployment = workload.deployment
     await deployment.stop_servers(deployment.indexes)
     deployment.delete_disks(deployment.indexes)
+    deployment.observed_directory = workload.directory / "observed-after-restore"
     deployment.etcd_options.append("--etcd-prefix=/splittune/restored/")
     options = [*deployment.get_member_options(1), *deployment.etcd_options, "--json"]
     backup = json.loads(
@@ -120,6 +188,7 @@ async def restore_backup(workload: Workload, record: Record) -> None:
     )
     deployment.start_servers(deployment.indexes)
     await workload.wait_for_all_servers()
+    assert (await workload.build_device(99).begin_step()).get("cause") == "paused"
     await workload.run_operator_command("confirm-access")
     restored = await workload.call_operator("checkpoint")
     assert restored["step_count"] == backup["step_count"]

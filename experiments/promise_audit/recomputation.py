@@ -1,224 +1,254 @@
-"""Recomputes scalars and updates from the recorded payloads and checkpoints, with PyTorch autograd.
+"""Follows each step from its upload to the weights that clients read.
 
-Needs GPT-NeoX.
-Updates are checked only for a float32 job in which each matrix is one tile.
+Upload -> scalar and gradient -> optimizer state and update -> live weights -> average -> checkpoint, export.
+The first two links are recomputed for each sampled round, and the others bit for bit for every version.
+splittune supplies only the tiles' coordinates and the text of rehearsal steps.
 """
 
 import math
+import struct
+from collections import Counter, defaultdict
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import torch
 from safetensors.torch import load_file
 from torch import Tensor
-from torch.nn import functional
 
 from experiments.promise_audit.findings import Findings
+from experiments.promise_audit.front import Bundle, digest_tensors, is_generated
+from experiments.promise_audit.recorder import Record
+from experiments.promise_audit.transformer import Back, compute_adam_step, compute_muon_step
+from splittune.engine.teacher import load_step_generator
+from splittune.engine.tiles import VECTORS_NAME, TiledTensors, build_tiles
+from splittune.job.settings import JobDirectory
 
-_UPDATE_TOLERANCE = 0.004  # Relative to the norm of the update.
+# A gradient's multiplicity is an integer, so an estimate within 0.5 of 1 excludes a lost or doubled one.
+_MULTIPLICITY_TOLERANCE = 0.5
+_UPDATE_TOLERANCE = 0.25  # Relative. Rounding to int4 alone gives about 0.11.
+_STATE_TOLERANCE = 1 / 126  # Relative to the row's largest value: one int8 step.
 _FLOAT32_TOLERANCES = {"loss": 1e-5, "scalar": 2e-3}
-_BFLOAT16_TOLERANCES = {"loss": 0.05, "scalar": math.inf}  # The scalars' correlation is checked instead.
-_MIN_SCALAR_CORRELATION = 0.9
-_CONTROL_INTERVAL_VERSIONS = 10
+_INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead.
+_MIN_SCALAR_CORRELATION = 0.98  # docs/guarantees.md reports 0.983 to 0.994.
 
 
-def compute_token_losses(job: dict, weights: dict, payload: dict, side: str) -> Tensor:
-    architecture = job["architecture"]
-    operand_dtype = torch.bfloat16 if job["pool"]["precision"] == "bfloat16" else torch.float32
-    labels = torch.tensor(np.frombuffer(payload["labels"], "<i4")).long()
-    hidden = torch.tensor(np.frombuffer(payload[side], "<f2")).float().reshape(len(labels), -1)
-    lengths = np.frombuffer(payload["note_lengths"], "<u2").tolist()
-    mask = torch.block_diag(*(torch.ones(length, length).tril() for length in lengths)).bool()
-    positions = torch.cat([torch.arange(length) for length in lengths])
-    angles = positions[:, None] * torch.tensor(architecture["rotary_frequencies"])
-
-    def apply_linear(name: str, inputs: Tensor) -> Tensor:
-        inputs, weight = (value.to(operand_dtype).float() for value in (inputs, weights[f"{name}.weight"]))
-        return functional.linear(inputs, weight, weights.get(f"{name}.bias"))
-
-    def apply_norm(name: str, inputs: Tensor) -> Tensor:
-        weight, bias = weights[f"{name}.weight"], weights[f"{name}.bias"]
-        return functional.layer_norm(inputs, weight.shape, weight, bias, architecture["norm_epsilon"])
-
-    def rotate_heads(heads: Tensor) -> Tensor:
-        real, imaginary, rest = heads.tensor_split([angles.shape[1], 2 * angles.shape[1]], -1)
-        cosines, sines = angles.cos(), angles.sin()
-        return torch.cat([real * cosines - imaginary * sines, real * sines + imaginary * cosines, rest], -1)
-
-    for index in range(job["cut_layer"], architecture["layer_count"]):
-        block = f"blocks.{index}"
-        projections = apply_linear(f"{block}.attention_input", apply_norm(f"{block}.attention_norm", hidden))
-        query, key, value = projections.reshape(len(labels), 3, architecture["head_count"], -1).permute(
-            1, 2, 0, 3
-        )
-        context = functional.scaled_dot_product_attention(rotate_heads(query), rotate_heads(key), value, mask)
-        expanded = functional.gelu(
-            apply_linear(f"{block}.mlp_input", apply_norm(f"{block}.mlp_norm", hidden))
-        )
-        hidden = hidden + apply_linear(f"{block}.attention_output", context.transpose(0, 1).flatten(1))
-        hidden = hidden + apply_linear(f"{block}.mlp_output", expanded)
-    return functional.cross_entropy(
-        apply_linear("head", apply_norm("final_norm", hidden)), labels, reduction="none"
-    )
+def decode_matrices(buffer: bytes, shape: tuple[int, int]) -> list[Tensor]:
+    """Decode the format of `engine/codecs.py`."""
+    (row_count, column_count), offset, matrices = shape, 0, []
+    while offset < len(buffer):
+        encoding = ("int8", "bfloat16", "float32", "int4")[buffer[offset + 2]]
+        scales = np.frombuffer(buffer, "<f4", row_count if "int" in encoding else 0, offset + 4)
+        offset += 4 + scales.nbytes
+        count = row_count * (math.ceil(column_count / 32) * 16 if encoding == "int4" else column_count)
+        raw = np.frombuffer(buffer, {"bfloat16": "<u2", "float32": "<f4"}.get(encoding, "i1"), count, offset)
+        offset += math.ceil(raw.nbytes / 4) * 4
+        values = (raw.astype("<u4") << 16).view("<f4") if encoding == "bfloat16" else raw.astype("<f4")
+        if encoding == "int4":
+            pairs = values.reshape(-1, 16)
+            high = np.rint(pairs / 16)
+            values = np.hstack([pairs - 16 * high, high])
+        values = values.reshape(row_count, -1)[:, :column_count]
+        matrices.append(torch.from_numpy(values * scales[:, None] if len(scales) else values))
+    return matrices
 
 
-def compute_muon_update(
-    settings: dict, name: str, gradient: Tensor, mean: Tensor, token_count: int, diversity: float
-) -> tuple[Tensor, Tensor]:
-    """Return the update at a schedule factor of 1, and the new momentum."""
-    is_head = name == "head.weight"
-    decay = settings["momentum" if is_head else "matrix_momentum"]
-    decay **= min(token_count / settings["linear_round_tokens"], 1) * diversity
-    gradient = gradient * (math.sqrt(token_count) / gradient.norm())
-    mean = torch.lerp(gradient, mean, decay)
-    blocks = list(
-        functional.normalize(torch.lerp(gradient, mean, decay), dim=0).split(settings["muon_block_rows"])
-    )
-    for index, block in enumerate(blocks):
-        block = block / block.norm()
-        for _ in range(settings["muon_iteration_count"]):
-            gram = block.T @ block
-            block = 3.4445 * block + block @ (2.0315 * gram @ gram - 4.775 * gram)
-        blocks[index] = block
-    learning_rate = settings["head_learning_rate" if is_head else "learning_rate"]
-    update = torch.cat(blocks) * (-learning_rate * math.sqrt(max(blocks[0].shape)))
-    if "attention_input" in name:
-        update.chunk(3)[1].mul_(settings["key_learning_rate_fraction"])
-    return update, mean
+def estimate_multiplicities(terms: Tensor, total: Tensor) -> list[float]:
+    """Return the least-squares coefficients of the rows of terms in total."""
+    terms = terms.double()
+    return torch.linalg.solve(terms @ terms.T, terms @ total.flatten().double()).tolist()
 
 
 class RoundChecker:
-    """Starts each round from the pool's checkpoint, or from its own prediction if none was read."""
-
-    def __init__(self, job: dict, directory: Path, payloads: dict, findings: Findings) -> None:
-        self._job = job
-        self._directory = directory
-        self._payloads = payloads
-        self._findings = findings
+    def __init__(self, job: dict, directory: Path, record: Record, findings: Findings) -> None:
+        self._job, self._directory, self._record, self._findings = job, directory, record, findings
+        self._settings = job["training"]
         self._is_float32 = job["pool"]["precision"] == "float32"
+        has_bfloat16 = "avx512_bf16" in Path("/proc/cpuinfo").read_text()
+        self._muon_dtype = torch.bfloat16 if has_bfloat16 and not self._is_float32 else torch.float32
+        self._job_directory = JobDirectory(directory / "job")
+        architecture = self._job_directory.load_settings().architecture
+        self._tiles = build_tiles(architecture, job["cut_layer"])
+        # Saturated attention makes the int8 gradient of a tile with only queries or keys arbitrary.
+        self._matrix_tiles = defaultdict(list)
+        for index, tile in enumerate(self._tiles):
+            if "attention_input" not in tile.matrix_name or tile.rows.stop > 2 * architecture.hidden_size:
+                self._matrix_tiles[tile.matrix_name].append(index)
+        self._live, self._average = (
+            TiledTensors(architecture.get_back_shapes(job["cut_layer"])) for _ in range(2)
+        )
+        base_weights = load_file(directory / "job/back.safetensors")
+        self._live.load_tensors(base_weights)
+        self._average.load_tensors(base_weights)
+        self._weights = {name: torch.from_numpy(array) for name, array in self._live.by_name.items()}
+        self._back = Back(job, Bundle(directory / "job/bundle"), self._weights)
+        self._teachers: dict[int, dict] = {}  # Averaged weights by version.
+        self._generated_payloads: dict[tuple[int, int], list] = {}
+        self._token_count = 0
+        self._update_counts = [0] * len(self._tiles)  # Since each tile's last reset.
         self._scalar_pairs: list[tuple[float, float]] = []
-        self._means: dict[str, Tensor] = {}
-        self._vector_moments = torch.zeros(2, 1)
-        self._trained_token_count = 0
-        self._update_count = 0
-        self._device_count = 0
-        self._diversity = 1.0  # Of the current round.
 
-    def check_rounds(self, steps: np.ndarray, final_version: dict) -> None:
-        weights = load_file(self._directory / "job/back.safetensors")
-        last_checkpoint = weights
-        for version in range(final_version["version"]):
+    def check_rounds(
+        self, steps: np.ndarray, final_version: dict, shard_index: int, shard_count: int
+    ) -> None:
+        """Replay every version, and check one in shard_count of the reads and of the sampled rounds."""
+        interval, states = self._record.sample_interval, {}
+        resets = {item["version"]: item["tile_indexes"] for item in final_version["optimizer_resets"]}
+        reads = [item for item in self._record.exchanges if "digest" in item.response][
+            shard_index::shard_count
+        ]
+        generated = steps[is_generated(steps)]
+        teacher_versions = {int.from_bytes(key[:4], "little") for key in generated["payload_hash"].tolist()}
+        for version in range(final_version["version"] + 1):
+            for read in (item for item in reads if item.response["version"] == version):
+                self._findings.add_result(
+                    f"P1, P4 {read.path} is the average of every round, bit for bit",
+                    read.response["digest"] == digest_tensors(self._average.by_name),
+                    read,
+                )
+            if version in teacher_versions:
+                self._teachers[version] = {
+                    name: value.copy() for name, value in self._average.by_name.items()
+                }
+            if version == final_version["version"]:
+                break
             round_steps = steps[steps["scored_version"] == version]
-            path = self._directory / f"checkpoints/{version + 1}.safetensors"
-            checkpoint = load_file(path) if path.exists() else None
-            if weights is last_checkpoint:
-                self._check_scalars(weights, round_steps)
-            if len(round_steps) and self._is_float32:
-                budget = [value for start, value in final_version["budget_changes"] if start <= version][-1]
-                weights = self._predict_weights(weights, round_steps, budget)
-            elif len(round_steps):
-                weights = None
-            if checkpoint and weights:
-                names = [name for name in weights if weights[name].ndim == 2]
-                error = max(
-                    float(
-                        (checkpoint[name] - weights[name]).norm()
-                        / ((weights[name] - last_checkpoint[name]).norm() + 1e-30)
+            tiles, is_overlapping = self._load_round(version + 1)
+            for index in resets.get(version, []):
+                states[index], self._update_counts[index] = b"", 0
+            if len(round_steps):
+                self._token_count += int(round_steps["token_count"].sum())
+                self._update_counts = [count + 1 for count in self._update_counts]
+                if (version + 1) % interval == 0 and (version + 1) // interval % shard_count == shard_index:
+                    self._findings.counts["Coverage: recomputed rounds that overlapped their parent"] += (
+                        is_overlapping
                     )
-                    for name in names
-                )
-                self._findings.add_error(
-                    "P1 checkpoint has each step's gradient once", error, _UPDATE_TOLERANCE, version
-                )
-            if checkpoint:
-                weights = last_checkpoint = checkpoint
+                    self._check_round(round_steps, tiles, states)
+            states = {index: tile.get("state") for index, tile in tiles.items()}
+            self._apply_updates(tiles, int(round_steps["token_count"].sum()))
         error = 1 - np.corrcoef(np.array(self._scalar_pairs).T)[0, 1]
         self._findings.add_error(
             "P2 one minus the scalars' correlation", error, 1 - _MIN_SCALAR_CORRELATION, None
         )
 
-    def _check_scalars(self, weights: dict, steps: np.ndarray) -> None:
-        tolerances = _FLOAT32_TOLERANCES if self._is_float32 else _BFLOAT16_TOLERANCES
+    def _load_round(self, version: int) -> tuple[dict, bool]:
+        """The committed attempt is the last one: no later epoch attempts a committed version."""
+        paths = list(self._directory.glob(f"observed/{version}/*.msgpack"))
+        epoch = max(int(path.name.partition("-")[0]) for path in paths)
+        parts = [
+            msgspec.msgpack.decode(path.read_bytes()) for path in paths if path.name.startswith(f"{epoch}-")
+        ]
+        tiles = {index: tile for part in parts for index, tile in part["tiles"].items()}
+        assert len(tiles) == len(self._tiles), f"{version=}, {epoch=} committed without all of its tiles"
+        return tiles, any(part["is_overlapping"] for part in parts)
+
+    def _decode_update(self, index: int, update: bytes) -> Tensor:
+        return decode_matrices(update[8:] if update[0] == 2 else update, self._tiles[index].shape)[0]
+
+    def _apply_updates(self, tiles: dict, token_count: int) -> None:
+        if not token_count:
+            return
+        fraction = 1 - (1 - token_count / self._token_count) ** (self._settings["average_power"] + 1)
+        for index, tile in enumerate(self._tiles):
+            live, average = self._live.get_tile(tile), self._average.get_tile(tile)
+            live += self._decode_update(index, tiles[index]["update"]).numpy()
+            average[:] = live if fraction == 1 else average + (live - average) * np.float32(fraction)
+
+    def _get_payload(self, step: np.void) -> dict:
+        key = step["payload_hash"].tobytes()
+        if not is_generated(step):
+            return self._record.payloads[key]
+        version, seed, index = struct.unpack("<IQI", key)
+        if (version, seed) not in self._generated_payloads:
+            generate_batch = load_step_generator(self._job_directory, self._teachers[version])
+            self._generated_payloads[version, seed] = generate_batch(seed)
+        self._findings.counts["Coverage: recomputed rehearsal steps"] += 1
+        return msgspec.structs.asdict(self._generated_payloads[version, seed][index])
+
+    def _check_round(self, steps: np.ndarray, tiles: dict, states: dict) -> None:
+        gradients = [
+            [decode_matrices(buffer, tile.shape)[0] for buffer in tiles[index]["gradients"]]
+            for index, tile in enumerate(self._tiles)
+        ]
+        ranks = np.unique(steps["member_rank"])
+        for rank, member_gradients in zip(ranks, zip(*gradients, strict=True), strict=True):
+            self._check_member_gradients(steps[steps["member_rank"] == rank], member_gradients)
+        for index, tile_gradients in enumerate(gradients):
+            self._check_update(index, sum(tile_gradients), tiles[index], states.get(index, b""), steps)
+
+    def _check_member_gradients(self, steps: np.ndarray, observed: tuple[Tensor, ...]) -> None:
+        """observed has each tile's gradient, as its owner received it from the member that computed steps.
+
+        In int8 only the head's gradient is accurate enough to separate steps with similar notes.
+        """
+        version = int(steps["scored_version"][0])
+        indexes = [
+            index
+            for index, tile in enumerate(self._tiles)
+            if self._is_float32 or tile.matrix_name == "head.weight"
+        ]
+        totals, terms, counts = [0] * len(self._tiles), {}, Counter()
         for step in steps:
-            payload = self._payloads[step["payload_hash"].tobytes()]
-            plus, minus = (
-                float(compute_token_losses(self._job, weights, payload, side).double().mean())
-                for side in ("plus", "minus")
+            payload = self._get_payload(step)
+            self._check_scalar(step, payload)
+            gradients = self._back.compute_gradients(self._weights, payload)
+            gradients[VECTORS_NAME] = torch.cat([value for value in gradients.values() if value.ndim == 1])[
+                None
+            ]
+            parts = [gradients[tile.matrix_name][tile.rows, tile.columns].flatten() for tile in self._tiles]
+            totals = [total + part for total, part in zip(totals, parts, strict=True)]
+            # Steps with equal text, such as the passes of rehearsal, have almost the same gradient.
+            key = payload["labels"]
+            terms[key] = terms.get(key, 0) + torch.cat([parts[index] for index in indexes])
+            counts[key] += 1
+        target = torch.cat([observed[index].flatten() for index in indexes])
+        for key, value in zip(
+            terms, estimate_multiplicities(torch.stack([*terms.values()]), target), strict=True
+        ):
+            name = "P1 a member's gradient has each step once"
+            self._findings.add_error(name, abs(value - 1) * counts[key], _MULTIPLICITY_TOLERANCE, version)
+        for matrix_name, indexes in self._matrix_tiles.items():
+            expected, actual = (
+                torch.cat([parts[index].flatten() for index in indexes]) for parts in (totals, observed)
             )
-            expected = {"loss": plus, "scalar": (plus - minus) / (2 * self._job["device"]["epsilon"])}
-            self._scalar_pairs.append((expected["scalar"], step["scalar"]))
-            for name, value in expected.items():
-                error = abs(value - float(step[name]))
-                self._findings.add_error(f"P2 {name} equals its recomputation", error, tolerances[name], step)
+            [value] = estimate_multiplicities(expected[None], actual)
+            name = "P1 each matrix has each member's gradient once"
+            self._findings.add_error(name, abs(value - 1), _MULTIPLICITY_TOLERANCE, (version, matrix_name))
 
-    def _compute_gradients(self, weights: dict, steps: np.ndarray) -> dict[str, Tensor]:
-        leaves = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
-        for step in steps:
-            compute_token_losses(
-                self._job, leaves, self._payloads[step["payload_hash"].tobytes()], "plus"
-            ).sum().backward()
-        return {name: leaf.grad for name, leaf in leaves.items()}
-
-    def _predict_weights(self, weights: dict, steps: np.ndarray, token_budget: int) -> dict[str, Tensor]:
-        settings, token_count = self._job["training"], int(steps["token_count"].sum())
-        fraction = (self._trained_token_count + token_count / 2) / token_budget
-        factor = max(
-            (1 - fraction) / (1 - settings["warmup_fraction"]), settings["final_learning_rate_fraction"]
+    def _check_scalar(self, step: np.void, payload: dict) -> None:
+        plus, minus = (
+            float(self._back.compute_losses(self._weights, payload, index).double().mean())
+            for index in (0, 1)
         )
-        reference_token_count = settings["reference_round_tokens"] * math.sqrt(token_budget / 1e6)
+        expected = {"loss": plus, "scalar": (plus - minus) / (2 * self._job["device"]["epsilon"])}
+        self._scalar_pairs.append((expected["scalar"], step["scalar"]))
+        for name, tolerance in (_FLOAT32_TOLERANCES if self._is_float32 else _INT8_TOLERANCES).items():
+            error = abs(expected[name] - float(step[name]))
+            self._findings.add_error(f"P2 {name} equals its recomputation", error, tolerance, step)
+
+    def _check_update(
+        self, index: int, gradient: Tensor, observed: dict, state: bytes, steps: np.ndarray
+    ) -> None:
+        """state is that of the previous committed round, or empty after a reported reset."""
+        tile, settings, token_count = self._tiles[index], self._settings, int(steps["token_count"].sum())
+        gradient = gradient * (math.sqrt(token_count) / gradient.norm())
+        moments = decode_matrices(state, tile.shape) or [torch.zeros(1)] * 2
+        if tile.matrix_name == VECTORS_NAME:
+            update, moments = compute_adam_step(settings, gradient, moments, self._update_counts[index])
+        else:
+            is_head = tile.matrix_name == "head.weight"
+            update, moments = compute_muon_step(
+                settings, is_head, gradient, moments[0], token_count, self._muon_dtype
+            )
+        update[tile.key_rows.start : tile.key_rows.stop] *= settings["key_learning_rate_fraction"]
         whole_token_count = max(token_count, settings["linear_round_tokens"])
-        factor *= (
-            math.sqrt(min(whole_token_count / reference_token_count, 1)) * token_count / whole_token_count
-        )
-        window = min(max(self._device_count, 1), 32)
-        previous_numbers = steps["previous_step_number"]
-        distances = np.where(previous_numbers, steps["step_number"][-1] - previous_numbers, window)
-        self._diversity = float(np.minimum(distances, window).mean() / window)
-        factor *= self._diversity
-        self._device_count += int((previous_numbers == 0).sum())
-        self._trained_token_count += token_count
-        gradients = self._compute_gradients(weights, steps)
-        if len(steps) > 1 and steps["scored_version"][0] % _CONTROL_INTERVAL_VERSIONS == 0:
-            self._run_control(gradients, self._compute_gradients(weights, steps[:1]), token_count)
-        updates = self._compute_adam_updates(
-            {name: value for name, value in gradients.items() if value.ndim == 1}, token_count
-        )
-        for name in gradients.keys() - updates.keys():
-            mean = self._means.get(name, torch.zeros(1))
-            updates[name], self._means[name] = compute_muon_update(
-                settings, name, gradients[name], mean, token_count, self._diversity
-            )
-        return {name: weight + factor * updates[name] for name, weight in weights.items()}
-
-    def _compute_adam_updates(self, gradients: dict[str, Tensor], token_count: int) -> dict[str, Tensor]:
-        settings = self._job["training"]
-        self._update_count += 1
-        gradient = functional.normalize(torch.cat(list(gradients.values())), dim=0) * math.sqrt(token_count)
-        decays = torch.tensor([[settings["momentum"]], [0.95]])
-        moments = torch.lerp(torch.stack([gradient, gradient.square()]), self._vector_moments, decays)
-        self._vector_moments = moments.bfloat16().float()
-        mean, mean_square = moments / (1 - decays**self._update_count)
-        update = -settings["vector_learning_rate"] * mean / (mean_square.sqrt() + 1e-12)
-        return dict(zip(gradients, update.split(list(map(len, gradients.values()))), strict=True))
-
-    def _run_control(self, gradients: dict, step_gradients: dict, token_count: int) -> None:
-        """Check that losing or doubling one step would exceed the tolerance."""
-        name = "head.weight"
-        mean = self._means.get(name, torch.zeros(1))
-        lost, expected, doubled = (
-            compute_muon_update(
-                self._job["training"],
-                name,
-                gradients[name] + count * step_gradients[name],
-                mean,
-                token_count,
-                self._diversity,
-            )[0]
-            for count in (-1, 0, 1)
-        )
-        for update in (lost, doubled):
-            error = float((update - expected).norm() / expected.norm())
-            self._findings.samples["Control: error from one lost or doubled step"].append(error)
-            self._findings.add_result(
-                "Control: a lost or doubled step is detected", error > _UPDATE_TOLERANCE, error
-            )
+        reference_token_count = settings["reference_round_tokens"] * math.sqrt(self._token_count / 1e6)
+        update *= min(self._token_count / (4 * whole_token_count), 1) * token_count / whole_token_count
+        update *= math.sqrt(min(whole_token_count / reference_token_count, 1))
+        evidence = int(steps["scored_version"][0]), index, token_count
+        error = float((self._decode_update(index, observed["update"]) - update).norm() / update.norm())
+        self._findings.add_error("P1 update is one optimizer step", error, _UPDATE_TOLERANCE, evidence)
+        for expected, actual in zip(moments, decode_matrices(observed["state"], tile.shape), strict=True):
+            error = float(((actual - expected).abs().amax(1) / (expected.abs().amax(1) + 1e-20)).max())
+            name = "Optimizer state continues unless a reset is reported"
+            self._findings.add_error(name, error, _STATE_TOLERANCE, evidence)

@@ -1,14 +1,16 @@
 """Sends HTTPS requests to a pool and records each request with its response."""
 
-import hashlib
+import asyncio
 import json
 import ssl
 import time
 from dataclasses import dataclass, field
-from pathlib import Path
 
 import aiohttp
 import msgspec
+import safetensors.numpy
+
+from experiments.promise_audit.front import digest_tensors
 
 
 @dataclass
@@ -32,14 +34,14 @@ class Record:
     payloads: dict[bytes, dict] = field(default_factory=dict)  # By payload hash.
     step_records: bytes = b""  # The pool's final step history.
     scenarios: list[dict] = field(default_factory=list)
+    sample_interval: int = 1  # See `observer.py`.
 
 
 class Recorder:
-    def __init__(self, ca_certificate: str, checkpoint_directory: Path) -> None:
+    def __init__(self, ca_certificate: str) -> None:
         self.record = Record()
         self.ack_count = 0
-        self._checkpoint_directory = checkpoint_directory
-        checkpoint_directory.mkdir()
+        self.max_version = 0
         context = ssl.create_default_context(cadata=ca_certificate)
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, limit=0))
 
@@ -78,16 +80,14 @@ class Recorder:
         if response.content_type == f"application/{encoding}":
             exchange.response = getattr(msgspec, encoding).decode(content)
         elif response.status == 200 and "/checkpoint" in path:
-            exchange.response = self._save_checkpoint(content)
+            exchange.response = await asyncio.to_thread(self._summarize_checkpoint, content)
         else:
             exchange.response = {"content": content}
         self.ack_count += exchange.response.get("type") == "ack"
+        self.max_version = max(self.max_version, exchange.response.get("version", 0))
         return exchange
 
-    def _save_checkpoint(self, content: bytes) -> dict:
+    def _summarize_checkpoint(self, content: bytes) -> dict:
         data_offset = 8 + int.from_bytes(content[:8], "little")
         version = json.loads(json.loads(content[8:data_offset])["__metadata__"]["pool_version"])
-        path = self._checkpoint_directory / f"{version['version']}.safetensors"
-        if not path.exists():
-            path.write_bytes(content)
-        return version | {"digest": hashlib.sha256(memoryview(content)[data_offset:]).hexdigest()}
+        return version | {"digest": digest_tensors(safetensors.numpy.load(content))}

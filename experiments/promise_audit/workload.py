@@ -13,6 +13,8 @@ from experiments.promise_audit.recorder import Exchange, Recorder
 
 _ENROLLED_DEVICE_COUNT = 500
 _DEVICE_PROCESS_COUNT = 2
+_ABSENT_DEVICE_INDEXES = range(500, 532)
+_ABSENT_SITE_TOKENS = 41_000  # Enough to be rehearsed for the rest of the run.
 
 
 class Workload:
@@ -22,7 +24,7 @@ class Workload:
         self.directory = deployment.directory
         self.bundle = Bundle(self.directory / "job/bundle")
         self.operator = json.loads((self.directory / "job/secrets/operator.json").read_text())
-        self.recorder = Recorder(self.operator["ca_certificate"], self.directory / "checkpoints")
+        self.recorder = Recorder(self.operator["ca_certificate"])
         self.devices: list[AuditDevice] = []
         self._stop = asyncio.Event()
         self._tasks: list[asyncio.Task] = []
@@ -30,13 +32,16 @@ class Workload:
     async def start_clients(self, device_count: int, step_seconds: float, checkpoint_seconds: float) -> None:
         process_ids = [f"process-{index}" for index in range(_DEVICE_PROCESS_COUNT)]
         device_ids = [f"device-{index}" for index in range(_ENROLLED_DEVICE_COUNT)]
-        await self.deployment.run_command(
-            "enroll",
-            self.deployment.job_option,
-            "--site=north",
-            f"--output-directory={self.directory / 'credentials'}",
-            *(f"--device-id={device_id}" for device_id in device_ids + process_ids),
-        )
+        absent_ids = [f"device-{index}" for index in _ABSENT_DEVICE_INDEXES]
+        for site, site_ids in (("north", device_ids + process_ids), ("south", absent_ids)):
+            await self.deployment.run_command(
+                "enroll",
+                self.deployment.job_option,
+                f"--site={site}",
+                f"--output-directory={self.directory / 'credentials'}",
+                *(f"--device-id={device_id}" for device_id in site_ids),
+            )
+        await self._train_absent_site()
         (self.directory / "notes.txt").write_text("\n".join(generate_note(self.rng) for _ in range(5000)))
         self.devices = [self.build_device(index) for index in (*range(device_count), 0, 1)]  # Two clones.
         coroutines = [device.run_steps(step_seconds, self._stop) for device in self.devices]
@@ -81,6 +86,19 @@ class Workload:
     async def wait_for_all_servers(self) -> None:
         for url in self.deployment.urls:
             await self.call_operator("version", url=url)
+
+    async def _train_absent_site(self) -> None:
+        """Give one site enough tokens that the pool rehearses it after its devices stop."""
+        stop = asyncio.Event()
+        devices = list(map(self.build_device, _ABSENT_DEVICE_INDEXES))
+        for device in devices:
+            device.max_note_count = 6
+        await self.wait_for_all_servers()
+        steps = asyncio.gather(*(device.run_steps(0.02, stop) for device in devices))
+        while (await self.call_operator("version"))["token_count"] < _ABSENT_SITE_TOKENS:
+            await asyncio.sleep(0.2)
+        stop.set()
+        await steps
 
     async def _send_request(self, url: str, path: str, body: dict | None = None) -> Exchange:
         return await self.recorder.send_request(

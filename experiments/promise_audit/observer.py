@@ -1,0 +1,55 @@
+"""Runs `splittune serve` unchanged, and saves what each round attempt is about to persist.
+
+    python -m experiments.promise_audit.observer OUTPUT_DIRECTORY SAMPLE_INTERVAL serve OPTIONS...
+
+Clients see only averaged weights, in which one step's int4 update cannot be told from rounding. The saved
+updates give the checker the live weights of every version, and it must reproduce what clients read from them.
+Gradients and optimizer states are saved for one version in SAMPLE_INTERVAL.
+"""
+
+import sys
+from pathlib import Path
+
+import msgspec
+
+from splittune.cli.main import main
+from splittune.engine.trainer import EngineTrainer
+from splittune.replication.computation import Computation
+from splittune.replication.transaction import RoundAttempt
+
+
+def install_observer(directory: Path, sample_interval: int) -> None:
+    start_computation, reduce_tile = Computation.__init__, EngineTrainer.reduce_tile
+    persist_round = RoundAttempt._persist_round
+    tile_gradients = {}
+
+    def observe_computation(computation, context, channel, parent_plan):
+        computation.is_overlapping = context.view.record.version < channel.version - 1
+        start_computation(computation, context, channel, parent_plan)
+
+    async def observe_reduction(trainer, tile_index, gradients, *arguments):
+        tile_gradients[tile_index] = gradients
+        return await reduce_tile(trainer, tile_index, gradients, *arguments)
+
+    async def observe_attempt(attempt, manifest):
+        tiles = {index: {"update": attempt.updates[index]} for index in attempt._owned_tiles}
+        for index, tile in tiles.items():
+            gradients = tile_gradients.pop(index, [])
+            if attempt.version % sample_interval == 0:
+                tile["gradients"] = gradients
+            if attempt.version % sample_interval in (0, sample_interval - 1):
+                tile["state"] = attempt.optimizer_states[index]
+        is_overlapping = attempt.computation.is_overlapping and bool(attempt.admitted_steps)
+        path = directory / str(attempt.version) / f"{attempt.epoch}-{attempt._rank}.tmp"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(msgspec.msgpack.encode({"tiles": tiles, "is_overlapping": is_overlapping}))
+        path.rename(path.with_suffix(".msgpack"))
+        await persist_round(attempt, manifest)
+
+    Computation.__init__, EngineTrainer.reduce_tile = observe_computation, observe_reduction
+    RoundAttempt._persist_round = observe_attempt
+
+
+if __name__ == "__main__":
+    install_observer(Path(sys.argv.pop(1)), int(sys.argv.pop(1)))
+    sys.exit(main())

@@ -1,0 +1,156 @@
+"""A GPT-NeoX back on PyTorch autograd, with the pool's gradient clipping, and its optimizers."""
+
+import itertools
+import math
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from experiments.promise_audit.front import Bundle, decode_passes
+
+_SEGMENT_LENGTH = 64
+
+
+def compute_segment_lengths(note_lengths: list[int]) -> list[int]:
+    starts = itertools.accumulate(note_lengths, initial=0)
+    groups = itertools.groupby(
+        zip(starts, note_lengths, strict=False), lambda pair: pair[0] // _SEGMENT_LENGTH
+    )
+    return [sum(length for _, length in group) for _, group in groups]
+
+
+class Back:
+    def __init__(self, job: dict, bundle: Bundle, base_weights: dict) -> None:
+        self._job = job
+        self._limits: dict[str, float] = {}
+        self._sizes: dict[str, list[float]] = {}
+        token_ids, labels = np.random.RandomState(0).randint(
+            job["architecture"]["vocabulary_size"], size=(2, 8, _SEGMENT_LENGTH)
+        )
+        for step_ids, step_labels in zip(token_ids, labels, strict=True):
+            passes = bundle.compute_passes(bundle.base_weights, 0, step_ids, [16] * 4, epsilon=0)
+            payload = {
+                "note_lengths": np.full(4, 16, "<u2").tobytes(),
+                "plus": passes[0].astype("<f2").tobytes(),
+            }
+            payload |= {"labels": step_labels.astype("<i4").tobytes(), "minus": payload["plus"]}
+            self.compute_gradients(base_weights, payload)
+        self._limits = {name: 1.5 * float(np.median(sizes)) for name, sizes in self._sizes.items()}
+
+    def compute_gradients(self, weights: dict, payload: dict) -> dict[str, Tensor]:
+        leaves = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
+        self.compute_losses(leaves, payload, 0).sum().backward()
+        return {name: leaf.grad for name, leaf in leaves.items()}
+
+    def compute_losses(self, weights: dict, payload: dict, pass_index: int) -> Tensor:
+        """Return each token's loss in the plus pass (0) or the minus pass (1)."""
+        architecture = self._job["architecture"]
+        labels = torch.tensor(np.frombuffer(payload["labels"], "<i4")).long()
+        hidden = torch.tensor(decode_passes(payload)[pass_index])
+        hidden.requires_grad_(weights["head.weight"].requires_grad)
+        lengths = np.frombuffer(payload["note_lengths"], "<u2").tolist()
+        mask = torch.block_diag(*(torch.ones(length, length).tril() for length in lengths)).bool()
+        positions = torch.cat([torch.arange(length) for length in lengths])
+        angles = positions[:, None] * torch.tensor(architecture["rotary_frequencies"])
+
+        def clip_gradient(name: str, value: Tensor) -> Tensor:
+            if value.requires_grad:
+                value.register_hook(lambda gradient: self._clip_segments(name, gradient, lengths))
+            return value
+
+        def apply_linear(name: str, inputs: Tensor, *, is_clipped: bool = False) -> Tensor:
+            """is_clipped affects the gradients of the layer's weights, but not those of its inputs."""
+            weight, bias = weights[f"{name}.weight"], weights.get(f"{name}.bias")
+            if not (is_clipped and inputs.requires_grad):
+                return functional.linear(inputs, weight, bias)
+            outputs = clip_gradient(name, functional.linear(inputs.detach(), weight, bias))
+            return outputs + functional.linear(inputs - inputs.detach(), weight.detach())
+
+        def apply_norm(name: str, inputs: Tensor) -> Tensor:
+            weight, bias = weights[f"{name}.weight"], weights[f"{name}.bias"]
+            return functional.layer_norm(inputs, weight.shape, weight, bias, architecture["norm_epsilon"])
+
+        def rotate_heads(heads: Tensor) -> Tensor:
+            real, imaginary, rest = heads.tensor_split([angles.shape[1], 2 * angles.shape[1]], -1)
+            cosines, sines = angles.cos(), angles.sin()
+            return torch.cat(
+                [real * cosines - imaginary * sines, real * sines + imaginary * cosines, rest], -1
+            )
+
+        for index in range(self._job["cut_layer"], architecture["layer_count"]):
+            block = f"blocks.{index}"
+            normalized = apply_norm(f"{block}.attention_norm", hidden)
+            projections = apply_linear(f"{block}.attention_input", normalized, is_clipped=True)
+            heads = projections.reshape(len(labels), 3, architecture["head_count"], -1)
+            query, key, value = heads.permute(1, 2, 0, 3)
+            context = functional.scaled_dot_product_attention(
+                rotate_heads(query), rotate_heads(key), value, mask
+            )
+            expanded = functional.gelu(
+                apply_linear(f"{block}.mlp_input", apply_norm(f"{block}.mlp_norm", hidden))
+            )
+            hidden = hidden + apply_linear(f"{block}.attention_output", context.transpose(0, 1).flatten(1))
+            hidden = clip_gradient(block, hidden + apply_linear(f"{block}.mlp_output", expanded))
+        normalized = clip_gradient("final_norm", apply_norm("final_norm", hidden))
+        return functional.cross_entropy(
+            apply_linear("head", normalized, is_clipped=True), labels, reduction="none"
+        )
+
+    def _clip_segments(self, name: str, gradient: Tensor, note_lengths: list[int]) -> Tensor:
+        segments = []
+        for segment in gradient.split(compute_segment_lengths(note_lengths)):
+            length = max(len(segment), _SEGMENT_LENGTH)
+            size = math.sqrt(
+                segment.square().sum() / length + _SEGMENT_LENGTH * (segment.sum(0) / length).square().sum()
+            )
+            if not self._limits:
+                self._sizes.setdefault(name, []).append(size)
+            segments.append(segment * min(1, self._limits.get(name, math.inf) / size))
+        return torch.cat(segments)
+
+
+def compute_muon_step(
+    settings: dict,
+    is_head: bool,
+    gradient: Tensor,
+    mean: Tensor,
+    token_count: int,
+    operand_dtype: torch.dtype,
+) -> tuple[Tensor, list[Tensor]]:
+    """Return the update at a schedule factor of 1, and the new state.
+
+    The iteration amplifies the rounding errors of a matrix of low rank, so it must round as the pool does.
+    """
+
+    def multiply_rounded(left: Tensor, right: Tensor) -> Tensor:
+        return left.to(operand_dtype).float() @ right.to(operand_dtype).float()
+
+    decay = settings["momentum" if is_head else "matrix_momentum"]
+    decay **= min(token_count / settings["linear_round_tokens"], 1)
+    mean = torch.lerp(gradient, mean, decay)
+    direction = functional.normalize(torch.lerp(gradient, mean, decay), dim=0)
+    blocks = list(direction.split(settings["muon_block_rows"]))
+    for index, block in enumerate(blocks):
+        block = block / block.norm()
+        for _ in range(settings["muon_iteration_count"]):
+            gram, identity = multiply_rounded(block, block.T), torch.eye(len(block))
+            polynomial = multiply_rounded(gram, 2.0315 * gram - 4.775 * identity) + 3.4445 * identity
+            block = multiply_rounded(polynomial, block)
+        blocks[index] = block
+    learning_rate = settings["head_learning_rate" if is_head else "learning_rate"]
+    update = torch.cat(blocks) * (-learning_rate * math.sqrt(max(blocks[0].shape)))
+    limits = 7 * 2.7 / 7.5 * update.square().mean(1, keepdim=True).sqrt()  # The range of int4.
+    return update.clamp(-limits, limits), [mean]
+
+
+def compute_adam_step(
+    settings: dict, gradient: Tensor, moments: list[Tensor], update_count: int
+) -> tuple[Tensor, list[Tensor]]:
+    """Like compute_muon_step. update_count includes this update."""
+    mean = torch.lerp(gradient, moments[0], settings["momentum"])
+    mean_square = torch.lerp(gradient.square(), moments[1], 0.95)
+    correction = math.sqrt(1 - 0.95**update_count) / (1 - settings["momentum"] ** update_count)
+    update = -settings["vector_learning_rate"] * correction * mean / (mean_square.sqrt() + 1e-12)
+    return update, [mean, mean_square]
