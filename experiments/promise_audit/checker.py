@@ -19,7 +19,7 @@ import numpy as np
 from experiments.promise_audit.findings import Findings
 from experiments.promise_audit.front import Bundle, Front, derive_device_key, derive_seed, hash_payload
 from experiments.promise_audit.leaks import check_server_files
-from experiments.promise_audit.recomputation import RoundChecker
+from experiments.promise_audit.recomputation import RoundChecker, check_scalar_correlation
 from experiments.promise_audit.recorder import Exchange, Record
 
 _STEP_DTYPE = np.dtype(
@@ -271,6 +271,7 @@ def main() -> int:
         checker.check_device_processes(directory)
         for shard_findings in shards.get():
             findings.merge_findings(shard_findings)
+    check_scalar_correlation(findings)
     for name in ("recomputed rounds that overlapped their parent", "recomputed rehearsal steps"):
         findings.add_result("Coverage is not empty", findings.counts[f"Coverage: {name}"] > 0, name)
     steps = np.frombuffer(record.step_records, _STEP_DTYPE)

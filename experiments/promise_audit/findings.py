@@ -8,6 +8,7 @@ class Findings:
         self.counts: Counter[str] = Counter()
         self.failures: defaultdict[str, list[object]] = defaultdict(list)
         self.samples: defaultdict[str, list[float]] = defaultdict(list)
+        self.scalar_pairs: list[tuple[float, float]] = []  # Recomputed and acked.
 
     def add_result(self, name: str, is_passed: bool, evidence: object = None) -> None:
         self.counts[name] += 1
@@ -20,6 +21,7 @@ class Findings:
 
     def merge_findings(self, other: "Findings") -> None:
         self.counts.update(other.counts)
+        self.scalar_pairs += other.scalar_pairs
         for own, others in ((self.failures, other.failures), (self.samples, other.samples)):
             for name, values in others.items():
                 own[name] += values

@@ -2,7 +2,8 @@
 
 Upload -> scalar and gradient -> optimizer state and update -> live weights -> average -> checkpoint, export.
 The first two links are recomputed for each sampled round, and the others bit for bit for every version.
-splittune supplies only the tiles' coordinates and the text of rehearsal steps.
+splittune supplies the tiles' coordinates and the text of rehearsal steps. Its engine also scores each step
+again, because int8's rounding hides a scalar's version from any other implementation.
 """
 
 import math
@@ -22,7 +23,9 @@ from experiments.promise_audit.recorder import Record
 from experiments.promise_audit.transformer import Back, compute_adam_step, compute_muon_step
 from splittune.engine.teacher import load_step_generator
 from splittune.engine.tiles import VECTORS_NAME, TiledTensors, build_tiles
+from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
+from splittune.protocol.messages import StepPayload
 
 # A gradient's multiplicity is an integer, so an estimate within 0.5 of 1 excludes a lost or doubled one.
 _MULTIPLICITY_TOLERANCE = 0.5
@@ -59,6 +62,11 @@ def estimate_multiplicities(terms: Tensor, total: Tensor) -> list[float]:
     return torch.linalg.solve(terms @ terms.T, terms @ total.flatten().double()).tolist()
 
 
+def check_scalar_correlation(findings: Findings) -> None:
+    error = 1 - np.corrcoef(np.array(findings.scalar_pairs).T)[0, 1]
+    findings.add_error("P2 one minus the scalars' correlation", error, 1 - _MIN_SCALAR_CORRELATION, None)
+
+
 class RoundChecker:
     def __init__(self, job: dict, directory: Path, record: Record, findings: Findings) -> None:
         self._job, self._directory, self._record, self._findings = job, directory, record, findings
@@ -86,7 +94,7 @@ class RoundChecker:
         self._generated_payloads: dict[tuple[int, int], list] = {}
         self._token_count = 0
         self._update_counts = [0] * len(self._tiles)  # Since each tile's last reset.
-        self._scalar_pairs: list[tuple[float, float]] = []
+        self._engine = load_engine(self._job_directory, 1)
 
     def check_rounds(
         self, steps: np.ndarray, final_version: dict, shard_index: int, shard_count: int
@@ -126,10 +134,7 @@ class RoundChecker:
                     self._check_round(round_steps, tiles, states)
             states = {index: tile.get("state") for index, tile in tiles.items()}
             self._apply_updates(tiles, int(round_steps["token_count"].sum()))
-        error = 1 - np.corrcoef(np.array(self._scalar_pairs).T)[0, 1]
-        self._findings.add_error(
-            "P2 one minus the scalars' correlation", error, 1 - _MIN_SCALAR_CORRELATION, None
-        )
+        self._engine.close()
 
     def _load_round(self, version: int) -> tuple[dict, bool]:
         """The committed attempt is the last one: no later epoch attempts a committed version."""
@@ -166,6 +171,8 @@ class RoundChecker:
         return msgspec.structs.asdict(self._generated_payloads[version, seed][index])
 
     def _check_round(self, steps: np.ndarray, tiles: dict, states: dict) -> None:
+        for index, tile in enumerate(self._tiles):
+            self._engine.import_tile(index, self._live.get_tile(tile).tobytes())
         gradients = [
             [decode_matrices(buffer, tile.shape)[0] for buffer in tiles[index]["gradients"]]
             for index, tile in enumerate(self._tiles)
@@ -221,7 +228,10 @@ class RoundChecker:
             for index in (0, 1)
         )
         expected = {"loss": plus, "scalar": (plus - minus) / (2 * self._job["device"]["epsilon"])}
-        self._scalar_pairs.append((expected["scalar"], step["scalar"]))
+        self._findings.scalar_pairs.append((expected["scalar"], step["scalar"]))
+        [score] = self._engine.compute_steps([msgspec.convert(payload, StepPayload)], lambda *_: None)
+        is_equal = (score.scalar, score.loss) == (step["scalar"], step["loss"])
+        self._findings.add_result("P2 the engine gives the same bits at that version", is_equal, step)
         for name, tolerance in (_FLOAT32_TOLERANCES if self._is_float32 else _INT8_TOLERANCES).items():
             error = abs(expected[name] - float(step[name]))
             self._findings.add_error(f"P2 {name} equals its recomputation", error, tolerance, step)
