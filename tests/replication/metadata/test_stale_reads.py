@@ -8,7 +8,7 @@ from aiohttp import test_utils, web
 
 from splittune.replication.interface import MemberInfo
 from splittune.replication.metadata.etcd import EtcdMetadataStore, EtcdSettings
-from splittune.replication.pool_view import PoolView
+from splittune.replication.pool_view import Connectivity, PoolView
 from splittune.replication.records import POOL_KEY, PoolRecord, encode_record
 from splittune.replication.waiting import ChangeSignal, cancel_tasks
 from tests.support.etcd import EtcdCluster
@@ -72,7 +72,9 @@ async def poll_record(store, record):
     info = MemberInfo(member_id="server", incarnation="", peer_address="", url="", zone="")
     view = PoolView(store, info, ChangeSignal())
     view.record = record
-    task = asyncio.create_task(view.poll_forever())
+    task = asyncio.create_task(
+        view.poll_forever(lambda: Connectivity(heard_member_ids=frozenset(), is_healthy=False))
+    )
     try:
         yield view, task
     finally:
