@@ -30,3 +30,11 @@ servers' CPU time, and `bench` warns above 5%. In one disturbed run it read 46, 
 **Result.** `docs/performance.md` has the runs. The AVX2 rows are from a CPU that lacks AVX-512 (family 25, model 1), so no
 instruction level was forced. On the VNNI machine a wrapper replaced `assign_cores` in both versions, to select cores 0 to 7.
 Stock and the GEMM limit are measured once, before the stages, so the ratios are noisier than the rates.
+
+**Costs elsewhere.** One run each, all four at once on separate sets of 8 VNNI cores:
+
+| Measure | Today | c286bea |
+|---|---|---|
+| `splittune demo` | 203 s | 221 s |
+| `benchmarks.light_load`, paced: bytes written; p99 | 1.7 GB; 1.11 s | 17.0 GB; 0.45 s |
+| `benchmarks.light_load`, closed loop | 78 steps/s | 58 steps/s |
