@@ -59,6 +59,13 @@ No tolerance changed after a failure.
   The checker now correlates all of a pool's steps, as the first check did, which gives 0.988. To tell rounding from a wrong version, it
   also scores each step with the package's engine: all 18,809 steps of that run, including this one, have the acked bits. The record then
   passes. Int8's errors have heavy tails, so the correlation of 146 steps can still fall below the limit by chance.
+- A run with seed 11 exited with code 1. In the reference pool, 4 of 864 matrices failed the check of each member's sum: block 2's
+  attention input (multiplicity -0.04), MLP input (0.31) and attention output (0.43), and the vectors (0.33), for one member's 3 steps at
+  version 191. No gradient was lost or stale: a serial int8 engine on the replayed weights reproduces all 57 tiles of both members bit
+  for bit, and the float32 engine is within 1.2% of the checker. One step of 20 tokens is ill-conditioned. Its int8 gradient of block 2's
+  MLP input has the multiplicity -0.19, against 1.00 for the other two steps, and its clipped norm is 26, against 23 in float32.
+  Without int8, Gaussian noise of 0.2% of each weight matrix's standard deviation moves that matrix's multiplicity for the member to
+  between -0.01 and 0.87 in 6 trials. The checker is unchanged, so this record still fails, and another such step can fail a later run.
 
 ## Changed fault tests
 
