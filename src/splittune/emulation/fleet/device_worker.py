@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import gc
 import time
 from collections.abc import Callable, Mapping, Sequence
 
@@ -42,7 +43,7 @@ class Slot:
     def follow_schedule(self, start_time: float, record_ack: Callable[[], None]) -> None:
         for visit in self._visits:
             if visit is not self._visits[0]:
-                self.device.close()
+                self.close()
                 self.device = self._open_device(visit)
             for step in visit.steps:
                 _sleep_until(start_time + step.due_time)
@@ -54,7 +55,11 @@ class Slot:
                         record_ack()
 
     def close(self) -> None:
-        self.device.close()
+        if hasattr(self, "device"):  # Absent if opening the next device failed.
+            self.device.close()
+            del self.device
+        if self._states is None:
+            gc.collect()  # Reference cycles would keep each departed device's front in memory.
 
     def _open_device(self, visit: EmulatedDevice) -> Device:
         settings, device_id = self._settings, visit.credential.id
