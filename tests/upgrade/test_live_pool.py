@@ -49,7 +49,12 @@ def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_n
     status = deployment.run_operator_command(CURRENT, "status")
     assert status["optimizer_resets"] == []
     assert "0.1.0" not in {server["release"] for server in status["servers"]}
-    assert deployment.run_operator_command(deployment.released, "status")["version"] >= status["version"]
+    # The release reads a device's steps, but not a pool status with a kind of warning that it lacks.
+    released_status, current_status = (
+        deployment.run_operator_command(launcher, "status", "--device=kept")
+        for launcher in (deployment.released, CURRENT)
+    )
+    assert 30 <= released_status["acked_step_count"] <= current_status["acked_step_count"]
     command = [*deployment.released, "pause", *deployment.operator_options]
     assert "`splittune` 0.1.0" in subprocess.run(command, capture_output=True, text=True).stderr
 
