@@ -19,6 +19,8 @@ within 2 s, and calm through shift changes and failures. Virtual machines of 8 Z
 | ef86229 | 24 | Precomputed, 180 s, busy hosts | 11,000: 92%; 98% without one starved load machine |
 | ef86229 | 24 | The same, later, with over 130,000 sessions | 11,000: 63%, though 99% for 45 s of it |
 | ef86229 | 8 | Precomputed, lossy, 45 s | 3,000: 99.99% |
+| ef86229 | 24 | Precomputed, 180 s, a new pool, none of our other load | 10,074: 98.9%. One load machine of 12 was lost, so it did not offer 11,000. Nearly all late steps fell in three episodes of 2 to 5 s. |
+| ef86229 | 23 | Processes on 35 machines, lossy, 180 s, none of our other load | 7,775: 87%; 18%, 26% and 50% on the worst three machines. `verify` was stopped after 25 s, unfinished. |
 
 The third alternation of the new code lost two of its three load shards to a start-up race in our script. One more run with device
 processes started 100 s before its pool, and measures nothing. The runs of ca3d057 and earlier had one server of twice the others' speed.
@@ -40,7 +42,7 @@ gradients 80 to 150 ms after the median one, and their updates arrived 50 to 150
 
 ## Mistakes and open problems
 
-- **Our own load spoiled the long runs.** Full training ran on 30 more machines meanwhile, and the fault schedules on 32. The
+- **Our own load disturbed most long runs,** although the last two missed without it. Full training ran on 30 more machines meanwhile, and the fault schedules on 32. The
   median latency at 3,000 steps/s rose from 0.84 to 1.33 s. Run nothing else during a measurement.
 - **A starved server still sets the pace.** Its share of steps shrinks, but it keeps its tiles, and every member waits for its
   messages. Untried: moving its tiles, closing a round without its steps, and evicting a member that is persistently last.
