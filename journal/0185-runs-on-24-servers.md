@@ -52,4 +52,4 @@ gradients 80 to 150 ms after the median one, and their updates arrived 50 to 150
   writes on one of them. Pacing ends at a queue of 32 steps.
 - **Full training is too slow on this network** for 60M tokens: 5.5 s a batch of 98,304 tokens, mostly in the all-reduce. We compared at 34M.
 
-All 100,000 fault schedules passed at ef86229.
+The events in `docs/performance.md` ran at 80fef3a on quiet hosts, and at ef86229 on busy ones. All 100,000 fault schedules passed at ef86229.
