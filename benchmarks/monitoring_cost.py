@@ -12,8 +12,9 @@ import msgspec
 import numpy as np
 
 from splittune.job.pool_settings import PoolSettings
-from splittune.replication.ledger import SESSION_DTYPE, Ledger
+from splittune.replication.ledger import Ledger
 from splittune.replication.observations import encode_observations
+from splittune.replication.session_table import SESSION_DTYPE
 from splittune.server.monitoring.statistics import ServerStatistics, merge_windows
 from tests.support.rounds import ScoredStep, build_member_input, build_update
 

@@ -11,16 +11,13 @@ import numpy.typing as npt
 from splittune.common.buffers import Buffer
 from splittune.protocol.access import AccessRules
 from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
-from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, extend_chain_hash
+from splittune.protocol.identifiers import derive_device_key, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
 from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack
+from splittune.replication.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.storage.blob_file import compute_checksum
 from splittune.replication.training_statistics import TrainingStatistics
-
-# A device's last committed step, and the chain hash of its list including that step.
-SESSION_DTYPE = np.dtype([("record", STEP_RECORD_DTYPE), ("chain_hash", f"V{HASH_SIZE_BYTES}")])
-Sessions = npt.NDArray[np.void]
 
 
 class LedgerUpdate(msgspec.Struct, frozen=True):
@@ -61,9 +58,7 @@ class Ledger:
         self.statistics = TrainingStatistics()
         self._summary = _Summary(encoded_control=b"", budget_changes=[(0, token_budget)])
         self._store_control(control)
-        # Row 0 stays zero: it is the session of every device that has no committed step.
-        self._sessions: Sessions = np.zeros(1, SESSION_DTYPE)
-        self._row_indexes: dict[int, int] = {}
+        self._sessions = SessionTable()
 
     @property
     def version(self) -> int:
@@ -93,7 +88,7 @@ class Ledger:
 
     @property
     def device_count(self) -> int:
-        return len(self._row_indexes)
+        return len(self._sessions)
 
     @property
     def is_finished(self) -> bool:
@@ -101,24 +96,25 @@ class Ledger:
 
     def get_sessions(self, device_keys: npt.NDArray[np.uint64]) -> Sessions:
         """Return each device's session; all zeros for a device with no committed step."""
-        return self._sessions.take([self._row_indexes.get(key, 0) for key in device_keys.tolist()])
+        return self._sessions.get_sessions(device_keys)
 
     def get_last_record(self, device_key: int) -> np.void | None:
-        row_index = self._row_indexes.get(device_key)
-        return None if row_index is None else self._sessions["record"][row_index].copy()
+        record: np.void = self._sessions.get_session(device_key)["record"]
+        return record if record["sequence"] else None
 
     def check_sequence(self, device_key: int, sequence: int, chain_hash: bytes) -> Ack | Rejection | None:
         """Return None for the device's next step, and the original ack for a retry of its last one.
 
         DIVERGED is final only if this ledger was current after the request arrived.
         """
-        session = self._sessions[self._row_indexes.get(device_key, 0)]
-        last_sequence = int(session["record"]["sequence"])
+        session = self._sessions.get_session(device_key)
+        record = session["record"]
+        last_sequence = int(record["sequence"])
         last_chain_hash = session["chain_hash"].tobytes()
         if sequence == last_sequence + 1 and chain_hash == last_chain_hash:
             return None
         if sequence == last_sequence > 0:
-            ack = build_ack(self.job_id, session["record"])
+            ack = build_ack(self.job_id, record)
             if extend_chain_hash(chain_hash, ack.seed, ack.scalar) == last_chain_hash:
                 return ack
         if sequence < last_sequence:
@@ -141,7 +137,7 @@ class Ledger:
         summary.optimizer_resets = self.list_resets_with(update.reset_tiles)
         summary.version += 1
         if len(records):
-            self._store_sessions(sessions)
+            self._sessions.store_sessions(sessions)
             self.last_records = records
             self.statistics.add_round(records, update.observations)
             summary.step_count += len(records)
@@ -157,7 +153,7 @@ class Ledger:
         return records
 
     def export_state(self) -> bytes:
-        state = _State(self._summary, self._get_session_bytes(), self.statistics.export_state())
+        state = _State(self._summary, self._sessions.get_bytes(), self.statistics.export_state())
         return msgspec.msgpack.encode(state)
 
     def import_state(self, state: Buffer) -> None:
@@ -166,27 +162,15 @@ class Ledger:
         self._summary, self.statistics = decoded.summary, TrainingStatistics(decoded.statistics)
         self._store_control(msgspec.msgpack.decode(self._summary.encoded_control, type=JobControl))
         sessions = np.frombuffer(decoded.sessions, SESSION_DTYPE)
-        self._row_indexes = {}
-        self._store_sessions(sessions)
+        self._sessions = SessionTable()
+        self._sessions.store_sessions(sessions)
         records = sessions["record"]
         last_records = records[records["scored_version"] == records["scored_version"].max(initial=0)]
         self.last_records = last_records[np.argsort(last_records["step_number"])]
 
     def compute_digest(self) -> bytes:
         summary = msgspec.msgpack.encode(self._summary)
-        return compute_checksum(summary + compute_checksum(self._get_session_bytes()))
-
-    def _store_sessions(self, sessions: Sessions) -> None:
-        indexes = self._row_indexes
-        rows = [
-            indexes.setdefault(key, len(indexes) + 1) for key in sessions["record"]["device_key"].tolist()
-        ]
-        if len(indexes) >= len(self._sessions):
-            self._sessions = np.concatenate([self._sessions, np.zeros(len(indexes), SESSION_DTYPE)])
-        self._sessions.put(rows, sessions)
-
-    def _get_session_bytes(self) -> memoryview:
-        return self._sessions[1 : self.device_count + 1].view(np.uint8).data
+        return compute_checksum(summary + self._sessions.compute_digest())
 
     def _store_control(self, control: JobControl) -> None:
         # Release 0.1.0 stored names as given, and replaying its log must give the state in its snapshots.

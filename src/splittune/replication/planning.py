@@ -12,7 +12,8 @@ import numpy.typing as npt
 from splittune.engine.interface import StepScore
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
 from splittune.replication.interface import MemberSettings, PendingStep
-from splittune.replication.ledger import SESSION_DTYPE, Ledger
+from splittune.replication.ledger import Ledger
+from splittune.replication.session_table import SESSION_DTYPE
 
 _HASH = f"V{HASH_SIZE_BYTES}"
 _IDENTITY_DTYPE = np.dtype(

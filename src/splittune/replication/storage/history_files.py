@@ -11,11 +11,11 @@ import struct
 from collections.abc import Iterator
 
 import numpy as np
-import numpy.typing as npt
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 from splittune.replication.ports import Disk
 from splittune.replication.storage.blob_file import BlobFile, write_blob_file
+from splittune.replication.storage.row_checksums import compute_row_checksums
 
 SEGMENT_RECORD_COUNT = 1 << 20
 _WORD_COUNT = STEP_RECORD_DTYPE.itemsize // 8
@@ -35,7 +35,7 @@ class HistoryFiles:
         names: dict[str, None] = {}
         for run in np.split(records, np.flatnonzero(np.diff(records["step_number"]) != 1) + 1):
             words = np.frombuffer(run.tobytes(), "<u8").reshape(-1, _WORD_COUNT)
-            rows = np.column_stack([words, _compute_checksums(words)])
+            rows = np.column_stack([words, compute_row_checksums(words)])
             for name, offset, count in _locate_range(int(run["step_number"][0]), len(run)):
                 await self._disk.write(name, offset, [rows[:count].tobytes()])
                 rows = rows[count:]
@@ -51,7 +51,7 @@ class HistoryFiles:
             chunks.append(chunk[: len(chunk) - len(chunk) % _ROW_SIZE_BYTES])
         rows = np.frombuffer(b"".join(chunks), "<u8").reshape(-1, _WORD_COUNT + 1)
         words = rows[:, :-1]
-        return np.frombuffer(words[_compute_checksums(words) == rows[:, -1]].tobytes(), STEP_RECORD_DTYPE)
+        return np.frombuffer(words[compute_row_checksums(words) == rows[:, -1]].tobytes(), STEP_RECORD_DTYPE)
 
     async def read_device_records(self, step_number: int, max_count: int) -> StepRecords:
         """Return a step and its device's earlier ones in that file, newest first, up to a missing one."""
@@ -69,7 +69,7 @@ class HistoryFiles:
         rows = np.frombuffer(content, "<u8").reshape(-1, _WORD_COUNT + 1)
         words = rows[:, :-1]
         # The link in a damaged row may lead to another device's steps.
-        is_intact = np.logical_and.accumulate(_compute_checksums(words) == rows[:, -1])
+        is_intact = np.logical_and.accumulate(compute_row_checksums(words) == rows[:, -1])
         return np.frombuffer(words[is_intact].tobytes(), STEP_RECORD_DTYPE)
 
     async def get_last_step_number(self) -> int:
@@ -100,15 +100,3 @@ def _locate_range(first_step_number: int, count: int) -> Iterator[tuple[str, int
         row_count = min(end_index - index, SEGMENT_RECORD_COUNT - row_index)
         yield f"history-{segment_index:08d}", row_index * _ROW_SIZE_BYTES, row_count
         index += row_count
-
-
-# Odd multipliers and an xorshift are bijections, so a change to any one word changes the sum.
-_MULTIPLIERS = np.arange(1, 2 * _WORD_COUNT, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
-
-
-def _compute_checksums(words: npt.NDArray[np.uint64]) -> npt.NDArray[np.uint64]:
-    """Return one checksum per row; that of an all-zero row is 1, so that file holes are invalid."""
-    mixed = words * _MULTIPLIERS
-    mixed ^= mixed >> np.uint64(29)
-    checksums: npt.NDArray[np.uint64] = mixed @ _MULTIPLIERS + np.uint64(1)
-    return checksums
