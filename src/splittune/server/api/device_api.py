@@ -19,6 +19,7 @@ from splittune.protocol.messages import (
     RefusalCause,
     RejectionCause,
 )
+from splittune.server.admission.shared_call import SharedCall
 from splittune.server.api.responses import authenticate_request, encode_response, read_body
 from splittune.server.interface import Caller, build_caller, build_refusal, build_rejection
 from splittune.server.replies import REQUEST_ERRORS, check_job, convert_error, decode_message
@@ -27,6 +28,7 @@ from splittune.server.validation import PayloadValidator
 
 _DeviceHandler = Callable[[web.Request, Caller], Awaitable[web.StreamResponse]]
 _MAX_CONCURRENT_HISTORY_READS = 16
+_ACCESS_CHECK_INTERVAL_SECONDS = 0.1  # Limits the reads of etcd while many devices start.
 
 
 def describe_bundle(directory: Path) -> list[BundleFile]:
@@ -42,6 +44,7 @@ class DeviceApi:
         self._bundle_files = describe_bundle(services.job.bundle_directory)
         self._validator = PayloadValidator(services.settings)
         self._history_readers: set[int] = set()
+        self._current_ledger = SharedCall(services.member.wait_until_current, _ACCESS_CHECK_INTERVAL_SECONDS)
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -50,14 +53,19 @@ class DeviceApi:
             web.post("/v1/predict", self._wrap_handler(self._predict_token)),
         ]
 
-    def describe_job(self, caller: Caller) -> JobDescription:
-        self._services.steps.check_access(caller)
+    async def describe_job(self, caller: Caller) -> JobDescription:
+        await self._check_current_access(caller)
         return JobDescription(
             protocol_version=PROTOCOL_VERSION,
             job_id=self._services.settings.job_id,
             bundle_files=self._bundle_files,
             server_urls=list(dict.fromkeys(info.url for info in self._services.member.get_status().members)),
         )
+
+    async def _check_current_access(self, caller: Caller) -> None:
+        """Check caller against every revocation that returned before this call."""
+        await self._current_ledger.wait_for_call()
+        self._services.steps.check_access(caller)
 
     def _wrap_handler(self, handler: _DeviceHandler) -> Handler:
         """Add authentication, revocation and error responses to handler."""
@@ -81,8 +89,7 @@ class DeviceApi:
     async def _get_bundle_file(self, request: web.Request, caller: Caller) -> web.FileResponse:
         if (name := request.match_info["name"]) not in BUNDLE_FILE_NAMES:
             raise InvalidInputError(f"name={name!r:.100} must be one of {', '.join(BUNDLE_FILE_NAMES)}")
-        if not self._services.member.is_serving:  # Its list of revoked devices may be old.
-            raise build_refusal(RefusalCause.UNAVAILABLE, 1.0)
+        await self._check_current_access(caller)
         return web.FileResponse(self._services.job.bundle_directory / name)
 
     async def _read_history(self, request: web.Request, caller: Caller) -> web.Response:

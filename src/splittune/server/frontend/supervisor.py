@@ -48,7 +48,7 @@ class Backend:
 
     start: Start
     gateway: StepGateway
-    describe_job: Callable[[Caller], JobDescription]
+    describe_job: Callable[[Caller], Awaitable[JobDescription]]
     statistics: ServerStatistics
 
 
@@ -142,9 +142,6 @@ class FrontEndSupervisor:
     def _receive_message(
         self, backend: Backend, link: Link[FrontEndMessage], message: FrontEndMessage
     ) -> None:
-        async def describe_job(caller: Caller) -> JobDescription:
-            return backend.describe_job(caller)
-
         self._silent_seconds = 0.0
         result: Awaitable[Result]
         match message:
@@ -160,7 +157,7 @@ class FrontEndSupervisor:
             case BeginCall():
                 result = backend.gateway.begin_step(message.caller, message.sequence, message.chain_hash)
             case DescribeCall():
-                result = describe_job(message.caller)
+                result = backend.describe_job(message.caller)
         call = asyncio.create_task(_answer_call(link, message.call_id, result))
         self._calls.add(call)
         call.add_done_callback(self._calls.discard)
