@@ -8,6 +8,7 @@ import re
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
+from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
@@ -18,6 +19,17 @@ from tests.support.scheduling import Conditions, SchedulingSimulation
 
 SPEEDS = np.linspace(353, 564, 24).tolist()  # The sum is 11,000 steps/s.
 INTERVAL_SECONDS = 2.6
+# These follow the traces of 24 real servers (journal/0206).
+MEASURED_SPEEDS = np.linspace(540, 800, 24).tolist()
+MEASURED_POOL = Conditions(
+    round_trip_seconds=0.005,
+    device_seconds=(0.02, 0.15),
+    stall_seconds=0.07,
+    commit_seconds=0.34,
+    speed_jitter=0.06,
+)
+LOSSY_LINKS = replace(MEASURED_POOL, round_trip_seconds=0.04, device_seconds=(0.1, 0.4))
+EIGHT_SERVERS = replace(LOSSY_LINKS, stall_seconds=0.11, commit_seconds=0.22)
 VARIANTS = {
     "default": nullcontext,
     "no routing": partial(patch.object, routing.Router, "select_peer", lambda *_, **__: None),
@@ -73,7 +85,42 @@ def run_failure(server_count):
     return simulation.run_for(10)
 
 
+def start_fleet(device_count, rate, conditions, speeds=MEASURED_SPEEDS):
+    simulation = SchedulingSimulation(speeds, conditions)
+    simulation.add_fleet(device_count, rate)
+    simulation.run_for(15)
+    return simulation
+
+
+def run_peak(rate, pause_seconds=0.0):
+    simulation = start_fleet(round(2.55 * rate), rate, MEASURED_POOL)
+    simulation.pause_pool(pause_seconds)
+    return simulation.run_for(20)
+
+
+def run_measured_failure(server_count, regroup_seconds):
+    simulation = start_fleet(8_000, 3_000, replace(LOSSY_LINKS, regroup_seconds=regroup_seconds))
+    simulation.remove_servers(list(simulation.servers)[:server_count])
+    return simulation.run_for(10)
+
+
+def run_measured_shift(in_phase_count):
+    simulation = SchedulingSimulation(MEASURED_SPEEDS, LOSSY_LINKS)
+    for _ in range(2):
+        simulation.add_fleet(8_000 - in_phase_count, 3_000 * (1 - in_phase_count / 8_000), start_seconds=10)
+        simulation.add_devices(in_phase_count, start_seconds=10, is_in_phase=True, has_fixed_schedule=True)
+        simulation.run_for(10)
+    return simulation.run_for(10)
+
+
 SCENARIOS = {
+    **{f"measured {rate}": partial(run_peak, rate) for rate in (10_000, 11_000, 12_000)},
+    **{f"measured pause {x}": partial(run_peak, 11_000, x) for x in (0.5, 1, 2)},
+    "measured lossy 3000": lambda: start_fleet(8_000, 3_000, LOSSY_LINKS).run_for(20),
+    "measured eight 1400": lambda: start_fleet(3_700, 1_400, EIGHT_SERVERS, MEASURED_SPEEDS[::3]).run_for(20),
+    "measured kill": partial(run_measured_failure, 1, 0.5),
+    "measured silent zone": partial(run_measured_failure, 8, 1.4),
+    **{f"measured shift {x}": partial(run_measured_shift, x) for x in (0, 4_000)},
     **{f"steady {rate}": partial(run_steady, rate) for rate in (28, 3_000, 9_400, 9_900)},
     "released devices 9400": partial(run_steady, 9_400, uses_next_grant=False),
     "slow exchange 8800": partial(
@@ -100,7 +147,8 @@ def run_case(case):
     count = len(result.latencies)
     return (
         f"{scenario:22} {variant:15} acked/s {result.steps_per_second:5.0f}  "
-        f"on time {result.on_time_fraction:7.2%}  p99 {np.quantile(result.latencies, 0.99):5.2f} s  "
+        f"on time {result.on_time_fraction:7.2%}  p50 {np.median(result.latencies):4.2f} s  "
+        f"p99 {np.quantile(result.latencies, 0.99):5.2f} s  "
         f"upload p99 {np.quantile(result.upload_latencies, 0.99):4.2f} s  "
         f"period {result.duration_seconds / len(result.round_step_counts):.2f} s  "
         f"refusals {result.refusal_counts.total() / count:7.2%}  "

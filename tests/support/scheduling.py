@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from splittune.emulation.fleet.workload import distribute_total
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause, StepPayload
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
@@ -39,7 +40,8 @@ class Conditions:
     commit_seconds: float = 0.18  # From the end of the slowest compute to the acks.
     speed_jitter: float = 0.02  # Standard deviation in each round.
     speed_drift: float = 0.08  # Amplitude, with periods of 30 to 90 s.
-    pause_interval_seconds: float = 15.0  # Mean time between two pauses of 0.1 to 0.3 s in the pool.
+    pause_interval_seconds: float = 15.0  # Mean time between two pauses in the pool.
+    pause_seconds: tuple[float, float] = (0.1, 0.3)
     regroup_seconds: float = 1.0
 
 
@@ -54,6 +56,7 @@ class Measurements:
     refusal_counts: Counter[str] = field(default_factory=Counter)  # By cause.
     round_step_counts: list[int] = field(default_factory=list)
     refused_upload_count: int = 0
+    skipped_step_count: int = 0
     redirect_count: int = 0
     begin_count: int = 0
 
@@ -63,7 +66,7 @@ class Measurements:
 
     @property
     def on_time_fraction(self):
-        return np.mean(np.array(self.latencies) <= 2)
+        return np.sum(np.array(self.latencies) <= 2) / (len(self.latencies) + self.skipped_step_count)
 
 
 class Server:
@@ -83,7 +86,10 @@ class Server:
 
 @dataclass(slots=True, eq=False)
 class Device:
-    """Its next step is due one interval after the last was due, or at the ack if that is later."""
+    """Its next step is due one interval after the last was due, or at the ack if that is later.
+
+    With has_fixed_schedule, as in `splittune fleet`, no ack moves a due time, and an overdue step is skipped.
+    """
 
     key: int
     url: str
@@ -92,6 +98,7 @@ class Device:
     interval_jitter: float
     uses_next_grant: bool
     is_flooding: bool  # Ignores retry-after, and asks another server each time.
+    has_fixed_schedule: bool
     is_active: bool = True
     connected_url: str | None = None
     sequence: int = 1
@@ -157,6 +164,7 @@ class SchedulingSimulation:
         is_in_phase=False,
         uses_next_grant=True,
         is_flooding=False,
+        has_fixed_schedule=False,
         urls=None,
     ):
         """Start devices within start_seconds. Devices in phase are due at multiples of interval_seconds."""
@@ -173,10 +181,25 @@ class SchedulingSimulation:
                 interval_jitter=0 if is_in_phase else 0.3,
                 uses_next_grant=uses_next_grant,
                 is_flooding=is_flooding,
+                has_fixed_schedule=has_fixed_schedule,
             )
             devices.append(device)
             self._schedule_call(due_time - self.now, self._send_request, device, self._handle_begin)
         return devices
+
+    def add_fleet(self, device_count, steps_per_second, **options):
+        """Start devices whose intervals have the distribution of `splittune fleet`."""
+        weights = np.array([self._rng.lognormvariate(0, 0.67) for _ in range(device_count)])
+        rates = distribute_total(steps_per_second, weights, 0.5)
+        return [
+            device
+            for rate in rates.tolist()
+            for device in self.add_devices(1, interval_seconds=1 / rate, has_fixed_schedule=True, **options)
+        ]
+
+    def pause_pool(self, duration_seconds):
+        """Delay the next round, as a stall of one member does."""
+        self._stall_end_time = max(self._stall_end_time, self.now) + duration_seconds
 
     def remove_servers(self, urls):
         """Kill servers. The open rounds abort, and the others regroup."""
@@ -295,7 +318,7 @@ class SchedulingSimulation:
             compute_seconds[server] = cost_tokens / MEAN_STEP_TOKENS / speed
         if self.now > self._next_pause_time:
             self._next_pause_time += self._rng.expovariate(1) * conditions.pause_interval_seconds
-            compute_seconds[self._rng.choice(list(batches))] += self._rng.uniform(0.1, 0.3)
+            compute_seconds[self._rng.choice(list(batches))] += self._rng.uniform(*conditions.pause_seconds)
         end_time = max(self.now, self._stall_end_time) + max(compute_seconds.values())
         self._stall_end_time = end_time + conditions.stall_seconds
         self._commit_time = max(end_time + conditions.commit_seconds, self._commit_time)
@@ -341,11 +364,17 @@ class SchedulingSimulation:
         self.measurements.ack_counts[device.key] += 1
         self.measurements.latencies.append(self.now - device.due_time)
         self.measurements.upload_latencies.append(self.now - step.times.received)
-        jitter = device.interval_jitter * self._rng.uniform(-1, 1)
-        device.due_time = max(self.now, device.due_time + device.interval_seconds * (1 + jitter))
+        if device.has_fixed_schedule:
+            interval_count = max(1, int((self.now - device.due_time) / device.interval_seconds))
+            self.measurements.skipped_step_count += interval_count - 1
+            device.due_time += interval_count * device.interval_seconds
+        else:
+            jitter = device.interval_jitter * self._rng.uniform(-1, 1)
+            device.due_time = max(self.now, device.due_time + device.interval_seconds * (1 + jitter))
+        delay_seconds = max(0.0, device.due_time - self.now)
         state = server.get_state(device)
         state.last_ack_time = self.now
         if device.uses_next_grant and server.scheduler.can_admit_next_step(state):
-            self._use_grant(device, server.scheduler.route_next_step(), device.due_time - self.now)
+            self._use_grant(device, server.scheduler.route_next_step(), delay_seconds)
         else:
-            self._schedule_call(device.due_time - self.now, self._send_request, device, self._handle_begin)
+            self._schedule_call(delay_seconds, self._send_request, device, self._handle_begin)
