@@ -1,5 +1,6 @@
 """The device API's infrequent requests (see `protocol.messages`). The front end has limited their rate."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -29,6 +30,7 @@ from splittune.server.validation import PayloadValidator
 _DeviceHandler = Callable[[web.Request, Caller], Awaitable[web.StreamResponse]]
 _MAX_CONCURRENT_HISTORY_READS = 16
 _ACCESS_CHECK_INTERVAL_SECONDS = 0.1  # Limits the reads of etcd while many devices start.
+_HISTORY_ACKS_PER_SECOND = 25_000  # Shared by all readers; about a tenth of the event loop.
 
 
 def describe_bundle(directory: Path) -> list[BundleFile]:
@@ -107,6 +109,7 @@ class DeviceApi:
         try:
             reader = self._services.reader
             page = await reader.read_history(caller.device_key, message.after_sequence, message.cursor)
+            await asyncio.sleep(len(page.acks) * len(self._history_readers) / _HISTORY_ACKS_PER_SECOND)
         finally:
             self._history_readers.remove(caller.device_key)
         self._services.steps.check_access(caller)  # The read has made the ledger current.
