@@ -15,6 +15,7 @@ from splittune.protocol.access import read_access_rules
 from splittune.protocol.connection import normalize_url
 from splittune.replication.interface import MemberInfo, MemberSettings
 from splittune.replication.member import Member
+from splittune.replication.metadata.etcd import EtcdSettings
 from splittune.replication.metadata.stores import open_metadata_store
 from splittune.replication.ports import MetadataStore
 from splittune.replication.storage.disk import DirectoryDisk
@@ -33,6 +34,7 @@ from splittune.server.monitoring.statistics import ServerStatistics
 from splittune.server.monitoring.status import StatusCollector
 from splittune.server.peers import PeerClient
 from splittune.server.reads import PoolReader
+from splittune.server.warm_up import warm_up_trainer
 
 CHECKPOINT_DIRECTORY_NAME = "checkpoints"
 
@@ -101,6 +103,9 @@ async def open_services(
             random.Random(),
             asyncio.get_running_loop().time,
         )
+        # Servers on a metadata file share one machine, so they would measure and crowd out each other.
+        if isinstance(config.metadata, EtcdSettings):
+            await warm_up_trainer(trainer, settings, scheduler.capacity)
         member = Member(
             settings=_build_member_settings(config, settings),
             info=info,

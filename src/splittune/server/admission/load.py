@@ -56,6 +56,11 @@ class CapacityEstimator:
         self._period_seconds = 0.0
         self._was_full = False
 
+    def set_initial_speed(self, token_count: int, compute_seconds: float) -> None:
+        """Replace all samples with one round that this server computed alone."""
+        self._rounds.clear()
+        self._add_round(_Round(token_count, compute_seconds, compute_seconds, compute_seconds, False))
+
     def record_take(self, scored_version: int, now: float, *, is_full: bool) -> None:
         self._was_full = is_full
         self._period_seconds = now - self._take_time
@@ -70,7 +75,10 @@ class CapacityEstimator:
             cycle_seconds = self._period_seconds
         else:
             cycle_seconds = ack_seconds if self._was_full or report.is_size_limited else compute_seconds
-        self._rounds.append(
+        weight = min(1.0, report.local_step_count / _STEP_SIZE_SAMPLE_COUNT)
+        step_tokens = report.local_token_count / report.local_step_count
+        self.mean_step_tokens += weight * (step_tokens - self.mean_step_tokens)
+        self._add_round(
             _Round(
                 token_count=report.local_token_count,
                 compute_seconds=compute_seconds,
@@ -79,9 +87,9 @@ class CapacityEstimator:
                 is_size_limited=report.is_size_limited,
             )
         )
-        weight = min(1.0, report.local_step_count / _STEP_SIZE_SAMPLE_COUNT)
-        step_tokens = report.local_token_count / report.local_step_count
-        self.mean_step_tokens += weight * (step_tokens - self.mean_step_tokens)
+
+    def _add_round(self, new_sample: _Round) -> None:
+        self._rounds.append(new_sample)
         self.round_ack_seconds = statistics.median(sample.ack_seconds for sample in self._rounds)
         self.tokens_per_second = self._compute_median_speed()
         full_seconds = _COMPUTE_FRACTION * self.target_round_seconds
