@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from typing import Literal
 
@@ -28,7 +28,9 @@ _MAX_STEPS_PER_POINT = 512
 _HELDOUT_KEY = "heldout_curve"
 _MAX_HELDOUT_NOTE_COUNT = 256
 _MIN_HELDOUT_INTERVAL_SECONDS = 10.0
-_HELDOUT_CORE_FRACTION = 0.1  # Of one core in the whole pool.
+_FIRST_HELDOUT_TIMEOUT_SECONDS = 60.0
+# Every member waits for the one that evaluates, so the fraction of time shrinks as the pool grows.
+_MAX_HELDOUT_TIME_FRACTION, _MAX_HELDOUT_MEMBER_FRACTION = 0.1, 0.3
 
 
 def compute_mean_loss(records: StepRecords) -> float:
@@ -71,31 +73,38 @@ class LossCurve:
 
 class _HeldoutState(msgspec.Struct):
     format_version: Literal[1] = 1
-    next_evaluation_time: float = 0.0  # Unix time; a wrong clock changes only the frequency.
+    claim_count: int = 0
+    interval_seconds: float = 0.0  # Until the next claim. Each server measures it on its own clock.
     points: list[HeldoutPoint] = []
 
 
 class HeldoutCurve:
     """Keeps its points in the metadata store. Any server that has the held-out text may add the next."""
 
-    def __init__(self, metadata: MetadataStore) -> None:
+    def __init__(self, metadata: MetadataStore, get_time: Callable[[], float] = time.monotonic) -> None:
         self.points: list[HeldoutPoint] = []
         self._metadata = metadata
+        self._get_time = get_time
+        self._claim_count = 0
+        self._claim_time = get_time()  # When this server first read _claim_count.
 
     async def refresh_points(self) -> None:
         await self._read_state()
 
-    async def claim_evaluation(self, step_count: int, interval_seconds: float) -> bool:
-        """Return whether an evaluation is due, and if so postpone other servers' by interval_seconds."""
+    async def claim_evaluation(self, step_count: int) -> bool:
+        """Return whether an evaluation is due, and if so postpone other servers' by an interval."""
         value, state = await self._read_state()
-        if time.time() < state.next_evaluation_time or (
+        if self._get_time() - self._claim_time < state.interval_seconds or (
             self.points and self.points[-1].step_number >= step_count
         ):
             return False
-        state.next_evaluation_time = time.time() + interval_seconds
+        state.claim_count += 1
+        state.interval_seconds = state.interval_seconds or _FIRST_HELDOUT_TIMEOUT_SECONDS
         return await self._metadata.compare_and_swap(_HELDOUT_KEY, value, msgspec.msgpack.encode(state))
 
-    async def append_point(self, point: HeldoutPoint) -> None:
+    async def append_point(self, point: HeldoutPoint, busy_seconds: float, member_count: int) -> None:
+        """busy_seconds is the duration of point's evaluation, which determines the next interval."""
+        time_fraction = min(_MAX_HELDOUT_TIME_FRACTION, _MAX_HELDOUT_MEMBER_FRACTION / max(member_count, 1))
         while True:
             value, state = await self._read_state()
             points = {existing.step_number: existing for existing in [*state.points, point]}
@@ -104,6 +113,7 @@ class HeldoutCurve:
                 # Removing the point whose neighbours are closest keeps the curve evenly spaced.
                 del numbers[1 + int(np.subtract(numbers[2:], numbers[:-2]).argmin())]
             state.points = [points[number] for number in numbers]
+            state.interval_seconds = max(_MIN_HELDOUT_INTERVAL_SECONDS, busy_seconds / time_fraction)
             if await self._metadata.compare_and_swap(_HELDOUT_KEY, value, msgspec.msgpack.encode(state)):
                 self.points = state.points
                 return
@@ -112,6 +122,8 @@ class HeldoutCurve:
         value = await self._metadata.get(_HELDOUT_KEY)
         state = _HeldoutState() if value is None else msgspec.msgpack.decode(value, type=_HeldoutState)
         self.points = state.points
+        if state.claim_count != self._claim_count:
+            self._claim_count, self._claim_time = state.claim_count, self._get_time()
         return value, state
 
 
@@ -127,18 +139,15 @@ class HeldoutEvaluator:
         self, curve: HeldoutCurve, member: Member, reader: PoolReader, executor: Executor
     ) -> None:
         """Forever: add a point whenever one is due."""
-        interval_seconds = _MIN_HELDOUT_INTERVAL_SECONDS
         while True:
             while not member.is_serving:
                 await asyncio.sleep(0.1)
             try:
-                if await curve.claim_evaluation(member.ledger.step_count, interval_seconds):
+                if await curve.claim_evaluation(member.ledger.step_count):
                     start_time = time.monotonic()
-                    await curve.append_point(await self._evaluate_latest(reader, executor))
+                    point = await self._evaluate_latest(reader, executor)
                     busy_seconds = time.monotonic() - start_time
-                    interval_seconds = max(
-                        _MIN_HELDOUT_INTERVAL_SECONDS, busy_seconds / _HELDOUT_CORE_FRACTION
-                    )
+                    await curve.append_point(point, busy_seconds, len(member.get_status().members))
             except (PoolUnavailableError, MetadataUnavailableError) as error:
                 _logger.info("skipped a held-out evaluation: %s", error)
             await asyncio.sleep(random.uniform(1, 3))

@@ -1,14 +1,13 @@
 """Sparse histograms of acked steps for every site at once, which servers exchange and merge."""
 
-import math
-from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 
 import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from splittune.common.histogram import compute_bucket_indexes, compute_upper_bounds, find_quantile
+from splittune.common.histogram import compute_bucket_indexes, compute_upper_bounds
 from splittune.protocol.status import Distribution
 
 # The fields of `StepFigures`, and whether their values are integers.
@@ -22,10 +21,9 @@ _BUCKETS_PER_OCTAVE = 8
 _BUCKET_COUNT = 512
 _MIN_EXPONENT = -20  # Values up to about 1e-6 count as zero.
 _MIN_INDEX = _MIN_EXPONENT * _BUCKETS_PER_OCTAVE
-_UPPER_BOUNDS = [
-    0.0,
-    *compute_upper_bounds(np.arange(1, _BUCKET_COUNT) + _MIN_INDEX, _BUCKETS_PER_OCTAVE).tolist(),
-]
+_UPPER_BOUNDS = np.append(
+    0.0, compute_upper_bounds(np.arange(1, _BUCKET_COUNT) + _MIN_INDEX, _BUCKETS_PER_OCTAVE)
+)
 # A row is one figure of one site. A cell's key is row * _BUCKET_COUNT + bucket.
 _CELL_DTYPE = np.dtype([("key", "<u4"), ("count", "<u4")])
 _ROW_DTYPE = np.dtype([("total", "<f8"), ("maximum", "<f8")])
@@ -45,14 +43,39 @@ class StepHistograms(msgspec.Struct, frozen=True, array_like=True):
     def build_distributions(self) -> dict[str, dict[str, Distribution]]:
         """Return the distributions by site and figure."""
         cells, rows = np.frombuffer(self.cells, _CELL_DTYPE), np.frombuffer(self.rows, _ROW_DTYPE)
-        row_cells = np.split(cells, cells["key"].searchsorted(np.arange(1, len(rows) + 1) * _BUCKET_COUNT))
-        row_data = zip(row_cells, rows.tolist(), strict=False)
-        return {
-            site: {
-                name: _build_distribution(*next(row_data), is_integer) for name, is_integer in FIGURES.items()
-            }
-            for site in self.sites
-        }
+        row_indexes, bucket_indexes = np.divmod(cells["key"], _BUCKET_COUNT)
+        bounds = np.minimum(_UPPER_BOUNDS[bucket_indexes], rows["maximum"][row_indexes])
+        np.floor(bounds, out=bounds, where=np.array(list(FIGURES.values()))[row_indexes % len(FIGURES)])
+        # Rounding gives adjacent cells equal bounds, and those form one bucket.
+        starts = np.flatnonzero(np.diff(row_indexes, prepend=-1) | (np.diff(bounds, prepend=-1) != 0))
+        bounds, counts = bounds[starts], np.add.reduceat(cells["count"], starts, dtype=np.int64)
+        offsets = row_indexes[starts].searchsorted(np.arange(len(rows) + 1))  # Of each row's buckets.
+        cumulative_counts = np.append(0, counts.cumsum())
+        row_counts = np.diff(cumulative_counts[offsets])
+        ranks = cumulative_counts[offsets[:-1], None] + np.ceil(np.outer(row_counts, (0.5, 0.9, 0.99)))
+        quantiles = np.append(0.0, bounds)[cumulative_counts.searchsorted(ranks)]
+        buckets = list(zip(bounds.tolist(), counts.tolist(), strict=True))
+        distributions = (
+            Distribution(
+                count=count,
+                mean=total / count,
+                p50=p50,
+                p90=p90,
+                p99=p99,
+                max=maximum,
+                buckets=buckets[start:stop],
+            )
+            if count
+            else Distribution()
+            for count, (total, maximum), (p50, p90, p99), (start, stop) in zip(
+                row_counts.tolist(),
+                rows.tolist(),
+                quantiles.tolist(),
+                pairwise(offsets.tolist()),
+                strict=True,
+            )
+        )
+        return {site: {name: next(distributions) for name in FIGURES} for site in self.sites}
 
 
 def build_histograms(sites: Sequence[str], values: npt.NDArray[np.float64]) -> StepHistograms:
@@ -76,9 +99,8 @@ def merge_histograms(parts: Sequence[StepHistograms], *, site: str | None = None
             _index_rows(part.sites if site is None else [site] * len(part.sites), site_indexes)
         )
         cells = np.frombuffer(part.cells, _CELL_DTYPE)
-        keys.append(
-            row_indexes[-1][cells["key"] // _BUCKET_COUNT] * _BUCKET_COUNT + cells["key"] % _BUCKET_COUNT
-        )
+        key_offsets = (row_indexes[-1] - np.arange(len(row_indexes[-1]))) * _BUCKET_COUNT
+        keys.append(cells["key"] + key_offsets.take(cells["key"] // _BUCKET_COUNT))
         counts.append(cells["count"])
     rows = np.frombuffer(b"".join(part.rows for part in parts), _ROW_DTYPE)
     return _combine_entries(
@@ -99,26 +121,11 @@ def _combine_entries(
     row_indexes: _Integers,
     row_entries: npt.NDArray[np.void],
 ) -> StepHistograms:
-    unique_keys, cell_indexes = np.unique(keys, return_inverse=True)
+    key_counts = np.bincount(keys, counts)  # Several times faster than sorting the keys.
+    unique_keys = np.flatnonzero(key_counts > 0)
     cells = np.empty(len(unique_keys), _CELL_DTYPE)
-    cells["key"], cells["count"] = unique_keys, np.bincount(cell_indexes, counts)
+    cells["key"], cells["count"] = unique_keys, key_counts[unique_keys]
     rows = np.zeros(len(sites) * len(FIGURES), _ROW_DTYPE)
     np.add.at(rows["total"], row_indexes, row_entries["total"])
     np.maximum.at(rows["maximum"], row_indexes, row_entries["maximum"])
     return StepHistograms(sites, cells.tobytes(), rows.tobytes())
-
-
-def _build_distribution(
-    cells: npt.NDArray[np.void], row: tuple[float, float], is_integer: bool
-) -> Distribution:
-    total, maximum = row
-    counts = Counter[float]()
-    for key, count in cells.tolist():
-        bound = min(_UPPER_BOUNDS[key % _BUCKET_COUNT], maximum)
-        counts[float(math.floor(bound)) if is_integer else bound] += count
-    if not (count := counts.total()):
-        return Distribution()
-    p50, p90, p99 = (find_quantile(counts, quantile, count) or 0.0 for quantile in (0.5, 0.9, 0.99))
-    return Distribution(
-        count=count, mean=total / count, p50=p50, p90=p90, p99=p99, max=maximum, buckets=list(counts.items())
-    )
