@@ -26,3 +26,15 @@ def test_smallest_quota_limits_the_core_count(tmp_path, monkeypatch, membership,
     monkeypatch.setattr(machine, "list_usable_cores", lambda: list(range(8)))
 
     assert machine.count_usable_cores() == expected_count
+
+
+@pytest.mark.parametrize(("limit", "expected_bytes"), [("max", float("inf")), ("1000", 700)])
+def test_memory_headroom_omits_the_page_cache(tmp_path, monkeypatch, limit, expected_bytes):
+    (tmp_path / SERVICE).mkdir(parents=True)
+    (tmp_path / "membership").write_text(f"0::/{SERVICE}\n")
+    (tmp_path / "system.slice" / "memory.max").write_text(f"{limit}\n")
+    (tmp_path / "system.slice" / "memory.stat").write_text("anon 300\nfile 650\n")
+    monkeypatch.setattr(machine, "_CGROUP_ROOT", tmp_path)
+    monkeypatch.setattr(machine, "_CGROUP_MEMBERSHIP", tmp_path / "membership")
+
+    assert machine.get_memory_headroom_bytes() == expected_bytes

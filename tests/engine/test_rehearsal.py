@@ -51,7 +51,7 @@ def run_turns(monkeypatch):
 @pytest.mark.parametrize("site_count", [2, 12, 500])
 @pytest.mark.parametrize("round_step_count", [1, 32, 6000])
 def test_no_site_of_an_uneven_mix_is_absent_by_chance(site_count, round_step_count):
-    rng, shares, counts = random.Random(0), SiteShares(), Counter()
+    rng, shares, counts = random.Random(0), SiteShares(10**10), Counter()
     weights = [1 / rank for rank in range(1, site_count + 1)]
 
     for _ in range(max(30_000 // round_step_count, 20)):
@@ -97,3 +97,41 @@ def test_teacher_continues_for_its_other_sites_when_one_returns(monkeypatch):
 
     assert rehearsal.due_token_count > 0
     assert rehearsal.take_step()[0] == "c"
+
+
+def test_absence_is_noticed_long_before_the_average_forgets_in_a_job_older_than_its_horizon():
+    horizon_tokens = 10**10
+    shares, counts = SiteShares(horizon_tokens), Counter(day=10**12, night=10**12)
+    shares.update_counts(counts)
+
+    for _ in range(20):
+        counts["night"] += horizon_tokens // 1000
+        shares.update_counts(counts)
+
+    assert list(shares.absent_shares) == ["day"]
+
+
+def test_site_at_the_threshold_stays_absent():
+    rng, shares, counts, states = random.Random(0), SiteShares(10**7), Counter(a=10**9, b=10**9), []
+
+    for _ in range(100):
+        counts.update(a=rng.randint(20_000, 30_000), b=175_000)
+        shares.update_counts(counts)
+        states.append("a" in shares.absent_shares)
+
+    assert states == sorted(states) and states[-1]
+
+
+def test_excluding_a_large_site_makes_no_other_site_absent_and_hides_no_later_absence():
+    shares, counts = SiteShares(10**10), Counter(large=10**8, day=10**6, night=10**6)
+    shares.update_counts(counts)
+
+    for present_sites, expected_shares in (
+        (["day", "night"], {}),
+        (["night"], {"day": pytest.approx(0.5, abs=0.05)}),
+    ):
+        for _ in range(100):
+            counts.update(dict.fromkeys(present_sites, 1000))
+            shares.update_counts(counts, {"large"})
+            assert set(shares.absent_shares) <= set(expected_shares)
+        assert shares.absent_shares == expected_shares

@@ -1,23 +1,31 @@
 """Rehearsal with real server processes and real devices, and its failures."""
 
 import asyncio
+import random
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import psutil
 import pytest
 
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence
 from splittune.operations.verification.report import Verdict
 from splittune.operations.verification.verifier import verify_run
-from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS
-from splittune.replication.ledger import Ledger
+from splittune.protocol.control import SetRevoked, SetSiteLimit
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
+from splittune.replication.ledger import Ledger, LedgerUpdate
+from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.rehearsal import RehearsalService
+from tests.engine.test_rehearsal import FakeTeacher
 from tests.support.jobs import copy_tiny_job
+from tests.support.rounds import ScoredStep, commit_round
 
 
 def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repeats_it(tmp_path):
@@ -58,6 +66,7 @@ def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repe
         pool.wait_until_ready()
         earlier_count = len(train_site("night", 1))
         assert any(len(set(train_site("night", 30)[earlier_count:]["member_rank"])) == 2 for _ in range(40))
+        assert client.get_status().device_count == 4
         report = verify_run(tmp_path, job.path, client=client, is_deep=True)
 
     assert set(report.verdicts.values()) == {Verdict.PASSED}, report
@@ -77,10 +86,72 @@ def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(caplog, 
 
     async def report_round():
         task = asyncio.create_task(RehearsalService(None, settings, member, None, scheduler).submit_steps())
-        scheduler.round_observers[0](SimpleNamespace(local_token_count=0))
+        scheduler.round_observers[0](SimpleNamespace(local_token_count=0, records=member.ledger.last_records))
         await asyncio.wait([task], timeout=0.05)
         assert task.cancel(), task.exception()
 
     asyncio.run(report_round())
 
     assert ("rehearsal failed" in caplog.text) == has_defect
+
+
+class StubTeacher(FakeTeacher):
+    def take_step(self):
+        return SimpleNamespace(to_bytes=bytes), super().take_step()[1]
+
+
+def count_generated_steps(monkeypatch, commands, day_loss, round_fill):
+    """Return the steps that one of two members submits after the site `day` stops and commands commit."""
+    monkeypatch.setattr("splittune.engine.rehearsal.Teacher", StubTeacher)
+    monkeypatch.setattr("splittune.server.rehearsal._TEACHER_COPY_COUNT", 0)
+    monkeypatch.setattr(
+        asyncio, "to_thread", lambda function, *arguments: asyncio.sleep(0, function(*arguments))
+    )
+    ledger = Ledger("job", 10**9)
+    status = SimpleNamespace(member_id="0", members=[SimpleNamespace(member_id=name) for name in "01"])
+    member = SimpleNamespace(is_serving=True, ledger=ledger, get_status=lambda: status)
+    back = SimpleNamespace(pool_version=ledger, weights={})
+    reader = SimpleNamespace(read_weights=lambda: asyncio.sleep(0, back))
+    job, settings = SimpleNamespace(back_weights_path=Path()), SimpleNamespace(training=TrainingSettings())
+    day, night = (
+        [ScoredStep(f"{site}-{index}", site, loss) for index in range(20)]
+        for site, loss in (("day", day_loss), ("night", 3.0))
+    )
+
+    async def run_rounds():
+        scheduler = StepScheduler(PoolSettings(), 32, "", random.Random(0), asyncio.get_running_loop().time)
+        scheduler.capacity = SimpleNamespace(round_token_budget=10 * 32 / round_fill)
+        task = asyncio.create_task(RehearsalService(job, settings, member, reader, scheduler).submit_steps())
+        for round_index in range(60):
+            if round_index == 40:
+                ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", commands)))
+                scheduler.sites.set_limits(ledger.control.site_steps_per_second)
+            commit_round(ledger, night + day * (round_index < 40))
+            scheduler.round_observers[0](SimpleNamespace(local_token_count=0, records=ledger.last_records))
+            for _ in range(30):
+                await asyncio.sleep(0)
+        task.cancel()
+        return len(scheduler.queue)
+
+    return asyncio.run(run_rounds())
+
+
+@pytest.mark.parametrize(
+    ("commands", "day_loss", "round_fill", "expected_count"),
+    [
+        ([], 3.0, 0.3, 64),
+        ([SetRevoked(["day-0", "day-1"]), SetSiteLimit("day", 5)], 3.0, 0.3, 64),
+        ([SetSiteLimit("day", 0)], 3.0, 0.3, 0),
+        ([SetRevoked([f"day-{index}" for index in range(20)])], 3.0, 0.3, 0),
+        ([], 12.0, 0.3, 0),
+        ([SetSiteLimit(REHEARSAL_SITE, 0)], 3.0, 0.3, 0),
+        ([SetSiteLimit(REHEARSAL_SITE, 0.001)], 3.0, 0.3, 2),
+        ([], 3.0, 0.75, 0),
+    ],
+    ids=["absent", "limited", "paused", "revoked", "outlying", "all-paused", "all-limited", "near-peak"],
+)
+def test_rehearsal_follows_operator_commands_and_load(
+    monkeypatch, caplog, commands, day_loss, round_fill, expected_count
+):
+    assert count_generated_steps(monkeypatch, commands, day_loss, round_fill) == expected_count
+    assert "rehearsal failed" not in caplog.text

@@ -58,6 +58,7 @@ def build_update(
     )
     records["loss"], records["scalar"] = [step.loss for step in steps], [step.scalar for step in steps]
     records["token_count"], records["scored_version"] = TOKEN_COUNT, ledger.version
+    records["sequence"] = ledger.get_sessions(records["device_key"])["record"]["sequence"] + 1
     records["step_number"] = ledger.step_count + 1 + np.arange(len(steps))
     share = -(-len(steps) // member_count)
     observations = [

@@ -1,4 +1,4 @@
-"""The CPU resources that this process may use."""
+"""The cores and memory that this process may use."""
 
 import math
 import os
@@ -22,6 +22,17 @@ def count_usable_cores() -> int:
             if quota != "max":
                 core_count = min(core_count, math.ceil(int(quota) / int(period)))
     return core_count
+
+
+def get_memory_headroom_bytes() -> float:
+    """Return the memory that the limits of a container or of systemd leave; infinite without a limit."""
+    headroom_bytes = math.inf
+    for directory in _list_cgroup_directories():
+        if (path := directory / "memory.max").exists() and (limit := path.read_text().strip()) != "max":
+            # memory.current would include the page cache, which the kernel reclaims.
+            usage = dict(line.split() for line in (directory / "memory.stat").read_text().splitlines())
+            headroom_bytes = min(headroom_bytes, int(limit) - int(usage["anon"]))
+    return headroom_bytes
 
 
 def _list_cgroup_directories() -> list[Path]:

@@ -24,6 +24,7 @@ from splittune.protocol.messages import StepPayload
 # A pass costs less than generating its text again, and devices repeat their notes as often.
 _PASS_COUNT = 2
 _ORIGIN_FORMAT = struct.Struct("<IQI")
+_DISCONNECTION_ERRORS = EOFError, OSError  # An end of file within a message is a plain OSError.
 
 
 class StepOrigin(NamedTuple):
@@ -56,7 +57,8 @@ class Teacher:
         self._connection.send({name: np.shape(weight) for name, weight in back.items()})
         for weight in back.values():  # Pickling would hold the GIL for seconds with a large model.
             self._connection.send_bytes(np.ascontiguousarray(weight, np.float32).reshape(-1).data)
-        self._seed = self._request_batch()
+        self._seed = rng.getrandbits(32)
+        self._is_requested = False  # A saturated pool takes no step, so the process starts idle.
 
     def close(self) -> None:
         """Does not block. May be called while another thread waits in take_step."""
@@ -65,15 +67,17 @@ class Teacher:
 
     def take_step(self) -> tuple[StepOrigin, StepPayload]:
         if not self._steps:
+            if not self._is_requested:
+                self._request_batch()
             for index, payload in [*enumerate(self._connection.recv())] * _PASS_COUNT:
                 self._steps.append((StepOrigin(self._version, self._seed, index), payload))
-            self._seed = self._request_batch()
+            self._seed = self._rng.getrandbits(32)
+            self._request_batch()
         return self._steps.popleft()
 
-    def _request_batch(self) -> int:
-        seed = self._rng.getrandbits(32)
-        self._connection.send(seed)
-        return seed
+    def _request_batch(self) -> None:
+        self._connection.send(self._seed)
+        self._is_requested = True
 
 
 def load_step_generator(job: JobDirectory, back: WeightSource) -> Callable[[int], list[StepPayload]]:
@@ -85,10 +89,13 @@ def load_step_generator(job: JobDirectory, back: WeightSource) -> Callable[[int]
 def _serve_requests(job: JobDirectory, connection: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(19)
-    with contextlib.suppress(EOFError, ConnectionError):  # The parent has exited.
+    try:
         back = {name: np.empty(shape, np.float32) for name, shape in connection.recv().items()}
         for weight in back.values():
             connection.recv_bytes_into(weight.reshape(-1).data)
-        generate_batch = load_step_generator(job, back)
+    except _DISCONNECTION_ERRORS:
+        return
+    generate_batch = load_step_generator(job, back)
+    with contextlib.suppress(*_DISCONNECTION_ERRORS):
         while True:
             connection.send(generate_batch(connection.recv()))

@@ -1,10 +1,10 @@
 """The part of the ledger that monitoring reads: totals, recent losses and outliers, by site.
 
-No decision of the pool depends on it, and the state digest does not cover it. Its size is bounded, and a
+No round's outcome depends on it, and the state digest does not cover it. Its size is bounded, and a
 round is added with array operations whose results are the same on every CPU (journal/0175).
 """
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import Literal
 
 import msgspec
@@ -29,6 +29,7 @@ _OUTLIER_MARGIN_NATS = 2.0
 MAX_LOSS_NATS = 16.0
 _MAX_SAMPLE_COUNT = 2048
 _MAX_SAMPLES_PER_ROUND = 256
+_DEVICES_PER_SITE = 8
 
 # A mean over recent tokens: sums that decay with each new token.
 _MEAN_DTYPE = np.dtype(
@@ -49,10 +50,10 @@ _SITE_DTYPE = np.dtype(
         ("unseen", _MEAN_DTYPE),  # Notes on their first pass.
         ("repeated", _MEAN_DTYPE),  # Other notes, and all notes of devices that do not report passes.
         ("training", _MEAN_DTYPE),  # Both.
-        ("reference", _MEAN_DTYPE),  # Steps that are not outlying.
+        ("reference", _MEAN_DTYPE),  # Uploaded steps that are not outlying.
         ("initial_loss", "<f8"),  # The training loss after _INITIAL_TOKENS; 0 until then.
         ("best_unseen_loss", "<f8"),  # 0 until _MIN_BEST_TOKENS.
-        ("outlier_score", "<i8"),  # A cumulative-sum test over rounds in which most steps are outlying.
+        ("outlier_score", "<i8"),  # A cumulative-sum test over rounds in which most steps are far outlying.
     ]
 )
 _SAMPLE_DTYPE = np.dtype([("device_key", "<u8"), ("scalar", "<f4"), ("linearized_scalar", "<f4")])
@@ -66,6 +67,8 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
     suspects: bytes = b""
     suspect_ids: list[str] = []
     scalar_samples: bytes = b""
+    site_device_keys: bytes = b""
+    generated_device_count: int = 0
 
 
 _decode_observations = msgspec.msgpack.Decoder(Observations).decode
@@ -79,6 +82,11 @@ class TrainingStatistics:
         self.sites = np.frombuffer(state.sites, _SITE_DTYPE).copy()
         self.suspects = SuspectTable(state.suspects, state.suspect_ids)
         self.scalar_samples = np.frombuffer(state.scalar_samples, _SAMPLE_DTYPE)  # Oldest first.
+        self.generated_device_count = state.generated_device_count  # Of rehearsal.
+        # For each site and each remainder of a device key, the last such device, or 0.
+        self._site_device_keys = (
+            np.frombuffer(state.site_device_keys, "<u8").reshape(-1, _DEVICES_PER_SITE).copy()
+        )
 
     def export_state(self) -> bytes:
         state = _State(
@@ -87,8 +95,18 @@ class TrainingStatistics:
             suspects=self.suspects.rows.tobytes(),
             suspect_ids=self.suspects.device_ids.tolist(),
             scalar_samples=self.scalar_samples.tobytes(),
+            site_device_keys=self._site_device_keys.tobytes(),
+            generated_device_count=self.generated_device_count,
         )
         return msgspec.msgpack.encode(state)
+
+    def find_rejected_sites(self, revoked_device_keys: Set[int]) -> set[str]:
+        """Return the sites that are outlying, and those in whose sample most devices are revoked."""
+        is_rejected = self.sites["outlier_score"] >= MIN_NAMED_SITE_SCORE
+        for index, keys in enumerate(self._site_device_keys.tolist() if revoked_device_keys else ()):
+            revoked_count = sum(key in revoked_device_keys for key in keys)
+            is_rejected[index] |= 2 * revoked_count > len(keys) - keys.count(0)
+        return {site for site, index in self.site_indexes.items() if is_rejected[index]}
 
     def add_round(self, records: StepRecords, encoded_observations: Sequence[bytes]) -> None:
         """encoded_observations is in rank order. It is empty in the logs of release 0.1.0."""
@@ -109,13 +127,14 @@ class TrainingStatistics:
 
         token_counts = records["token_count"].astype(np.float64)
         step_losses = np.minimum(records["loss"], MAX_LOSS_NATS) * token_counts
-        is_ordinary = ~rows["is_outlying"]
+        is_ordinary = ~rows["is_outlying"] & is_uploaded(records)
         reference_sums = (
             sum_by_site(token_counts * is_ordinary),
             sum_by_site(step_losses * is_ordinary),
         )
         _add_tokens(sites["reference"], *reference_sums, 0.0, version, unix_time)
-        is_kept = ~self._add_suspects(records, rows, site_indexes, parts, unix_time)
+        limits = self._compute_outlier_limits()
+        is_kept = ~self._add_suspects(records, rows, site_indexes, parts, unix_time, limits)
         is_kept &= is_uploaded(records)
         unseen_tokens, unseen_losses, correct_counts, tokens, loss_sums = (
             sum_by_site(values * is_kept)
@@ -135,10 +154,16 @@ class TrainingStatistics:
         sites["step_count"] += sum_by_site().astype(np.uint64)
         sites["token_count"] += sum_by_site(token_counts).astype(np.uint64)
         kept_counts = sum_by_site(is_kept)
-        changes = np.where(2 * sum_by_site(is_ordinary & is_kept) < kept_counts, 1, -2) * (kept_counts > 0)
+        # A model that has learned little is near a uniform guess on all text, so that alone names no site.
+        is_far = rows["is_outlying"] & (records["loss"] > limits[POOL_INDEX])
+        is_outlying = 2 * sum_by_site(is_ordinary & is_kept) < kept_counts
+        changes = np.where(is_outlying, 2 * sum_by_site(is_far & is_kept) > kept_counts, -2) * (
+            kept_counts > 0
+        )
         sites["outlier_score"] = np.clip(sites["outlier_score"] + changes, 0, 2 * MIN_NAMED_SITE_SCORE)
         self._update_baselines()
         self._add_samples(records, rows)
+        self._add_devices(records, site_indexes)
 
     def _index_sites(self, part: Observations) -> npt.NDArray[np.intp]:
         """Return the row of each step's site."""
@@ -149,6 +174,21 @@ class TrainingStatistics:
         name = name if len(self.site_indexes) < MAX_SITE_COUNT else OTHER_SITES
         return self.site_indexes.setdefault(name, len(self.site_indexes) + 1)
 
+    def _add_devices(self, records: StepRecords, site_indexes: npt.NDArray[np.intp]) -> None:
+        if new_count := len(self.sites) - len(self._site_device_keys):
+            self._site_device_keys = np.pad(self._site_device_keys, ((0, new_count), (0, 0)))
+        keys = records["device_key"]
+        self._site_device_keys[site_indexes, keys % _DEVICES_PER_SITE] = keys
+        self.generated_device_count += int(
+            np.count_nonzero((records["sequence"] == 1) & ~is_uploaded(records))
+        )
+
+    def _compute_outlier_limits(self) -> _Floats:
+        """Return, for each row of sites, the loss above which a step is far from its ordinary steps."""
+        reference = self.sites["reference"]
+        has_reference = reference["token_count"] >= _MIN_REFERENCE_TOKENS
+        return np.where(has_reference, compute_means(reference) + _OUTLIER_MARGIN_NATS, np.inf)
+
     def _add_suspects(
         self,
         records: StepRecords,
@@ -156,14 +196,12 @@ class TrainingStatistics:
         site_indexes: npt.NDArray[np.intp],
         parts: Sequence[Observations],
         unix_time: float,
+        limits: _Floats,
     ) -> npt.NDArray[np.bool_]:
         """Count each outlying step against its device if it is far above its site's other steps too.
 
         Unfamiliar text raises the loss of a whole site, so it counts against none of its devices.
         """
-        reference = self.sites["reference"]
-        has_reference = reference["token_count"] >= _MIN_REFERENCE_TOKENS
-        limits = np.where(has_reference, compute_means(reference) + _OUTLIER_MARGIN_NATS, np.inf)
         is_counted: npt.NDArray[np.bool_] = rows["is_outlying"] & (records["loss"] > limits[site_indexes])
         is_counted &= is_uploaded(records)
         outliers = np.ones(np.count_nonzero(is_counted), SUSPECT_DTYPE)

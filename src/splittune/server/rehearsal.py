@@ -8,10 +8,12 @@ import time
 import numpy as np
 import psutil
 
+from splittune.common.machine import get_memory_headroom_bytes
 from splittune.engine.rehearsal import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.interface import PoolUnavailableError, RoundReport
+from splittune.replication.ledger import Ledger
 from splittune.replication.member import Member
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
@@ -19,9 +21,18 @@ from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
 _DEVICES_PER_MEMBER = 64  # A device has one step in flight.
-_MAX_ROUND_FILL = 0.9
+# Every member waits for the fullest one, so a pool near its peak rate must get no steps (journal/0227).
+_MAX_ROUND_FILL = 0.6
 _TEACHER_COPY_COUNT = 3  # Peak memory while a teacher starts, in units of the back's size.
 _RETRY_SECONDS = 30.0
+
+
+def find_excluded_sites(ledger: Ledger) -> set[str]:
+    """Return the sites that the back may forget: paused, revoked and outlying ones (journal/0228)."""
+    paused_sites = {site for site, rate in ledger.control.site_steps_per_second.items() if rate == 0}
+    if REHEARSAL_SITE in paused_sites:
+        return set(ledger.statistics.site_indexes)
+    return paused_sites | ledger.statistics.find_rejected_sites(ledger.revoked_device_keys)
 
 
 class RehearsalService:
@@ -40,6 +51,7 @@ class RehearsalService:
         self._scheduler = scheduler
         self._last_steps: dict[int, QueuedStep] = {}  # By device key.
         self._spare_token_count = 0.0
+        self._member_count = 1
         self._has_new_round = asyncio.Event()
         scheduler.round_observers.append(self._record_round)
 
@@ -61,26 +73,30 @@ class RehearsalService:
         while True:
             await self._has_new_round.wait()
             self._has_new_round.clear()
-            statistics, status = self._member.ledger.statistics, self._member.get_status()
+            status = self._member.get_status()
             member_ids = [info.member_id for info in status.members]
             # An evicted member counts as serving until its epoch's task has ended.
             if not self._can_submit() or status.member_id not in member_ids:
                 continue
-            counts = statistics.sites["token_count"].tolist()
-            site_token_counts = {site: counts[index] for site, index in statistics.site_indexes.items()}
-            rehearsal.update_counts(site_token_counts, len(member_ids))
+            self._member_count, ledger = len(member_ids), self._member.ledger
+            counts = ledger.statistics.sites["token_count"].tolist()
+            site_token_counts = {
+                site: counts[index] for site, index in ledger.statistics.site_indexes.items()
+            }
+            rehearsal.update_counts(site_token_counts, self._member_count, find_excluded_sites(ledger))
             if rehearsal.needs_teacher:
                 await self._add_teacher(rehearsal)
             rank = member_ids.index(status.member_id)
             for device_key in REHEARSAL_DEVICE_KEYS[rank * _DEVICES_PER_MEMBER :][:_DEVICES_PER_MEMBER]:
-                if rehearsal.due_token_count <= 0 or self._spare_token_count <= 0:
+                if rehearsal.due_token_count <= 0 or not self._has_capacity():
                     break
                 if device_key not in self._last_steps or self._last_steps[device_key].outcome.done():
                     await self._submit_step(rehearsal, device_key)
 
     async def _add_teacher(self, rehearsal: Rehearsal) -> None:
         required_bytes = _TEACHER_COPY_COUNT * self._job.back_weights_path.stat().st_size
-        if (available_bytes := psutil.virtual_memory().available) < required_bytes:
+        available_bytes = min(psutil.virtual_memory().available, get_memory_headroom_bytes())
+        if available_bytes < required_bytes:
             raise MemoryError(f"{available_bytes=} is below {required_bytes=}")
         try:
             back = await self._reader.read_weights()
@@ -110,13 +126,21 @@ class RehearsalService:
             times=StepTimes(granted=loop.time(), received=loop.time()),
         )
         self._spare_token_count -= payload.token_count
+        self._scheduler.sites.record_grant(REHEARSAL_SITE, loop.time())
         self._scheduler.queue.append_step(step)
+
+    def _has_capacity(self) -> bool:
+        delay_seconds = self._scheduler.sites.get_delay_seconds(
+            REHEARSAL_SITE, asyncio.get_running_loop().time()
+        )
+        return self._spare_token_count > 0 and not delay_seconds
 
     def _can_submit(self) -> bool:
         return self._member.is_serving and not self._scheduler.is_draining
 
     def _record_round(self, report: RoundReport) -> None:
         max_token_count = _MAX_ROUND_FILL * self._scheduler.capacity.round_token_budget
-        self._spare_token_count = max_token_count - report.local_token_count
+        mean_token_count = int(report.records["token_count"].sum()) / self._member_count
+        self._spare_token_count = max_token_count - max(report.local_token_count, mean_token_count)
         if self._settings.training.get_rehearsal_ratio():
             self._has_new_round.set()

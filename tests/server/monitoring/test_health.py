@@ -5,6 +5,7 @@ import pytest
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.status import JobState, SiteStatus, TrainingHealth
+from splittune.protocol.step_records import REHEARSAL_SITE
 from splittune.server.monitoring.health import find_warnings
 from splittune.server.monitoring.statistics import ServerStatistics
 
@@ -23,8 +24,8 @@ def list_warning_kinds(
     )
     servers = [SimpleNamespace(state="serving", figures=None)] * 3
     sites = [
-        SiteStatus(site=str(index), limit_steps_per_second=limit, refusal_count=0, recent=None)
-        for index, limit in enumerate(site_limits)
+        SiteStatus(site=site, limit_steps_per_second=limit, refusal_count=0, recent=None)
+        for site, limit in zip(("first", "second", REHEARSAL_SITE), site_limits, strict=False)
     ]
     status = SimpleNamespace(
         state=state,
@@ -60,6 +61,7 @@ def list_warning_kinds(
         ({"refusal_counts": {"overloaded": 50, "rate_limited": 50}}, ["many_refusals"]),
         ({"refusal_counts": {"overloaded": 30, "finished": 500}}, []),
         ({"site_limits": (0, 0), "refusal_counts": {"paused": 500}}, ["site_paused"]),
+        ({"site_limits": (None, None, 0)}, []),
         ({"size_limited_fraction": 0.9}, ["round_size_limited"]),
         ({"copy_count": 2}, ["low_copy_count"]),
         ({"reset_versions": (5, 1900)}, ["optimizer_reset"]),

@@ -206,3 +206,12 @@ def test_zero_scalars_are_reported_unless_one_device_sends_them(training, device
             [ScoredStep(f"d{index}", "first", 3.0, scalar=0) for index in range(device_count)]
         )
     assert list(training.get_warnings()) == expected_kinds
+
+
+@pytest.mark.parametrize("loss_range", [(8.33, 8.5), (8.25, 8.5)])
+def test_model_that_is_still_near_a_uniform_guess_names_no_site(loss_range):
+    ledger, rng = Ledger("job", 10**9), np.random.default_rng(0)
+    for _ in range(100):
+        commit_round(ledger, [ScoredStep(str(index), "site", rng.uniform(*loss_range)) for index in range(9)])
+
+        assert not build_site_fields(ledger.statistics.sites[1], ledger.version, 0)["is_outlying"]

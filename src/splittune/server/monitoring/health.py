@@ -69,9 +69,9 @@ def _find_refused_devices(status: PoolStatus, refusal_counts: Mapping[str, int])
         causes = ", ".join(f"{cause} {count:,}" for cause, count in sorted(counts.items()))
         message = f"{fraction:.0%} of recent attempts at a step were refused: {causes}"
         yield PoolWarning(WarningKind.MANY_REFUSALS, message)
-    if names := [repr(site.site) for site in status.sites if site.limit_steps_per_second == 0]:
-        site_count = sum(site.site != REHEARSAL_SITE for site in status.sites)
-        subject = "every site is" if len(names) == site_count else f"{len(names)} of {site_count} sites"
+    sites = [site for site in status.sites if site.site != REHEARSAL_SITE]
+    if names := [repr(site.site) for site in sites if site.limit_steps_per_second == 0]:
+        subject = "every site is" if len(names) == len(sites) else f"{len(names)} of {len(sites)} sites"
         message = f"{subject} paused: {join_names(names)}; `splittune limit-site` resumes a site"
         yield PoolWarning(WarningKind.SITE_PAUSED, message)
 

@@ -32,6 +32,8 @@ from splittune.server.monitoring.step_histograms import FIGURES, StepHistograms,
 from splittune.server.peers import PeerClient
 
 _NO_STEPS = dict.fromkeys(FIGURES, Distribution())
+# The least time between collections, for each server. It bounds the CPU time that many viewers take.
+_COLLECTION_INTERVAL_SECONDS = 0.02
 
 
 class StatusCollector:
@@ -66,6 +68,9 @@ class StatusCollector:
         call_time = time.monotonic()
         async with self._lock:
             if self._status is None or self._collection_start_time < call_time:
+                server_count = len(self._status.servers) if self._status else 0
+                due_time = self._collection_start_time + _COLLECTION_INTERVAL_SECONDS * server_count
+                await asyncio.sleep(max(0.0, due_time - time.monotonic()))
                 start_time = time.monotonic()
                 self._status = await self._build_status()
                 self._collection_start_time = start_time
@@ -98,7 +103,7 @@ class StatusCollector:
             step_count=ledger.step_count,
             token_count=ledger.token_count,
             token_budget=ledger.control.token_budget,
-            device_count=ledger.device_count,
+            device_count=ledger.device_count - ledger.statistics.generated_device_count,
             revoked_device_count=len(ledger.control.revoked_device_ids),
             pinned_checkpoint=ledger.control.pinned_checkpoint,
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
