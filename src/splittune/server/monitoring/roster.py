@@ -18,6 +18,7 @@ from splittune.replication.records import POOL_KEY, decode_record
 MAX_WRITE_INTERVAL_SECONDS = 60.0
 _MIN_WRITE_INTERVAL_SECONDS = 3.0  # Unless the epoch changes.
 _POLL_SECONDS = 0.5
+_MIN_REMOVED_AGE_SECONDS = 24 * 3600
 _PREFIX = "roster/"
 
 
@@ -62,6 +63,8 @@ class Roster:
                     if previous := self.entries.get(info.member_id):
                         refusal_counts.update(previous.site_refusal_counts)
                     is_loaded = True
+                    registered_ids = {other.member_id for other in [*status.registered_members, info]}
+                    await self._remove_old_entries(registered_ids, refusal_counts)
                 if entry is not None and entry.epoch == status.epoch:
                     is_current = entry.site_refusal_counts == refusal_counts
                     interval_seconds = (
@@ -81,3 +84,18 @@ class Roster:
                 )
                 await self._metadata.put(_PREFIX + info.member_id, msgspec.msgpack.encode(new_entry))
                 entry, write_time = new_entry, time.monotonic()
+
+    async def _remove_old_entries(self, registered_ids: set[str], refusal_counts: Counter[str]) -> None:
+        """Delete the entries of stopped servers that the status cannot list, and take over their refusals."""
+        entries = [entry for entry in self.entries.values() if entry.member_id not in registered_ids]
+        entries.sort(key=lambda entry: (entry.epoch, entry.unix_time), reverse=True)
+        for entry in entries[self.expected_server_count :]:
+            if time.time() - entry.unix_time > _MIN_REMOVED_AGE_SECONDS:
+                key, emptied = (
+                    _PREFIX + entry.member_id,
+                    msgspec.structs.replace(entry, site_refusal_counts={}),
+                )
+                # Of servers that start together, only one takes the counts.
+                if await self._metadata.compare_and_swap(key, *map(msgspec.msgpack.encode, (entry, emptied))):
+                    refusal_counts.update(entry.site_refusal_counts)
+                    await self._metadata.delete(key)
