@@ -115,7 +115,7 @@ def run_phases(
             "One has shuffled labels, and one has wrong scalars",
             dict.fromkeys(first[:30], step_count) | dict.fromkeys(faulty[1:], 2 * step_count),
         )
-        run_phase(pool, "The faulty devices train alone", dict.fromkeys(faulty[::2], 2 * step_count))
+        run_phase(pool, "The device with wrong scalars trains alone", {faulty[2]: 2 * step_count})
         second = [create_device(f"second-{index}", "second", other_notes[index::41]) for index in range(40)]
         run_phase(pool, "A new site trains alone", dict.fromkeys(second, 3 * step_count))
         returning = [

@@ -27,6 +27,7 @@ class SuspectTable:
     def __init__(self, rows: bytes = b"", device_ids: Sequence[str] = ()) -> None:
         self.rows = np.frombuffer(rows, SUSPECT_DTYPE).copy()
         self.device_ids = np.array(device_ids, object)  # By row.
+        self.max_score_times = self._find_max_score_times()
 
     def add_steps(
         self, device_keys: npt.NDArray[np.uint64], outliers: npt.NDArray[np.void], device_ids: Sequence[str]
@@ -54,3 +55,8 @@ class SuspectTable:
         order = np.lexsort((-rows["unix_time"], -rows["score"]))[:MAX_SUSPECT_COUNT]
         order = order[rows["score"][order] > 0]
         self.rows, self.device_ids = rows[order], ids[order]
+        self.max_score_times = self._find_max_score_times()
+
+    def _find_max_score_times(self) -> dict[int, float]:
+        """Return the Unix time of the last step of each device that has the maximum score, by device key."""
+        return dict(self.rows[self.rows["score"] == _MAX_SCORE][["device_key", "unix_time"]].tolist())

@@ -88,6 +88,19 @@ def test_quality_figures_of_real_devices_survive_crashes(tmp_path):
         pool.start_servers()
         assert get_durable_figures(client) == expected_figures
 
+        credential = pool.secrets.issue_credential("faulty", "north")
+        notes, runtime = PickNoteGenerator().generate_notes(0, 200), FaultyRuntime(job, "random")
+        with (
+            ThreadPoolExecutor(1) as executor,
+            Device(pool.urls, credential, tmp_path / "faulty", notes, runtime=runtime) as device,
+        ):
+            step_count = executor.submit(device.train, 500)
+            try:
+                wait_until(lambda: client.get_status().counters.refusal_counts.get("rate_limited"))
+            finally:
+                device.stop()
+            assert 4 <= step_count.result() < 20
+
 
 def test_absent_server_is_listed_until_it_is_replaced_or_the_pool_is_shrunk(tmp_path):
     job = copy_tiny_job(tmp_path / "job")

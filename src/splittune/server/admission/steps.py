@@ -14,6 +14,7 @@ from splittune.protocol.messages import Ack, RefusalCause, Rejection, RejectionC
 from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
 from splittune.server.admission.device_states import DeviceState, DeviceStates
+from splittune.server.admission.quarantine import is_device_deferred
 from splittune.server.admission.scheduler import StepScheduler, build_default_refusal
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
@@ -23,11 +24,13 @@ from splittune.server.interface import (
     Receipt,
     RequestError,
     Upload,
+    build_refusal,
     build_rejection,
 )
 from splittune.server.monitoring.statistics import ServerStatistics
 
 _POLL_SECONDS = 0.05
+_QUARANTINE_RETRY_SECONDS = 10.0
 _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 
 
@@ -62,6 +65,8 @@ class StepService:
         self.check_access(caller)
         if ack := await self._check_step(caller, sequence, chain_hash):
             return ack
+        if is_device_deferred(self._member.ledger, caller.device_key, time.time()):
+            raise build_refusal(RefusalCause.RATE_LIMITED, _QUARANTINE_RETRY_SECONDS)
         device, recent_step_count = (
             self._devices.get_state(caller),
             self._count_recent_steps(caller.device_key),
@@ -84,6 +89,7 @@ class StepService:
         if (
             requests_next_grant
             and self._get_blocking_cause(caller.site) is None
+            and not is_device_deferred(self._member.ledger, caller.device_key, time.time())
             and self._scheduler.can_admit_next_step(device)
         ):
             return Receipt(ack=ack, next_permit=self._build_permit(self._scheduler.route_next_step()))

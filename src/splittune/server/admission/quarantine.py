@@ -1,0 +1,22 @@
+"""Bounds the share of the pool's steps that a device with persistently outlying steps gets (journal/0229).
+
+The device is slowed, not stopped, so that ordinary steps can lower its score again.
+"""
+
+from splittune.replication.ledger import Ledger
+
+_MIN_OTHER_STEP_COUNT = 99  # Between two of its steps, unless _MAX_DELAY_SECONDS pass first.
+_MAX_DELAY_SECONDS = 600.0
+
+
+def is_device_deferred(ledger: Ledger, device_key: int, unix_time: float) -> bool:
+    """Return whether the device must not get a grant yet."""
+    step_times = ledger.statistics.suspects.max_score_times
+    # If half of the devices are outlying, the fault is the model's.
+    if device_key not in step_times or 2 * len(step_times) >= ledger.device_count:
+        return False
+    record = ledger.get_last_record(device_key)
+    assert record is not None
+    other_step_count = ledger.step_count - int(record["step_number"])
+    delay_seconds = abs(unix_time - step_times[device_key])  # The step's time is from another clock.
+    return other_step_count < _MIN_OTHER_STEP_COUNT and delay_seconds < _MAX_DELAY_SECONDS
