@@ -14,6 +14,7 @@ from contextlib import nullcontext
 from unittest.mock import patch
 
 from splittune.engine.interface import StepScore
+from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH
 from splittune.protocol.messages import StepPayload
 from splittune.replication.interface import PendingStep
@@ -25,6 +26,7 @@ _PAYLOAD = StepPayload(note_lengths=b"", labels=bytes(4 * 32), plus=b"", minus=b
 
 
 class ConstantTrainer:
+    arithmetic = Arithmetic()
     tile_sizes = (1 << 18,) * 57
 
     def __init__(self, process):

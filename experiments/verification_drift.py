@@ -13,10 +13,11 @@ from splittune.device import FrontRuntime
 from splittune.device.notes.packer import NotePacker
 from splittune.device.replay.front import replay_front
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
+from splittune.engine.arithmetic import detect_arithmetic
 from splittune.engine.interface import RoundProgress
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
-from splittune.operations.verification.deep import Reference
+from splittune.operations.verification.reference import Batch, Reference
 
 ROUND_COUNT = 150
 ROUND_STEP_COUNT = 30
@@ -29,7 +30,7 @@ def main() -> None:
     notes = [note for index in range(32) for note in PickNoteGenerator(seed=0).generate_notes(index, 400)]
     packer = NotePacker(runtime.tokenizer, runtime.manifest.device, notes)
     engines = {name: load_engine(job, 2) for name in ("pool", "regrouped", "lost")}
-    references = {name: Reference(engine) for name, engine in engines.items()}
+    references = {name: Reference(job, engine) for name, engine in engines.items()}
     token_count = 0
     for round_index in range(ROUND_COUNT):
         payloads = []
@@ -49,7 +50,8 @@ def main() -> None:
         if round_index == FAULTY_ROUND_INDEX:
             arms["lost"] = [batches[0][1:], *batches[1:]]
         for name, reference in references.items():
-            reference.apply_gradients(reference.score_batches(arms[name]), progress)
+            scores = reference.score_batches([Batch(detect_arithmetic(), batch) for batch in arms[name]])
+            reference.apply_gradients(scores, progress, [detect_arithmetic()])
         if round_index in (0, 10, 30, FAULTY_ROUND_INDEX - 1, FAULTY_ROUND_INDEX, 110, ROUND_COUNT - 1):
             weights = {
                 name: torch.cat([torch.from_numpy(w).flatten() for w in engine.weights.values()])

@@ -1,6 +1,7 @@
 """Rehearsal with real server processes and real devices, and its failures."""
 
 import asyncio
+import platform
 import random
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -24,6 +25,7 @@ from splittune.replication.ledger import Ledger, LedgerUpdate
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.rehearsal import RehearsalService
 from tests.engine.test_rehearsal import FakeTeacher
+from tests.support.instruction_levels import build_level_environment
 from tests.support.jobs import copy_tiny_job
 from tests.support.rounds import ScoredStep, commit_round
 
@@ -56,6 +58,8 @@ def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repe
         LocalPool(job, tmp_path / "pool", server_count=2, thread_count=1) as pool,
         pool.create_client() as client,
     ):
+        if platform.machine() == "x86_64":  # The two servers then generate different steps from one seed.
+            pool.servers[1].environment = pool.servers[1].environment | build_level_environment("sse2")
         pool.start_servers()
         assert len(train_site("day", 70)) == 0
         assert any(len(set(train_site("night", 30)["member_rank"])) == 2 for _ in range(40))

@@ -8,6 +8,7 @@ import zlib
 import msgspec
 
 from splittune.engine.interface import NonFiniteStepsError, StepScore
+from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.peer_messages import Envelope, RoundMessage, Topic
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.waiting import ChangeSignal
@@ -43,6 +44,7 @@ class SimulatedTrainer:
     optimizer states over all rounds.
     """
 
+    arithmetic = Arithmetic()
     tile_sizes = (1,) * TILE_COUNT
 
     def __init__(self, process):

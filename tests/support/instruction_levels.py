@@ -1,9 +1,10 @@
 """Environments in which a process compiles the kernels for a lower instruction level than the host's."""
 
-from pathlib import Path
-
 import pytest
 from llvmlite import binding
+from msgspec.structs import replace
+
+from splittune.engine.arithmetic import build_environment, detect_arithmetic
 
 _AVX2 = ("avx", "avx2", "fma")
 _AVX512 = (*_AVX2, "avx512f", "avx512vl", "avx512bw", "avx512dq")
@@ -14,8 +15,9 @@ def build_level_environment(level):
     """Return the variables that select level. Skips the test if the host lacks its instructions."""
     if not all(map(binding.get_host_cpu_features().get, ("sse2", *LEVELS[level]))):
         pytest.skip(f"this CPU lacks {level}")
-    return {
-        "NUMBA_CPU_NAME": "x86-64",
-        "NUMBA_CPU_FEATURES": ",".join(f"+{feature}" for feature in LEVELS[level]),
-        "NUMBA_CACHE_DIR": str(Path(__file__).parents[2] / ".cache" / f"numba-{level}"),
-    }
+    arithmetic = replace(detect_arithmetic(), kernel_features=LEVELS[level])
+    if "avx512f" not in LEVELS[level]:
+        numpy_features = arithmetic.numpy_features[:1] if LEVELS[level] else ()
+        blas_core = "Haswell" if LEVELS[level] else "Nehalem"
+        arithmetic = replace(arithmetic, numpy_features=numpy_features, blas_core=blas_core)
+    return build_environment(arithmetic)

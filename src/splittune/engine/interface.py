@@ -8,6 +8,7 @@ from typing import Protocol
 import msgspec
 
 from splittune.common.buffers import Buffer
+from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload
 
 MAX_STAGED_VERSION_COUNT = 4
@@ -59,6 +60,10 @@ class Trainer(Protocol):
     A new trainer holds the base weights as committed version 0. Up to MAX_STAGED_VERSION_COUNT later
     versions may be staged. Only compute_steps sees them: exports and the digest see the committed version.
     """
+
+    @property
+    def arithmetic(self) -> Arithmetic:
+        """Trainers with equal values give the same bits."""
 
     @property
     def tile_sizes(self) -> Sequence[int]:

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from splittune.common.buffers import Buffer
+from splittune.engine.arithmetic import detect_arithmetic
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import ComputeReport, RoundProgress, StepScore
@@ -45,6 +46,7 @@ class EngineTrainer:
 
     def __init__(self, engine: Engine) -> None:
         self.engine = engine
+        self.arithmetic = detect_arithmetic()
         self.tile_sizes = [tile.size for tile in engine.tiles]
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="trainer")
         # Rounds wait for updates, so they must not occupy the threads that commits and reads need.

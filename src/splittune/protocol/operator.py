@@ -33,6 +33,7 @@ from typing import Annotated
 import msgspec
 
 from splittune.common.errors import InvalidInputError
+from splittune.protocol.arithmetic import ArithmeticHistory
 from splittune.protocol.messages import Ack
 from splittune.protocol.optimizer_resets import OptimizerReset
 
@@ -50,6 +51,7 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     optimizer_resets: list[OptimizerReset] = []
+    arithmetic_history: ArithmeticHistory = ArithmeticHistory()
 
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):

@@ -10,6 +10,7 @@ import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
 from splittune.protocol.access import AccessRules
+from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
 from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
 from splittune.protocol.identifiers import derive_device_key, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
@@ -25,6 +26,7 @@ class LedgerUpdate(msgspec.Struct, frozen=True):
     commands: list[Command]
     reset_tiles: list[int] = []  # Tiles whose optimizer state is the initial one before this round.
     observations: list[bytes] = []  # Each computing member's `encode_observations`, in rank order.
+    arithmetics: list[Arithmetic] = []  # See `collapse_arithmetics`. Empty if they have not changed.
 
 
 class _Summary(msgspec.Struct, kw_only=True):
@@ -35,6 +37,7 @@ class _Summary(msgspec.Struct, kw_only=True):
     encoded_control: bytes
     budget_changes: list[tuple[int, int]]
     optimizer_resets: list[OptimizerReset] = []
+    arithmetic_history: ArithmeticHistory = ArithmeticHistory()
 
 
 class _State(msgspec.Struct, array_like=True):
@@ -87,6 +90,10 @@ class Ledger:
         return self._summary.optimizer_resets
 
     @property
+    def arithmetic_history(self) -> ArithmeticHistory:
+        return self._summary.arithmetic_history
+
+    @property
     def device_count(self) -> int:
         return len(self._sessions)
 
@@ -135,6 +142,9 @@ class Ledger:
         records: StepRecords = sessions["record"].copy()
         summary = self._summary
         summary.optimizer_resets = self.list_resets_with(update.reset_tiles)
+        if update.arithmetics:
+            history = summary.arithmetic_history
+            summary.arithmetic_history = history.append_assignment(summary.version, update.arithmetics)
         summary.version += 1
         if len(records):
             self._sessions.store_sessions(sessions)

@@ -4,6 +4,7 @@ from enum import IntEnum
 
 import msgspec
 
+from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.control import Command
 from splittune.replication.interface import MemberInfo
 
@@ -48,6 +49,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     state_digest: bytes
     commands: list[Command]
     reset_tiles: list[int]  # The sender's own tiles whose optimizer state is lost.
+    arithmetic: Arithmetic
 
 
 class FetchPart(msgspec.Struct, frozen=True, array_like=True, tag=0):

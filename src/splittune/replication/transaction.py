@@ -13,6 +13,7 @@ from splittune.common.buffers import Buffer
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress
 from splittune.engine.progress import build_round_progress
 from splittune.engine.schedule import compute_tile_progress
+from splittune.protocol.arithmetic import Arithmetic, collapse_arithmetics
 from splittune.protocol.control import Command
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.computation import Computation
@@ -81,6 +82,7 @@ class RoundAttempt:
         self._rank, self._ranks = self._channel.rank, self._channel.ranks
         self._owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == self._rank]
         self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
+        self._arithmetics: list[Arithmetic] = []
         self._tile_checksums: dict[int, bytes] = {}
         self._phase_start_time = computation.take_time
         self._predictable_plan: RoundPlan | None = None
@@ -121,7 +123,7 @@ class RoundAttempt:
         context = self._context
         digest = await context.activity.track_operation(context.replica.compute_digest())
         reset_tiles = [index for index in self._owned_tiles if index not in optimizer_states]
-        proposal = Proposal(digest, self._commands, reset_tiles)
+        proposal = Proposal(digest, self._commands, reset_tiles, context.replica.trainer.arithmetic)
         self._channel.send_message(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
         plan, commands = await self._receive_proposals(digest)
         self.computation.confirm_steps(self.admitted_steps)
@@ -167,6 +169,7 @@ class RoundAttempt:
             error_type = RoundAbortedError if 2 * agreeing_count > len(proposals) else StateDigestError
             raise error_type(f"{agreeing_count} of {len(proposals)} members have this member's state digest")
         self.reset_tiles = sorted(index for proposal in proposals for index in proposal.reset_tiles)
+        self._arithmetics = collapse_arithmetics([proposal.arithmetic for proposal in proposals])
         identities = await self._channel.receive_values(Topic.IDENTITIES, self._ranks)
         plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
         self.verdicts = plan.verdicts[self._rank].tolist()
@@ -235,9 +238,14 @@ class RoundAttempt:
     ) -> None:
         values = await self._channel.receive_values(Topic.SCORES, computing_ranks)
         pairs = [msgspec.msgpack.decode(value, type=tuple[bytes, bytes]) for value in values]
-        sessions = build_sessions(plan, [scores for scores, _ in pairs], self._context.replica.ledger)
+        ledger = self._context.replica.ledger
+        is_recorded = self._arithmetics == ledger.arithmetic_history.get_arithmetics(ledger.version)
         update = LedgerUpdate(
-            sessions, commands, self.reset_tiles, [observations for _, observations in pairs]
+            build_sessions(plan, [scores for scores, _ in pairs], ledger),
+            commands,
+            self.reset_tiles,
+            [observations for _, observations in pairs],
+            [] if is_recorded else self._arithmetics,
         )
         self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
 

@@ -15,14 +15,14 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 Intrinsic = Callable[..., Any]
 
 # NUMBA_CPU_NAME and NUMBA_CPU_FEATURES select a lower instruction level than the host's.
-_FEATURES = (codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES).split(
-    ","
-)
-HAS_AVX2 = "+avx2" in _FEATURES
-HAS_AVX512 = "+avx512f" in _FEATURES
-HAS_AVX512_BYTES = "+avx512bw" in _FEATURES
-HAS_VNNI = "+avx512vnni" in _FEATURES or ("+avxvnni" in _FEATURES and not HAS_AVX512_BYTES)
-HAS_NATIVE_BFLOAT16 = "+avx512bf16" in _FEATURES
+TARGET_FEATURES = (
+    codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+).split(",")
+HAS_AVX2 = "+avx2" in TARGET_FEATURES
+HAS_AVX512 = "+avx512f" in TARGET_FEATURES
+HAS_AVX512_BYTES = "+avx512bw" in TARGET_FEATURES
+HAS_VNNI = "+avx512vnni" in TARGET_FEATURES or ("+avxvnni" in TARGET_FEATURES and not HAS_AVX512_BYTES)
+HAS_NATIVE_BFLOAT16 = "+avx512bf16" in TARGET_FEATURES
 
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}
 

@@ -1,40 +1,36 @@
-"""Deep mode: recomputes every round in one process from the devices' payloads, and compares bits.
+"""Deep mode: recomputes every round from the devices' payloads, and compares bits.
 
 Muon amplifies rounding differences until they exceed the effect of one lost gradient, so no tolerance
 separates a correct run from a faulty one (journal/0070). The reference therefore repeats the pool's
-arithmetic exactly: the same batches and the same order of summation.
+arithmetic exactly: the same batches, the same order of summation, and each member's instructions.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 import numpy as np
-import numpy.typing as npt
 
-from splittune.common.buffers import Buffer
-from splittune.common.machine import count_usable_cores
-from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.progress import RunningTotals, build_round_progress
-from splittune.engine.schedule import compute_tile_progress
-from splittune.engine.teacher import StepOrigin, load_step_generator
-from splittune.engine.trainer import load_engine
+from splittune.engine.teacher import StepOrigin
 from splittune.job.settings import JobDirectory
 from splittune.operations.verification.device_evidence import DeviceEvidence
+from splittune.operations.verification.executors import load_verification_engine
 from splittune.operations.verification.pool_evidence import PoolEvidence
-from splittune.operations.verification.read_recorder import ReadRecord, digest_weights
+from splittune.operations.verification.read_recorder import ReadRecord
+from splittune.operations.verification.reference import Batch, Reference, Scores
 from splittune.operations.verification.report import Findings, Violation
+from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import StepPayload
-from splittune.protocol.optimizer_resets import OptimizerReset
-from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, StepRecords
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, StepRecords, is_uploaded
 
-_MAX_THREAD_COUNT = 8
+_UNRECORDED_ARITHMETIC = Arithmetic(software="splittune 0.1.0")
 _MAX_DIAGNOSED_STEP_COUNT = 64  # Identifying a faulty step costs two rounds per step of its round.
 
 
@@ -45,96 +41,42 @@ class _MissingPayloadError(Exception):
 @dataclass(frozen=True)
 class _Round:
     steps: StepRecords
-    batches: list[list[StepPayload]]  # One per member that had steps, in rank order.
+    batches: list[Batch]  # One per member that had steps, in rank order.
     progress: RoundProgress
+    arithmetics: list[Arithmetic]  # See `collapse_arithmetics`.
 
     @property
     def scored_version(self) -> int:
         return int(self.steps["scored_version"][0])
 
 
-@dataclass(frozen=True)
-class _Scores:
-    scalars: npt.NDArray[np.float32]
-    losses: npt.NDArray[np.float32]
-    gradients: list[dict[int, Buffer]]  # For each batch, by tile index.
-
-
-class Reference:
-    """The back and its optimizer state, with one level of undo."""
-
-    def __init__(self, engine: Engine, resets: Sequence[OptimizerReset] = ()) -> None:
-        self._engine = engine
-        self._resets = resets
-        self._tile_indexes = range(len(engine.tiles))
-        self._states: list[Buffer] = [b""] * len(engine.tiles)
-        self._previous_states = self._states
-        self._previous_tiles: list[Buffer] = []
-
-    def score_batches(self, batches: list[list[StepPayload]]) -> _Scores:
-        scores, gradients = [], []
-        for batch in batches:
-            gradient: dict[int, Buffer] = {}
-            scores += self._engine.compute_steps(batch, gradient.__setitem__)
-            gradients.append(gradient)
-        scalars, losses = (
-            np.array([(score.scalar, score.loss) for score in scores], np.float32).reshape(-1, 2).T
-        )
-        return _Scores(scalars, losses, gradients)
-
-    def apply_gradients(self, scores: _Scores, progress: RoundProgress) -> None:
-        def reduce_tile(index: int) -> tuple[Buffer, Buffer]:
-            gradients = [gradient[index] for gradient in scores.gradients]
-            tile_progress = compute_tile_progress(progress, self._resets, index)
-            state = self._states[index] if tile_progress.update_count else b""
-            return engine.reduce_tile(index, gradients, state, tile_progress)
-
-        engine = self._engine
-        results = engine.workers.run_tasks(reduce_tile, self._tile_indexes)
-        self._previous_tiles = engine.workers.run_tasks(engine.export_tile, self._tile_indexes)
-        self._previous_states, self._states = self._states, [state for _, state in results]
-        engine.apply_updates({index: update for index, (update, _) in enumerate(results)})
-
-    def undo_gradients(self) -> None:
-        self._states = self._previous_states
-        for index, weights in enumerate(self._previous_tiles):
-            self._engine.import_tile(index, weights)
-
-    def compute_digest(self) -> str:
-        return digest_weights(self.copy_average())
-
-    def copy_average(self) -> dict[str, npt.NDArray[np.float32]]:
-        """Return what a checkpoint of the current version holds."""
-        return self._engine.copy_weights(is_averaged=True)
-
-
 class _GeneratedPayloads:
     """Generates the payloads of rehearsal steps again, from the weights that each step's record names."""
 
-    def __init__(self, job: JobDirectory, steps: StepRecords) -> None:
-        self._job = job
-        self._payloads: dict[tuple[int, int], list[StepPayload]] = {}  # By (version, seed).
-        self._pending_seeds: dict[int, set[int]] = defaultdict(set)  # By version.
-        for origin in filter(None, map(self._read_origin, steps)):
-            self._pending_seeds[origin.version].add(origin.seed)
+    def __init__(self, pool: PoolEvidence) -> None:
+        self._pool = pool
+        self._payloads: dict[tuple[int, Arithmetic, int], list[StepPayload]] = {}  # The last key is the seed.
+        self._pending_seeds: dict[tuple[int, Arithmetic], set[int]] = defaultdict(
+            set
+        )  # The first, a version.
+        for step in pool.steps[~is_uploaded(pool.steps)]:
+            origin = StepOrigin.from_bytes(step["payload_hash"].tobytes())
+            self._pending_seeds[origin.version, _get_step_arithmetic(pool, step)].add(origin.seed)
 
     def generate_payloads(self, version: int, reference: Reference) -> None:
         """reference holds the weights of version, and of every earlier one since the last call."""
-        for pending_version in [number for number in self._pending_seeds if number <= version]:
-            generate_batch = load_step_generator(self._job, reference.copy_average())
-            for seed in self._pending_seeds.pop(pending_version):
-                self._payloads[pending_version, seed] = generate_batch(seed)
+        for pending_version, arithmetic in [key for key in self._pending_seeds if key[0] <= version]:
+            seeds = list(self._pending_seeds.pop((pending_version, arithmetic)))
+            for seed, batch in zip(seeds, reference.generate_batches(arithmetic, seeds), strict=True):
+                self._payloads[pending_version, arithmetic, seed] = batch
 
     def get_payload(self, step: np.void) -> StepPayload | None:
-        if (origin := self._read_origin(step)) is None:
+        if int(step["device_key"]) not in REHEARSAL_DEVICE_KEYS:
             return None
-        batch = self._payloads.get((origin.version, origin.seed), [])
+        origin = StepOrigin.from_bytes(step["payload_hash"].tobytes())
+        # The member that computes a generated step has also generated it.
+        batch = self._payloads.get((origin.version, _get_step_arithmetic(self._pool, step), origin.seed), [])
         return batch[origin.step_index] if origin.step_index < len(batch) else None
-
-    @staticmethod
-    def _read_origin(step: np.void) -> StepOrigin | None:
-        is_generated = int(step["device_key"]) in REHEARSAL_DEVICE_KEYS
-        return StepOrigin.from_bytes(step["payload_hash"].tobytes()) if is_generated else None
 
 
 @dataclass(frozen=True)
@@ -148,10 +90,14 @@ class RoundChecker:
 
     def check_rounds(self) -> None:
         """Add to the findings of P1 (gradients), P2 (scalars) and P4 (the contents of checkpoints)."""
-        with closing(load_engine(self.job, min(count_usable_cores(), _MAX_THREAD_COUNT))) as engine:
+        with (
+            closing(load_verification_engine(self.job)) as engine,
+            closing(Reference(self.job, engine, self.pool.summary.optimizer_resets)) as reference,
+        ):
             try:
-                self._compare_rounds(Reference(engine, self.pool.summary.optimizer_resets))
+                self._compare_rounds(reference)
             except _MissingPayloadError as error:
+                self._report_substitution(reference)  # Another arithmetic generates other rehearsal steps.
                 self._mark_incomplete(f"{error}; run every device with --keep-payloads")
 
     def _compare_rounds(self, reference: Reference) -> None:
@@ -161,6 +107,9 @@ class RoundChecker:
             scores = reference.score_batches(current.batches)
             # The losses of a round are a fingerprint of the weights that the preceding round produced.
             is_same_loss = scores.losses == current.steps["loss"]
+            is_same_score = is_same_loss & (scores.scalars == current.steps["scalar"])
+            if (wrong_reads or not is_same_score.all()) and self._report_substitution(reference):
+                return
             if not is_same_loss.all():
                 if previous and (explained_scores := self._diagnose_round(reference, previous, current)):
                     scores, wrong_reads = explained_scores, []
@@ -169,9 +118,11 @@ class RoundChecker:
                     return
             self._report_wrong_reads(wrong_reads)
             self._compare_scalars(current, scores)
-            reference.apply_gradients(scores, current.progress)
+            reference.apply_gradients(scores, current.progress, current.arithmetics)
             previous, wrong_reads = current, self._find_wrong_reads(reference, current)
 
+        if wrong_reads and self._report_substitution(reference):
+            return
         step_count = len(self.pool.steps)
         final_reads = self._list_checkpoint_reads(step_count)
         if wrong_reads and wrong_reads == final_reads:  # Only checkpoints show the last round's result.
@@ -187,7 +138,7 @@ class RoundChecker:
             (0, self.job.load_settings().training.get_token_budget()),
             *self.pool.summary.budget_changes,
         ]
-        totals, generated = RunningTotals(), _GeneratedPayloads(self.job, self.pool.steps)
+        totals, generated = RunningTotals(), _GeneratedPayloads(self.pool)
         for steps in _split_steps(self.pool.steps, "scored_version"):
             version = int(steps["scored_version"][0])
             budget = [budget for first_version, budget in budgets if first_version <= version][-1]
@@ -195,12 +146,14 @@ class RoundChecker:
             previous_step_numbers = steps["previous_step_number"].tolist()
             generated.generate_payloads(version, reference)
             batches = [
-                [generated.get_payload(step) or self._load_payload(step) for step in batch]
+                Batch(
+                    _get_step_arithmetic(self.pool, batch[0]),
+                    [generated.get_payload(step) or self._load_payload(step) for step in batch],
+                )
                 for batch in _split_steps(steps, "member_rank")
             ]
-            yield _Round(
-                steps, batches, build_round_progress(totals, budget, token_count, previous_step_numbers)
-            )
+            progress = build_round_progress(totals, budget, token_count, previous_step_numbers)
+            yield _Round(steps, batches, progress, _get_arithmetics(self.pool, version))
             totals.add_round(token_count, previous_step_numbers)
 
     def _load_payload(self, step: np.void) -> StepPayload:
@@ -213,7 +166,7 @@ class RoundChecker:
             pass
         raise _MissingPayloadError(f"the payload of {self.devices.describe_step(step)} is missing or corrupt")
 
-    def _compare_scalars(self, current: _Round, scores: _Scores) -> None:
+    def _compare_scalars(self, current: _Round, scores: Scores) -> None:
         steps = current.steps
         for index in np.flatnonzero((scores.scalars != steps["scalar"]) | (scores.losses != steps["loss"])):
             step = steps[index]
@@ -233,7 +186,7 @@ class RoundChecker:
         digest = reference.compute_digest() if reads else None
         return [read for read in reads if read.checkpoint_digest != digest]
 
-    def _diagnose_round(self, reference: Reference, suspect: _Round, following: _Round) -> _Scores | None:
+    def _diagnose_round(self, reference: Reference, suspect: _Round, following: _Round) -> Scores | None:
         """Report the step of suspect whose lost or doubled gradient reproduces the following losses.
 
         If there is one, the reference keeps the same fault, and the following round's scores are returned.
@@ -241,20 +194,21 @@ class RoundChecker:
         if len(suspect.steps) > _MAX_DIAGNOSED_STEP_COUNT:
             return None
 
-        def repeat_round(batches: list[list[StepPayload]]) -> None:
+        def repeat_round(batches: list[Batch]) -> None:
             reference.undo_gradients()
-            reference.apply_gradients(reference.score_batches(batches), suspect.progress)
+            reference.apply_gradients(reference.score_batches(batches), suspect.progress, suspect.arithmetics)
 
-        payloads = [payload for batch in suspect.batches for payload in batch]
+        payloads = [payload for batch in suspect.batches for payload in batch.payloads]
         for step, candidate in zip(suspect.steps, payloads, strict=True):
             for copy_count in (0, 2):
                 batches = [
-                    [payload for payload in batch for _ in range(copy_count if payload is candidate else 1)]
-                    for batch in suspect.batches
+                    Batch(arithmetic, altered_payloads)
+                    for arithmetic, batch in suspect.batches
+                    if (altered_payloads := _repeat_payload(batch, candidate, copy_count))
                 ]
-                if not any(batches):
+                if not batches:
                     continue
-                repeat_round([batch for batch in batches if batch])
+                repeat_round(batches)
                 scores = reference.score_batches(following.batches)
                 if np.array_equal(scores.losses, following.steps["loss"]):
                     message = (
@@ -269,6 +223,15 @@ class RoundChecker:
         for read in reads:
             message = f"{read.describe()} does not hold the weights of steps 1 to {read.step_count}"
             self.findings["P4"].add_violation(Violation(message, [read.step_count]))
+
+    def _report_substitution(self, reference: Reference) -> bool:
+        """Return whether this machine's rounding can explain a difference, and if so, report that."""
+        for arithmetic in reference.substituted_arithmetics:
+            self._mark_incomplete(
+                f"this machine does not reproduce the results of a server with {arithmetic}; deep mode needs "
+                "those software versions, and a CPU with the features of every server"
+            )
+        return bool(reference.substituted_arithmetics)
 
     def _report_divergence(self, last_round: _Round | None) -> None:
         if last_round is None:
@@ -289,6 +252,20 @@ class RoundChecker:
     def _mark_incomplete(self, reason: str) -> None:
         for promise in ("P1", "P2"):
             self.findings[promise].mark_incomplete(reason)
+
+
+def _get_arithmetics(pool: PoolEvidence, scored_version: int) -> list[Arithmetic]:
+    """Release 0.1.0 recorded none, so its rounds have one that equals no machine's."""
+    return pool.summary.arithmetic_history.get_arithmetics(scored_version) or [_UNRECORDED_ARITHMETIC]
+
+
+def _get_step_arithmetic(pool: PoolEvidence, step: np.void) -> Arithmetic:
+    by_rank = _get_arithmetics(pool, int(step["scored_version"]))
+    return by_rank[int(step["member_rank"]) % len(by_rank)]
+
+
+def _repeat_payload(payloads: list[StepPayload], selected: StepPayload, copy_count: int) -> list[StepPayload]:
+    return [payload for payload in payloads for _ in range(copy_count if payload is selected else 1)]
 
 
 def _split_steps(steps: StepRecords, field_name: str) -> list[StepRecords]:

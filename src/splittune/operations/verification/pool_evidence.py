@@ -15,6 +15,7 @@ from splittune.operations.verification.read_recorder import (
     create_read_log,
     get_pool_evidence_path,
 )
+from splittune.protocol.arithmetic import ArithmeticHistory
 from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 
@@ -27,6 +28,7 @@ class PoolSummary(msgspec.Struct, frozen=True, kw_only=True):
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     optimizer_resets: list[OptimizerReset] = []
+    arithmetic_history: ArithmeticHistory = ArithmeticHistory()
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,7 @@ def fetch_pool_evidence(client: OperatorClient) -> PoolEvidence:
         token_count=version.token_count,
         budget_changes=version.budget_changes,
         optimizer_resets=version.optimizer_resets,
+        arithmetic_history=version.arithmetic_history,
     )
     return PoolEvidence(summary, client.read_steps(1, version.step_count))
 

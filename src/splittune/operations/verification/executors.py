@@ -1,0 +1,119 @@
+"""Engines that repeat a member's computations, in this process or in one with another arithmetic."""
+
+import os
+import pickle
+import signal
+import subprocess
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import closing, suppress
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
+
+from splittune.common.buffers import Buffer
+from splittune.common.errors import SplittuneError
+from splittune.common.machine import count_usable_cores
+from splittune.engine.engine import Engine
+from splittune.engine.interface import RoundProgress, StepScore
+from splittune.engine.trainer import load_engine
+from splittune.job.settings import JobDirectory
+from splittune.protocol.messages import StepPayload
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+_MAX_THREAD_COUNT = 8
+_WORKER_CODE = f"from {__name__} import serve_calls; serve_calls()"
+
+
+def load_verification_engine(job: JobDirectory) -> Engine:
+    return load_engine(job, min(count_usable_cores(), _MAX_THREAD_COUNT))
+
+
+def score_batch(engine: Engine, batch: list[StepPayload]) -> tuple[list[StepScore], dict[int, bytes]]:
+    """Return the scores, and the gradients by tile index."""
+    gradients: dict[int, Buffer] = {}
+    scores = engine.compute_steps(batch, gradients.__setitem__)
+    return scores, {index: bytes(gradient) for index, gradient in gradients.items()}
+
+
+def reduce_tiles(
+    engine: Engine, arguments: Sequence[tuple[int, list[bytes], bytes, RoundProgress]]
+) -> list[tuple[bytes, bytes]]:
+    """Call `Engine.reduce_tile` with each element of arguments."""
+    results = engine.workers.run_tasks(lambda item: engine.reduce_tile(*item), arguments)
+    return [(bytes(update), bytes(state)) for update, state in results]
+
+
+def import_tiles(engine: Engine, tiles: Sequence[Buffer]) -> None:
+    for index, tile in enumerate(tiles):
+        engine.import_tile(index, tile)
+
+
+class LocalExecutor:
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+
+    def call_function(
+        self,
+        function: Callable[Concatenate[Engine, Parameters], Result],
+        *arguments: Parameters.args,
+        **keywords: Parameters.kwargs,
+    ) -> Result:
+        return function(self._engine, *arguments, **keywords)
+
+
+class ProcessExecutor:
+    """An engine with the base weights in a child process. Call close() when done.
+
+    Numba, NumPy and OpenBLAS read the variables that select their instructions only when they are loaded.
+    """
+
+    def __init__(self, job: JobDirectory, environment: Mapping[str, str]) -> None:
+        self._process = subprocess.Popen(
+            [sys.executable, "-P", "-c", _WORKER_CODE],
+            env={**os.environ, **environment},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        self._exchange_message(job)
+
+    def close(self) -> None:
+        self._process.kill()
+        self._process.communicate()
+
+    def call_function(
+        self,
+        function: Callable[Concatenate[Engine, Parameters], Result],
+        *arguments: Parameters.args,
+        **keywords: Parameters.kwargs,
+    ) -> Result:
+        """function, its arguments and its result must be picklable."""
+        return cast(Result, self._exchange_message((function, arguments, keywords)))
+
+    def _exchange_message(self, message: object) -> Any:
+        assert self._process.stdin and self._process.stdout
+        try:
+            pickle.dump(message, self._process.stdin)
+            self._process.stdin.flush()
+            return pickle.load(self._process.stdout)
+        except (BrokenPipeError, EOFError, pickle.UnpicklingError) as error:
+            self.close()
+            message = f"the process that repeats a server's arithmetic has exit_code={self._process.wait()}"
+            raise SplittuneError(message) from error
+
+
+def serve_calls() -> None:
+    """Answer the messages of a `ProcessExecutor` until it closes the standard input."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    requests, result = sys.stdin.buffer, None
+    with (
+        open(os.dup(sys.stdout.fileno()), "wb") as responses,
+        suppress(EOFError),
+    ):
+        os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # A library's output must not corrupt a response.
+        with closing(load_verification_engine(pickle.load(requests))) as engine:
+            while True:
+                pickle.dump(result, responses)
+                responses.flush()
+                function, arguments, keywords = pickle.load(requests)
+                result = function(engine, *arguments, **keywords)

@@ -1,0 +1,134 @@
+"""The back and its optimizer state, computed with the arithmetic of each of the pool's members."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.engine.arithmetic import build_environment, detect_arithmetic
+from splittune.engine.engine import Engine
+from splittune.engine.interface import RoundProgress
+from splittune.engine.schedule import compute_tile_progress
+from splittune.engine.teacher import load_step_generator
+from splittune.job.settings import JobDirectory
+from splittune.model.weight_arrays import WeightArrays
+from splittune.operations.verification.executors import (
+    LocalExecutor,
+    ProcessExecutor,
+    import_tiles,
+    reduce_tiles,
+    score_batch,
+)
+from splittune.operations.verification.read_recorder import digest_weights
+from splittune.protocol.arithmetic import Arithmetic
+from splittune.protocol.messages import StepPayload
+from splittune.protocol.optimizer_resets import OptimizerReset
+from splittune.replication.placement import place_tiles
+
+
+class Batch(NamedTuple):
+    """The steps of one member in one round."""
+
+    arithmetic: Arithmetic
+    payloads: list[StepPayload]
+
+
+@dataclass(frozen=True)
+class Scores:
+    scalars: npt.NDArray[np.float32]
+    losses: npt.NDArray[np.float32]
+    gradients: list[dict[int, bytes]]  # For each batch, by tile index.
+
+
+class Reference:
+    """Has one level of undo. Call close() when done; it does not close engine.
+
+    Each arithmetic other than this process's gets an engine in a child process, with a copy of the weights.
+    """
+
+    def __init__(self, job: JobDirectory, engine: Engine, resets: Sequence[OptimizerReset] = ()) -> None:
+        # Those for which this machine has substituted another, so that any later result may differ.
+        self.substituted_arithmetics: list[Arithmetic] = []
+        self._job = job
+        self._engine = engine
+        self._resets = resets
+        self._executors: dict[Arithmetic, LocalExecutor | ProcessExecutor] = {
+            detect_arithmetic(): LocalExecutor(engine)
+        }
+        self._processes = ExitStack()
+        self._states = self._previous_states = [b""] * len(engine.tiles)
+        self._previous_tiles: list[bytes] = []
+
+    def close(self) -> None:
+        self._processes.close()
+
+    def score_batches(self, batches: Sequence[Batch]) -> Scores:
+        results = [
+            self._get_executor(batch.arithmetic).call_function(score_batch, batch.payloads)
+            for batch in batches
+        ]
+        pairs = [(score.scalar, score.loss) for scores, _ in results for score in scores]
+        scalars, losses = np.array(pairs, np.float32).reshape(-1, 2).T
+        return Scores(scalars, losses, [gradients for _, gradients in results])
+
+    def apply_gradients(self, scores: Scores, progress: RoundProgress, by_rank: Sequence[Arithmetic]) -> None:
+        """Run each tile's optimizer step with the arithmetic of its owner, and apply the updates."""
+        arguments = defaultdict(list)
+        placement = place_tiles([tile.size for tile in self._engine.tiles], [""] * len(by_rank))
+        for index, (owner, *_) in enumerate(placement):
+            tile_progress = compute_tile_progress(progress, self._resets, index)
+            state = self._states[index] if tile_progress.update_count else b""
+            gradients = [gradient[index] for gradient in scores.gradients]
+            arguments[by_rank[owner]].append((index, gradients, state, tile_progress))
+        updates, states = {}, self._states.copy()
+        for arithmetic, items in arguments.items():
+            results = self._get_executor(arithmetic).call_function(reduce_tiles, items)
+            for (index, *_), result in zip(items, results, strict=True):
+                updates[index], states[index] = result
+        self._previous_tiles = self._export_tiles()
+        self._previous_states, self._states = self._states, states
+        for executor in set(self._executors.values()):
+            executor.call_function(Engine.apply_updates, updates)
+
+    def undo_gradients(self) -> None:
+        self._states = self._previous_states
+        for executor in set(self._executors.values()):
+            executor.call_function(import_tiles, self._previous_tiles)
+
+    def generate_batches(self, arithmetic: Arithmetic, seeds: Sequence[int]) -> list[list[StepPayload]]:
+        """Return the rehearsal steps that the current average generates from each seed."""
+        return self._get_executor(arithmetic).call_function(_generate_batches, self._job, seeds)
+
+    def compute_digest(self) -> str:
+        return digest_weights(self.copy_average())
+
+    def copy_average(self) -> WeightArrays:
+        """Return what a checkpoint of the current version holds."""
+        return self._engine.copy_weights(is_averaged=True)
+
+    def _export_tiles(self) -> list[bytes]:
+        engine = self._engine
+        return list(map(bytes, engine.workers.run_tasks(engine.export_tile, range(len(engine.tiles)))))
+
+    def _get_executor(self, arithmetic: Arithmetic) -> LocalExecutor | ProcessExecutor:
+        if arithmetic not in self._executors:
+            executor = self._executors[detect_arithmetic()]
+            if (environment := build_environment(arithmetic)) is not None:
+                executor = self._processes.enter_context(closing(ProcessExecutor(self._job, environment)))
+                executor.call_function(import_tiles, self._export_tiles())
+            if executor.call_function(_detect_arithmetic) != arithmetic:
+                self.substituted_arithmetics.append(arithmetic)
+            self._executors[arithmetic] = executor
+        return self._executors[arithmetic]
+
+
+def _detect_arithmetic(_: Engine) -> Arithmetic:
+    return detect_arithmetic()
+
+
+def _generate_batches(engine: Engine, job: JobDirectory, seeds: Sequence[int]) -> list[list[StepPayload]]:
+    return list(map(load_step_generator(job, engine.copy_weights(is_averaged=True)), seeds))
