@@ -2,20 +2,24 @@
 
 import math
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor
+from functools import partial
+from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from splittune.device.notes.packer import TokenIds
 from splittune.engine.roofline import select_gemm_dtype
 from splittune.evaluation.options import FullTrainingSettings
+from splittune.evaluation.prefix_operations import PrefixOperations
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import group_segments, load_tokenizer
-from splittune.model.transformer import predict_segments
+from splittune.model.transformer import run_model
 
 _MICROBATCH_TOKEN_COUNT = 2048
 _MOMENTUM = 0.9
@@ -34,7 +38,10 @@ class FullTraining:
         token_budget: int,
         settings: FullTrainingSettings,
         seed: int,
+        executor: Executor | None = None,
     ) -> None:
+        """executor, a thread pool, runs microbatches and Muon steps in parallel, with equal results."""
+        self._map_tasks: Callable[..., Iterator[Any]] = executor.map if executor else map
         self._job_settings = job.load_settings()
         self._gemm_dtype = select_gemm_dtype(self._job_settings.pool.precision)
         self._settings = settings
@@ -73,11 +80,29 @@ class FullTraining:
             self._train_batch(next(self._batches))
 
     def compute_gradients(self, segments: Sequence[TokenIds], loss_scale: float) -> None:
-        """Set each weight's `grad` to the gradient of loss_scale times the summed token losses."""
-        architecture = self._job_settings.architecture
-        for microbatch in group_segments(segments, _MICROBATCH_TOKEN_COUNT):
-            logits, labels = predict_segments(architecture, self.parameters, microbatch, self._gemm_dtype)
-            torch.autograd.backward(loss_scale * functional.cross_entropy(logits, labels, reduction="sum"))
+        """Set each parameter's `grad` to the gradient of loss_scale times the summed token losses."""
+        # Converted once for all microbatches. Their gradients are summed in float32.
+        operands = {
+            name: weight.to(self._gemm_dtype if _is_gemm_operand(name, weight) else weight.dtype).detach()
+            for name, weight in self.weights.items()
+        }
+        leaves = [operand.requires_grad_() for operand in operands.values()]
+
+        def compute_microbatch_gradients(microbatch: Sequence[TokenIds]) -> Sequence[Tensor]:
+            notes = [segment[:-1] for segment in microbatch]
+            labels = torch.from_numpy(np.concatenate([segment[1:] for segment in microbatch])).long()
+            operations = PrefixOperations(self._job_settings.architecture, operands, notes, self._gemm_dtype)
+            log_probabilities = run_model(operations, operations.token_ids).log_softmax(1)
+            loss = -loss_scale * log_probabilities[operations.row_indexes, labels].sum()
+            return torch.autograd.grad(loss, leaves)
+
+        sums = [torch.zeros_like(weight) for weight in self.weights.values()]
+        microbatches = group_segments(sorted(segments, key=np.ndarray.tolist), _MICROBATCH_TOKEN_COUNT)
+        for gradients in self._map_tasks(compute_microbatch_gradients, microbatches):
+            for total, gradient in zip(sums, gradients, strict=True):
+                total.add_(gradient)
+        for parameter, total in zip(self.parameters.values(), sums, strict=True):
+            parameter.grad = total
 
     def _train_batch(self, batch: Sequence[TokenIds]) -> None:
         batch_token_count = sum(len(segment) - 1 for segment in batch)
@@ -91,8 +116,8 @@ class FullTraining:
             group["lr"] = learning_rate * group["ratio"]
         previous_keys = [keys.clone() for keys in self._key_weights]
         self._adamw.step()
-        for name, momentum in self._momenta.items():
-            apply_muon_step(self.parameters[name], momentum, learning_rate, self._gemm_dtype)
+        step = partial(apply_muon_step, learning_rate=learning_rate, gemm_dtype=self._gemm_dtype)
+        list(self._map_tasks(step, [self.parameters[name] for name in self._momenta], self._momenta.values()))
         for keys, previous in zip(self._key_weights, previous_keys, strict=True):
             keys.lerp_(previous, 1 - self._settings.key_learning_rate_ratio)
         for weight in self.parameters.values():
@@ -113,6 +138,10 @@ def apply_muon_step(weight: Tensor, momentum: Tensor, learning_rate: float, gemm
         polynomial = torch.addmm(gram, gram, gram, beta=-4.775, alpha=2.0315)
         direction = torch.addmm(direction, polynomial, direction, beta=3.4445)
     weight.add_(direction, alpha=-_MUON_UPDATE_RMS * math.sqrt(weight.shape[1]) * learning_rate)
+
+
+def _is_gemm_operand(name: str, weight: Tensor) -> bool:
+    return weight.ndim == 2 and "embedding" not in name
 
 
 def _repeat_shuffled(segments: Sequence[TokenIds], rng: random.Random) -> Iterator[TokenIds]:
