@@ -42,8 +42,11 @@ class PoolReader:
             if self._copy is None or self._copy.pool_version.version < min_version:
                 self._copy = None
                 async with self._member.hold_version():
-                    weights = await self._trainer.export_weights(is_averaged=True)
-                    self._copy = BackWeights(self._get_local_version(), weights)
+                    pool_version = self._get_local_version()
+                    export = asyncio.create_task(self._trainer.export_weights(is_averaged=True))
+                    # Once the task has started, the trainer runs writes after it. Acks need not wait.
+                    await asyncio.sleep(0)
+                self._copy = BackWeights(pool_version, await export)
             return self._copy
 
     async def read_steps(
