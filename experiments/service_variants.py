@@ -51,7 +51,7 @@ class VariantTraining(ServiceTraining):
         merged.flat_weights[:] = sum(
             self._get_front(index).flat_weights for index in range(len(self.acked_steps))
         )
-        merged.flat_weights /= len(self.acked_steps)
+        merged.flat_weights[:] /= len(self.acked_steps)
         drifted.apply_steps([(seed, 1.0) for seed in range(100)])
         for front in (merged, drifted):
             weights = self.weights | {name: torch.from_numpy(array) for name, array in front.weights.items()}

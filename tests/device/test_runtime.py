@@ -1,11 +1,15 @@
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from splittune.device import FrontRuntime
 from splittune.device.notes.packer import NotePacker
-from splittune.device.replay.front import replay_front
+from splittune.device.replay.front import Front, replay_front
+from splittune.job.bundle import INT8_GRAPH_FILE_NAME
+from splittune.protocol.activations import decode_passes
 from splittune.protocol.identifiers import derive_seed
+from splittune.protocol.messages import Encoding
 from tests.support.jobs import copy_tiny_job
 
 
@@ -24,3 +28,43 @@ def test_a_fraction_of_steps_runs_on_the_base_front(tmp_path: Path, fraction, ex
 
     assert base_step_count in expected_counts
     assert own_front.compute_digest() == own_digest
+
+
+def compute_passes(runtime, front, encoding):
+    step = NotePacker(runtime.tokenizer, runtime.manifest.device, ["aisle 7 short pick"]).pack_step(0)
+    return decode_passes(runtime.compute_payload(front, step, 0, encoding), runtime.manifest.hidden_size)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_int8_passes_follow_the_front_through_updates_and_decay(tmp_path: Path, is_prepared) -> None:
+    job = copy_tiny_job(tmp_path, device={"step_ratio": 10, "decay_start_steps": 16})
+    runtime = FrontRuntime(job.bundle_directory)
+    front, exact_front = (
+        Front(runtime.manifest, runtime.base_weights_path),
+        replay_front(job.bundle_directory),
+    )
+
+    for step_count in (1, 63, 64, 65, 300, 511, 512, 520):
+        previous = compute_passes(runtime, exact_front, Encoding.FLOAT16)
+        for seed in range(front.step_count, step_count):
+            for target in (front, exact_front):
+                target.apply_step(seed, (-1) ** seed)
+            if is_prepared:
+                runtime.prepare_front(front)
+        actual = compute_passes(runtime, front, Encoding.INT8)
+        expected = compute_passes(runtime, exact_front, Encoding.FLOAT16)
+
+        error = np.linalg.norm(actual - expected)
+        assert error < 0.03 * np.linalg.norm(expected)
+        assert error < 0.5 * np.linalg.norm(actual - previous)
+        assert front.compute_digest() == exact_front.compute_digest()
+
+
+def test_a_bundle_without_the_int8_graph_multiplies_in_float32(tmp_path: Path) -> None:
+    job = copy_tiny_job(tmp_path)
+    (job.bundle_directory / INT8_GRAPH_FILE_NAME).unlink()
+    runtime, front = FrontRuntime(job.bundle_directory), replay_front(job.bundle_directory, [(1, 1.0)])
+
+    actual, expected = (compute_passes(runtime, front, encoding) for encoding in Encoding)
+
+    assert np.linalg.norm(actual - expected) < 0.01 * np.linalg.norm(expected)

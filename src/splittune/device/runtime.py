@@ -4,12 +4,13 @@ import functools
 import json
 import mmap
 import os
-from collections.abc import Mapping
+import weakref
 from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
 
+from splittune.device.int8_front import MAX_UPDATE_COUNT, GraphInputs, Int8Front, QuantizedWeights
 from splittune.device.notes.packer import NoteTokenizer, PackedStep
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.front import Front
@@ -22,18 +23,36 @@ _SEED_COUNT = 2**53
 _MAX_RETAINED_TOKEN_COUNT = 64
 
 
-class FrontRuntime:
-    """Runs forward passes of any `Front` of one bundle.
+class _Graph:
+    """An ONNX Runtime session whose output is `activations`."""
 
-    With thread_count=1 it starts no threads, so forked processes can share one instance.
-    """
-
-    def __init__(self, bundle_directory: str | os.PathLike[str], *, thread_count: int = 1) -> None:
+    def __init__(self, path: Path, thread_count: int) -> None:
         # By default, importing ONNX Runtime starts a thread that uploads telemetry to Microsoft, and a forked
         # child then hangs at exit. Only this variable, set before the import, prevents that.
         os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
         import onnxruntime  # type: ignore[import-untyped]
 
+        options = onnxruntime.SessionOptions()
+        options.intra_op_num_threads = thread_count
+        options.enable_mem_pattern = False  # It would cache one allocation plan per token count.
+        self._long_run_options = onnxruntime.RunOptions()
+        self._long_run_options.add_run_config_entry("memory.enable_memory_arena_shrinkage", "cpu:0")
+        self._session = onnxruntime.InferenceSession(path, options, providers=["CPUExecutionProvider"])
+
+    def compute_passes(self, inputs: GraphInputs) -> Float32Array:
+        is_long = len(inputs[bundle.POSITIONS_INPUT_NAME]) > _MAX_RETAINED_TOKEN_COUNT
+        run_options = self._long_run_options if is_long else None
+        return np.asarray(self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs, run_options)[0])
+
+
+class FrontRuntime:
+    """Runs forward passes of any `Front` of one bundle.
+
+    With thread_count=1 it starts no threads, so forked processes can share one instance. Threads can share it
+    too, but not a `Front` that has steps.
+    """
+
+    def __init__(self, bundle_directory: str | os.PathLike[str], *, thread_count: int = 1) -> None:
         directory = Path(bundle_directory)
         self.manifest = bundle.load_manifest(directory)
         self.thread_count = thread_count
@@ -41,27 +60,34 @@ class FrontRuntime:
         self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.end_of_text_id)
         self._embedding = np.asarray(np.load(directory / bundle.EMBEDDING_FILE_NAME, mmap_mode="r"))
         self._sign_count = self.manifest.sign_count
-        options = onnxruntime.SessionOptions()
-        options.intra_op_num_threads = thread_count
-        options.enable_mem_pattern = False  # It would cache one allocation plan per token count.
-        self._long_run_options = onnxruntime.RunOptions()
-        self._long_run_options.add_run_config_entry("memory.enable_memory_arena_shrinkage", "cpu:0")
-        self._session = onnxruntime.InferenceSession(
-            directory / bundle.GRAPH_FILE_NAME, options, providers=["CPUExecutionProvider"]
-        )
+        self._float_graph = _Graph(directory / bundle.GRAPH_FILE_NAME, thread_count)
+        self._int8_graph: _Graph | None = None
+        if (path := directory / bundle.INT8_GRAPH_FILE_NAME).exists():
+            self._int8_graph = _Graph(path, thread_count)
+            self._base_codes = QuantizedWeights(Front(self.manifest, self.base_weights_path), thread_count)
+        self._int8_fronts = weakref.WeakKeyDictionary[Front, Int8Front]()
 
     def compute_payload(
         self, front: Front, step: PackedStep, seed: int, encoding: Encoding = Encoding.FLOAT16
     ) -> StepPayload:
         """Run step through front at +epsilon and -epsilon along the direction of seed.
 
-        Some seeds select the base front instead; see `DeviceSettings.base_front_fraction`.
+        Some seeds select the base front instead; see `DeviceSettings.base_front_fraction`. With int8 uploads,
+        the products are int8 too if the bundle has that graph.
         """
         settings = self.manifest.device
         uses_base_front = front.step_count > 0 and seed >= (1 - settings.base_front_fraction) * _SEED_COUNT
-        weights = self._base_weights if uses_base_front else front.weights
-        positions = np.concatenate([np.arange(length) for length in step.note_lengths.tolist()])
-        passes = self._run_graph(weights, step.input_ids, positions, seed, settings.epsilon)
+        inputs = self._build_token_inputs(step.input_ids, step.note_lengths.tolist())
+        if encoding == Encoding.INT8 and self._int8_graph is not None:
+            if uses_base_front or front.step_count == 0:
+                int8_front = Int8Front(self.manifest, self._base_codes, max_update_count=0)
+            else:
+                int8_front = self._update_int8_front(front)
+            inputs |= int8_front.build_inputs(seed, settings.epsilon)
+            passes = self._int8_graph.compute_passes(inputs).transpose(1, 0, 2)
+        else:
+            weights = self._base_weights if uses_base_front else front.weights
+            passes = self._run_float_graph(inputs | weights, seed, settings.epsilon)
         plus, minus = encode_passes(passes, encoding)
         return StepPayload(
             note_lengths=step.note_lengths.astype("<u2").tobytes(),
@@ -75,38 +101,55 @@ class FrontRuntime:
 
     def compute_activations(self, front: Front, input_ids: list[int]) -> npt.NDArray[np.float16]:
         """Return the unperturbed activations [token_count, hidden_size] of one note."""
-        passes = self._run_graph(
-            front.weights, np.array(input_ids), np.arange(len(input_ids)), seed=0, epsilon=0.0
-        )
+        inputs = self._build_token_inputs(np.array(input_ids), [len(input_ids)])
+        passes = self._run_float_graph(inputs | front.weights, seed=0, epsilon=0.0)
         with np.errstate(over="ignore"):  # The pool rejects infinite activations and names the cause.
             return np.asarray(passes[0], "<f2")
+
+    def prepare_front(self, front: Front) -> None:
+        """Do now what front's latest updates would add to the latency of its next step."""
+        if self._int8_graph is None:
+            front.add_pending_updates()
+        else:
+            self._update_int8_front(front)
 
     @functools.cached_property
     def _base_weights(self) -> dict[str, Float32Array]:
         return _map_weights(self.base_weights_path)
 
-    def _run_graph(
-        self,
-        weights: Mapping[str, Float32Array],
-        input_ids: npt.NDArray[np.integer],
-        positions: npt.NDArray[np.integer],
-        seed: int,
-        epsilon: float,
-    ) -> Float32Array:
-        inputs = {
+    def _update_int8_front(self, front: Front) -> Int8Front:
+        """Return the int8 copy of front, with all of its updates."""
+        # An exception below discards the copy.
+        copy = self._int8_fronts.pop(front, None) or self._create_int8_front(self._base_codes)
+        updates = front.get_updates(copy.step_count)
+        if updates is None or len(updates) > copy.free_update_count:
+            del copy  # Frees it before the next is allocated.
+            copy, updates = self._create_int8_front(QuantizedWeights(front, self.thread_count)), []
+        for update in updates:
+            copy.add_update(update)
+        self._int8_fronts[front] = copy
+        return copy
+
+    def _create_int8_front(self, weights: QuantizedWeights) -> Int8Front:
+        return Int8Front(self.manifest, weights, MAX_UPDATE_COUNT)
+
+    def _build_token_inputs(self, input_ids: npt.NDArray[np.integer], note_lengths: list[int]) -> GraphInputs:
+        positions = [position for length in note_lengths for position in range(length)]
+        return {
             bundle.EMBEDDED_INPUT_NAME: self._embedding[input_ids].astype(np.float32),
-            bundle.POSITIONS_INPUT_NAME: positions.astype(np.int64),
+            bundle.POSITIONS_INPUT_NAME: np.array(positions, np.int64),
+        }
+
+    def _run_float_graph(self, inputs: GraphInputs, seed: int, epsilon: float) -> Float32Array:
+        direction = {
             bundle.SIGNS_INPUT_NAME: generate_signs(seed, self._sign_count),
             bundle.EPSILON_INPUT_NAME: np.array([epsilon], np.float32),
-            **weights,
         }
-        run_options = self._long_run_options if len(input_ids) > _MAX_RETAINED_TOKEN_COUNT else None
-        (passes,) = self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs, run_options)
-        return np.asarray(passes)  # [2, token_count, hidden_size]
+        return self._float_graph.compute_passes(inputs | direction)  # [2, token_count, hidden_size]
 
 
 def _map_weights(path: Path) -> dict[str, Float32Array]:
-    """Return views of a float32 safetensors file that a `Front` has loaded, and thereby validated.
+    """Return views of a float32 safetensors file that a `Front` has read, and thereby validated.
 
     The safetensors library would copy them. Mapped pages are evictable, and shared between processes.
     """

@@ -118,7 +118,9 @@ class JobSession:
         self.get_state()
 
     def get_state(self) -> DeviceState:
-        """Return the local state, loading it from disk at first and after a failed commit."""
+        """Return the local state, loading it from disk at first and after a failed commit or update."""
+        if self._state is not None and not self._state.is_intact():
+            self._state = None
         if self._state is None:
             self._state = self._open_state()
             self._pending = _PendingStep()
@@ -208,7 +210,9 @@ class JobSession:
 
     def record_digest(self, reason: str) -> None:
         state = self._state
-        if state is not None and self._recorder.is_enabled and (digest := state.compute_digest()):
+        if state is None or not state.is_intact():
+            return
+        if self._recorder.is_enabled and (digest := state.compute_digest()):
             self._recorder.record_event(DigestEvent, state.step_count, digest=digest, reason=reason)
 
     def _take_grant(self) -> Grant | None:

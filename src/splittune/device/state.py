@@ -1,6 +1,5 @@
 """A device's local state in one job. The ack log defines it; the snapshot only shortens replay."""
 
-import contextlib
 import itertools
 import logging
 from abc import ABC, abstractmethod
@@ -11,7 +10,6 @@ from typing import Annotated, NamedTuple
 import msgspec
 from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
-from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
@@ -20,7 +18,6 @@ from splittune.device.note_source import NoteSource
 from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.options import DeviceOptions
 from splittune.device.replay.front import Front
-from splittune.device.replay.updates import MIN_GEMM_STEP_COUNT
 from splittune.device.runtime import FrontRuntime
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.messages import Encoding, StepPayload
@@ -28,7 +25,6 @@ from splittune.protocol.messages import Encoding, StepPayload
 SNAPSHOT_FORMAT_VERSION = 1
 ACK_LOG_FILE_NAME = "acks.log"
 SNAPSHOT_FILE_NAME = "snapshot.safetensors"
-_REPLAY_BATCH_SIZE = 2**14
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +50,10 @@ class DeviceState(ABC):
     @abstractmethod
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
         """Return the next step, or None if no note is below the pass limit."""
+
+    def is_intact(self) -> bool:
+        """Return False if an exception has interrupted an update. The state must then be opened again."""
+        return True
 
     def has_notes(self) -> bool:
         return True
@@ -107,11 +107,11 @@ class JobState(DeviceState):
             sync_writes=options.sync_writes,
         )
         self.chain_hash = _hash_records(EMPTY_CHAIN_HASH, self._log.read_records())
-        self.front = self._load_snapshot() or Front(manifest, runtime.base_weights_path)
+        self.front = self._load_snapshot() or Front(
+            manifest, runtime.base_weights_path, thread_count=runtime.thread_count
+        )
         self._snapshot_step_count = self.front.step_count
-        later_records = itertools.islice(self._log.read_records(), self.front.step_count, None)
-        while records := list(itertools.islice(later_records, _REPLAY_BATCH_SIZE)):
-            self._apply_records(records)
+        self._apply_records(itertools.islice(self._log.read_records(), self.front.step_count, None))
         self.step_count = self.front.step_count
         self.packer = NotePacker(runtime.tokenizer, manifest.device, (), directory, marker_secret)
         self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
@@ -127,6 +127,9 @@ class JobState(DeviceState):
         return ComputedStep(
             self._runtime.compute_payload(self.front, step, seed, encoding), step.segment_keys
         )
+
+    def is_intact(self) -> bool:
+        return self.front.is_intact
 
     def has_notes(self) -> bool:
         """Read new notes, and return whether any note is below the pass limit."""
@@ -148,6 +151,7 @@ class JobState(DeviceState):
         self._log.append_records(records)
         super().commit_records(records)
         self._apply_records(records)
+        self._runtime.prepare_front(self.front)
         self.packer.record_passes(key for record in records for key in record.segment_keys)
         self.packer.restore_passes(record.pass_marker for record in records if not record.segment_keys)
 
@@ -180,11 +184,8 @@ class JobState(DeviceState):
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
         logger.warning("Moved the ack log to %s", path)
 
-    def _apply_records(self, records: Sequence[AckRecord]) -> None:
-        with contextlib.ExitStack() as stack:
-            if len(records) >= MIN_GEMM_STEP_COUNT:  # By default, BLAS takes every core of the handheld.
-                stack.enter_context(threadpool_limits(self._runtime.thread_count, "blas"))
-            self.front.apply_steps((record.seed, record.scalar) for record in records)
+    def _apply_records(self, records: Iterable[AckRecord]) -> None:
+        self.front.apply_steps((record.seed, record.scalar) for record in records)
 
     def _load_snapshot(self) -> Front | None:
         """Return the snapshot's front if it is intact and covers a prefix of the ack log."""
@@ -205,6 +206,7 @@ class JobState(DeviceState):
                 self._runtime.base_weights_path,
                 snapshot_path=path,
                 applied_scalars=(record.scalar for record in prefix),
+                thread_count=self._runtime.thread_count,
             )
             if front.compute_digest() != metadata.digest:
                 raise InvalidInputError(f"its weights do not have digest={metadata.digest}")

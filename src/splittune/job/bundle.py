@@ -4,6 +4,7 @@
 |---------------------|----------------------------------------------------------------------------|
 | `bundle.json`       | `BundleManifest`                                                           |
 | `front.onnx`        | The front's blocks, without their weights                                  |
+| `front-int8.onnx`   | Optional: the same with int8 products; see `device.int8_front`             |
 | `front.safetensors` | The float32 base value of each tensor in `BundleManifest.tensors`          |
 | `embedding.npy`     | Frozen `[vocabulary_size, hidden_size]`; float16 if lossless, else float32 |
 | `tokenizer.json`    | Encode with `add_special_tokens=False`                                     |
@@ -38,12 +39,14 @@ BUNDLE_FORMAT_VERSION = 1
 
 MANIFEST_FILE_NAME = "bundle.json"
 GRAPH_FILE_NAME = "front.onnx"
+INT8_GRAPH_FILE_NAME = "front-int8.onnx"
 WEIGHTS_FILE_NAME = "front.safetensors"
 EMBEDDING_FILE_NAME = "embedding.npy"
 TOKENIZER_FILE_NAME = "tokenizer.json"
 BUNDLE_FILE_NAMES = (
     MANIFEST_FILE_NAME,
     GRAPH_FILE_NAME,
+    INT8_GRAPH_FILE_NAME,
     WEIGHTS_FILE_NAME,
     EMBEDDING_FILE_NAME,
     TOKENIZER_FILE_NAME,
@@ -54,6 +57,12 @@ POSITIONS_INPUT_NAME = "positions"
 SIGNS_INPUT_NAME = "signs"
 EPSILON_INPUT_NAME = "epsilon"
 ACTIVATIONS_OUTPUT_NAME = "activations"
+
+
+def list_file_names(bundle_directory: Path) -> list[str]:
+    """Return the names of the required files, and of the optional file if bundle_directory has it."""
+    has_int8_graph = (bundle_directory / INT8_GRAPH_FILE_NAME).exists()
+    return [name for name in BUNDLE_FILE_NAMES if has_int8_graph or name != INT8_GRAPH_FILE_NAME]
 
 
 class TensorSpecification(msgspec.Struct, frozen=True):

@@ -95,7 +95,7 @@ def inject_local_faults(injector: Injector) -> None:
         original(front, steps)
         if injector.faults.bug == "double_update" and front.step_count == _DOUBLED_SEQUENCE:
             injector.record_occurrence("bug", front.step_count)
-            front.flat_weights += front.flat_weights - previous_weights
+            front.flat_weights[:] += front.flat_weights - previous_weights
 
     wrap_function(time, "time")(lambda original: original() + injector.faults.clock_offset_seconds)
 

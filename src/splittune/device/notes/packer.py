@@ -24,9 +24,9 @@ TokenIds = npt.NDArray[np.int32]
 
 _INDEX_BATCH_SIZE = 2**14
 _SEGMENT_KEY_FIELDS = struct.Struct("<QQQ")  # Text key, occurrence from 1, and index within the note.
-_LENGTH_SAMPLE_SIZE = 512
-_CALIBRATION_NOTE_COUNT = 4000
-_CALIBRATION_ITERATION_COUNT = 4
+_LENGTH_SAMPLE_SIZE = 128
+_CALIBRATION_NOTE_COUNT = 1000
+_CALIBRATION_ITERATION_COUNT = 3
 
 
 class NoteTokenizer:

@@ -4,23 +4,43 @@ Training, recovery, export and verification all update weights through `Front.ap
 """
 
 import hashlib
+import itertools
 import math
 from collections.abc import Iterable, Iterator
-from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from safetensors import SafetensorError, safe_open
 
-from splittune.common.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.step_rule import DECAY_INTERVAL_STEPS, StepRule
-from splittune.device.replay.updates import CACHE_BLOCK_ELEMENTS, add_updates, decay_weights
+from splittune.device.replay.updates import add_updates, decay_weights, limit_blas_threads
 from splittune.job.bundle import WEIGHTS_FILE_NAME, BundleManifest, load_manifest
+
+_BLOCK_ELEMENTS = 2**17  # The temporaries of larger blocks miss the cache, and cost page faults.
+_MIN_BLOCK_ROWS = 128  # BLAS packs the column signs once for each block.
+# Up to this count, adding all updates to the base again costs less than the page faults of a whole front.
+_MAX_REPEATED_UPDATE_COUNT = 256
+
+
+class WeightBlock(NamedTuple):
+    name: str
+    rows: slice
+    values: Float32Array  # Those rows of the tensor.
+
+
+class Update(NamedTuple):
+    seed: int
+    coefficient: float
 
 
 class Front:
-    """Holds `weights`, which are views of one float32 array, `flat_weights`, in manifest order."""
+    """Defers updates until the weights are read, because a batch costs far less per step. Not thread-safe.
+
+    It allocates the weights when they are first read, and at the latest at step DECAY_INTERVAL_STEPS.
+    """
 
     def __init__(
         self,
@@ -29,90 +49,154 @@ class Front:
         *,
         snapshot_path: Path | None = None,
         applied_scalars: Iterable[float] = (),
+        thread_count: int | None = None,
     ) -> None:
-        """Load a safetensors file: the base weights, or a snapshot that includes applied_scalars.
+        """Start from a safetensors file: the base weights, or a snapshot that includes applied_scalars.
 
-        Weight decay reads base_weights_path again, so the file must outlive this object.
+        base_weights_path is read later too, so the file must outlive this object. thread_count limits BLAS.
         """
         self.manifest = manifest
+        self.is_intact = True  # False after an exception during an update. Reading the weights then raises.
         self._base_weights_path = base_weights_path.absolute()
-        sizes = [math.prod(tensor.shape) for tensor in manifest.tensors]
-        self.flat_weights: Float32Array = np.empty(sum(sizes), "<f4")
-        views = np.split(self.flat_weights, np.cumsum(sizes)[:-1])
-        self.weights = {
-            tensor.name: view.reshape(tensor.shape)
-            for tensor, view in zip(manifest.tensors, views, strict=True)
-        }
-        for block, stored_block in _read_blocks(snapshot_path or base_weights_path, self.weights):
-            block[...] = stored_block
-        self._sign_count = manifest.sign_count
+        self._thread_count = thread_count
+        self._weights: dict[str, Float32Array] = {}
+        if snapshot_path is not None:
+            self._load_weights(snapshot_path)
         self._step_rule = StepRule(manifest.device)
         for scalar in applied_scalars:
             self._step_rule.compute_next_coefficient(scalar)
+        self._updates: list[Update] = []  # One for each step since the last decay or the snapshot.
+        self._added_count = 0  # The length of the prefix of _updates that _weights includes.
 
     @property
     def step_count(self) -> int:
         return self._step_rule.step_count
 
+    @property
+    def weights(self) -> dict[str, Float32Array]:
+        """The current tensors, in manifest order. They are valid until the next `apply_steps`."""
+        self.add_pending_updates()
+        return self._weights
+
+    @property
+    def flat_weights(self) -> Float32Array:
+        """The array of which `weights` are views."""
+        self.add_pending_updates()
+        return self._flat_weights
+
     def apply_step(self, seed: int, scalar: float) -> None:
         self.apply_steps([(seed, scalar)])
 
     def apply_steps(self, steps: Iterable[tuple[int, float]]) -> None:
-        """Apply (seed, scalar) pairs in order. The result does not depend on how they are batched."""
-        rule, steps = self._step_rule, iter(steps)
-        # A batch ends at the next weight decay. Its signs take 210 MB for a front of 100M weights.
-        while batch := list(islice(steps, DECAY_INTERVAL_STEPS - rule.step_count % DECAY_INTERVAL_STEPS)):
-            updates = [(seed, rule.compute_next_coefficient(float(scalar))) for seed, scalar in batch]
-            # A zero coefficient is no update: adding it could turn a weight of -0.0 into +0.0.
-            if updates := [(seed, coefficient) for seed, coefficient in updates if coefficient != 0]:
-                self._add_directions(updates)
-            if decay_fraction := rule.compute_decay_fraction():
-                for block, base_block in _read_blocks(self._base_weights_path, self.weights):
-                    decay_weights(block, base_block, decay_fraction)
+        """Apply (seed, scalar) pairs in order. The result does not depend on when the weights are read."""
+        rule = self._step_rule
+        for seed, scalar in steps:
+            self._updates.append(Update(seed, rule.compute_next_coefficient(float(scalar))))
+            # A batch ends at the next weight decay. Its signs take 50 MB for a front of 100M weights.
+            if rule.step_count % DECAY_INTERVAL_STEPS == 0:
+                self.add_pending_updates()
+                self._updates, self._added_count = [], 0
+                if decay_fraction := rule.compute_decay_fraction():
+                    self.is_intact = False
+                    for name, rows, base_values in _read_blocks(self.manifest, self._base_weights_path):
+                        decay_weights(self._weights[name][rows], base_values, decay_fraction)
+                    self.is_intact = True
+
+    def get_updates(self, after_step_count: int) -> list[Update] | None:
+        """Return the updates that followed after_step_count, or None if they are not the only change."""
+        index = len(self._updates) - (self.step_count - after_step_count)
+        return self._updates[index:] if index >= 0 else None
+
+    def iterate_blocks(self) -> Iterator[WeightBlock]:
+        """Return the current weights in manifest order. After few steps, this does not allocate `weights`."""
+        if self._weights or len(self._updates) > _MAX_REPEATED_UPDATE_COUNT:
+            return _split_weights(self.weights)
+        return self._add_updates(_read_blocks(self.manifest, self._base_weights_path), self._updates)
 
     def compute_digest(self) -> str:
         """Return the hexadecimal SHA-256 of the weights as little-endian float32, in manifest order."""
-        return hashlib.sha256(self.flat_weights.data).hexdigest()
+        digest = hashlib.sha256()
+        for block in self.iterate_blocks():
+            digest.update(block.values.data)
+        return digest.hexdigest()
 
-    def _add_directions(self, updates: list[tuple[int, float]]) -> None:
-        coefficients = np.array([coefficient for _, coefficient in updates], np.float32)
-        signs = np.empty((len(updates), self._sign_count), np.float32)
-        for index, (seed, _) in enumerate(updates):
-            signs[index] = generate_signs(seed, self._sign_count)
-        offset = 0
-        for weight in self.weights.values():
-            row_signs = signs[:, offset : offset + len(weight)]
-            column_signs = signs[:, offset + len(weight) : offset + sum(weight.shape)]
-            offset += sum(weight.shape)
-            if weight.ndim == 2:
-                add_updates(weight, coefficients, row_signs, column_signs)
-            else:
-                for coefficient, step_signs in zip(coefficients, row_signs, strict=True):
-                    weight += coefficient * step_signs
+    def add_pending_updates(self) -> None:
+        """Allocate the weights if necessary, and add the deferred updates to them."""
+        if not self.is_intact:
+            raise SplittuneError("an update of the front was interrupted; replay it into a new Front")
+        if not self._weights:
+            self._load_weights(self._base_weights_path)
+        if updates := self._updates[self._added_count :]:
+            self.is_intact = False
+            for _ in self._add_updates(_split_weights(self._weights), updates):
+                pass
+            self._added_count, self.is_intact = len(self._updates), True
+
+    def _load_weights(self, path: Path) -> None:
+        sizes = [math.prod(tensor.shape) for tensor in self.manifest.tensors]
+        self._flat_weights: Float32Array = np.empty(sum(sizes), "<f4")
+        views = np.split(self._flat_weights, np.cumsum(sizes)[:-1])
+        weights = {
+            tensor.name: view.reshape(tensor.shape)
+            for tensor, view in zip(self.manifest.tensors, views, strict=True)
+        }
+        for name, rows, values in _read_blocks(self.manifest, path):
+            weights[name][rows] = values
+        self._weights = weights
+
+    def _add_updates(self, blocks: Iterable[WeightBlock], updates: list[Update]) -> Iterator[WeightBlock]:
+        """Add updates to each block in place, and yield it. blocks covers the front in manifest order."""
+        # A zero coefficient is no update: adding it could turn a weight of -0.0 into +0.0.
+        updates = [update for update in updates if update.coefficient != 0]
+        coefficients = np.array([update.coefficient for update in updates], np.float32)
+        signs = np.empty((len(updates), self.manifest.sign_count), np.int8)
+        for index, update in enumerate(updates):
+            signs[index] = generate_signs(update.seed, self.manifest.sign_count)
+        groups = itertools.groupby(blocks, lambda block: block.name)
+        for tensor, (_, tensor_blocks) in zip(self.manifest.tensors, groups, strict=True):
+            row_signs, column_signs, signs = np.split(signs, [tensor.shape[0], sum(tensor.shape)], axis=1)
+            float_column_signs = column_signs.astype(np.float32)
+            for block in tensor_blocks:
+                values, block_signs = block.values, row_signs[:, block.rows].astype(np.float32)
+                if values.ndim == 2:
+                    with limit_blas_threads(self._thread_count):
+                        add_updates(values, coefficients, block_signs, float_column_signs)
+                else:
+                    for changes in coefficients[:, None] * block_signs:
+                        values += changes
+                yield block
 
 
 def replay_front(bundle_directory: Path, steps: Iterable[tuple[int, float]] = ()) -> Front:
     """Return the bundle's base front after the (seed, scalar) pairs in steps."""
-    front = Front(load_manifest(bundle_directory), bundle_directory / WEIGHTS_FILE_NAME)
+    weights_path = bundle_directory / WEIGHTS_FILE_NAME
+    front = Front(load_manifest(bundle_directory), weights_path, snapshot_path=weights_path)
     front.apply_steps(steps)
     return front
 
 
-def _read_blocks(path: Path, weights: dict[str, Float32Array]) -> Iterator[tuple[Float32Array, Float32Array]]:
-    """Yield (a view of some rows of a weight, those rows in the safetensors file), covering all weights."""
+def _split_rows(shape: tuple[int, ...]) -> list[slice]:
+    block_rows = max(_MIN_BLOCK_ROWS, _BLOCK_ELEMENTS // math.prod(shape[1:]))
+    return [slice(start, min(start + block_rows, shape[0])) for start in range(0, shape[0], block_rows)]
+
+
+def _split_weights(weights: dict[str, Float32Array]) -> Iterator[WeightBlock]:
     for name, weight in weights.items():
+        yield from (WeightBlock(name, rows, weight[rows]) for rows in _split_rows(weight.shape))
+
+
+def _read_blocks(manifest: BundleManifest, path: Path) -> Iterator[WeightBlock]:
+    """Yield writable copies of the blocks of a safetensors file, in manifest order."""
+    for name, expected_shape in ((tensor.name, tensor.shape) for tensor in manifest.tensors):
         try:
             # Mapping the file once per tensor keeps its pages from doubling the peak resident memory.
             with safe_open(path, framework="numpy") as file:
                 tensor = file.get_slice(name)
                 dtype, shape = tensor.get_dtype(), tuple(tensor.get_shape())
-                if (dtype, shape) != ("F32", weight.shape):
+                if (dtype, shape) != ("F32", expected_shape):
                     raise InvalidInputError(
-                        f"{path}: tensor {name} is {dtype} {shape}; expected F32 {weight.shape}"
+                        f"{path}: tensor {name} is {dtype} {shape}; expected F32 {expected_shape}"
                     )
-                block_rows = max(1, CACHE_BLOCK_ELEMENTS // weight[0].size)
-                for start in range(0, len(weight), block_rows):
-                    rows = slice(start, min(start + block_rows, len(weight)))
-                    yield weight[rows], tensor[rows]
+                yield from (WeightBlock(name, rows, tensor[rows]) for rows in _split_rows(shape))
         except SafetensorError as error:
             raise InvalidInputError(f"{path}: cannot read tensor {name}: {error}") from error

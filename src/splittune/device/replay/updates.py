@@ -1,16 +1,31 @@
 """Float32 arithmetic on weights. `add_update` defines a rank-one update; `add_updates` equals it."""
 
+import contextlib
+import functools
+
 import numpy as np
+from threadpoolctl import ThreadpoolController  # type: ignore[import-untyped]
 
 from splittune.device.replay.directions import Float32Array
 from splittune.device.replay.step_rule import COEFFICIENT_QUANTUM
 
-CACHE_BLOCK_ELEMENTS = 2**16
-_GEMM_BLOCK_ELEMENTS = 2**21
+_CACHE_BLOCK_ELEMENTS = 2**16
 # Every multiple of the quantum up to this magnitude is a float32 value.
 _EXACT_LIMIT = 2**24 * COEFFICIENT_QUANTUM
-MIN_GEMM_STEP_COUNT = 24
+_MIN_GEMM_STEP_COUNT = 8
 _MAX_INEXACT_FRACTION = 0.02
+
+_find_thread_pools = functools.cache(ThreadpoolController)  # Scans the loaded libraries, which takes 1 ms.
+
+
+def limit_blas_threads(thread_count: int | None) -> contextlib.AbstractContextManager[object]:
+    """By default, BLAS takes every core of the handheld. None leaves its thread count unchanged."""
+    if thread_count is None:
+        return contextlib.nullcontext()
+    limiter: contextlib.AbstractContextManager[object] = _find_thread_pools().limit(
+        limits=thread_count, user_api="blas"
+    )
+    return limiter
 
 
 def add_update(
@@ -19,40 +34,22 @@ def add_update(
     """Add `coefficient * outer(row_signs, column_signs)` in place: one float32 addition per element."""
     signed_rows = np.stack([coefficient * column_signs, -coefficient * column_signs])
     row_selectors = (row_signs < 0).astype(np.intp)
-    block_rows = max(1, CACHE_BLOCK_ELEMENTS // len(column_signs))  # The temporary stays in the L2 cache.
+    block_rows = max(1, _CACHE_BLOCK_ELEMENTS // len(column_signs))  # The temporary stays in the L2 cache.
     for start in range(0, len(matrix), block_rows):
         block = matrix[start : start + block_rows]
         block += signed_rows.take(row_selectors[start : start + block_rows], axis=0)
 
 
 def add_updates(
-    matrix: Float32Array, coefficients: Float32Array, row_signs: Float32Array, column_signs: Float32Array
+    block: Float32Array, coefficients: Float32Array, row_signs: Float32Array, column_signs: Float32Array
 ) -> None:
     """Give the bits of one `add_update` per step, mostly through one matrix product.
 
     coefficients is [step_count], nonzero multiples of COEFFICIENT_QUANTUM; row_signs is
-    [step_count, row_count]; column_signs is [step_count, column_count].
+    [step_count, row_count]; column_signs is [step_count, column_count]. Temporaries have the size of block.
     """
-    block_rows = max(1, _GEMM_BLOCK_ELEMENTS // matrix.shape[1])
-    for start in range(0, len(matrix), block_rows):
-        rows = slice(start, start + block_rows)
-        _add_block_updates(matrix[rows], coefficients, row_signs[:, rows], column_signs)
-
-
-def decay_weights(weights: Float32Array, base_weights: Float32Array, fraction: float) -> None:
-    """Subtract `fraction * (weights - base_weights)`, rounded to a multiple of COEFFICIENT_QUANTUM."""
-    changes = weights - base_weights
-    changes *= np.float32(fraction / COEFFICIENT_QUANTUM)
-    np.rint(changes, out=changes)
-    changes *= np.float32(COEFFICIENT_QUANTUM)
-    weights -= changes
-
-
-def _add_block_updates(
-    block: Float32Array, coefficients: Float32Array, row_signs: Float32Array, column_signs: Float32Array
-) -> None:
     step_count = len(coefficients)
-    if step_count < MIN_GEMM_STEP_COUNT:
+    if step_count < _MIN_GEMM_STEP_COUNT:
         for step in zip(coefficients, row_signs, column_signs, strict=True):
             add_update(block, *step)
         return
@@ -66,7 +63,7 @@ def _add_block_updates(
     if np.count_nonzero(is_inexact) > _MAX_INEXACT_FRACTION * block.size:
         del is_inexact
         for steps in (slice(step_count // 2), slice(step_count // 2, None)):  # Raises weight_limit.
-            _add_block_updates(block, coefficients[steps], row_signs[steps], column_signs[steps])
+            add_updates(block, coefficients[steps], row_signs[steps], column_signs[steps])
         return
 
     row_updates = row_signs * coefficients[:, None]
@@ -77,3 +74,12 @@ def _add_block_updates(
             inexact_weights += step_row_updates.take(row_indices) * step_column_signs.take(column_indices)
     block += row_updates.T @ column_signs
     block[row_indices, column_indices] = inexact_weights
+
+
+def decay_weights(weights: Float32Array, base_weights: Float32Array, fraction: float) -> None:
+    """Subtract `fraction * (weights - base_weights)`, rounded to a multiple of COEFFICIENT_QUANTUM."""
+    changes = weights - base_weights
+    changes *= np.float32(fraction / COEFFICIENT_QUANTUM)
+    np.rint(changes, out=changes)
+    changes *= np.float32(COEFFICIENT_QUANTUM)
+    weights -= changes

@@ -10,7 +10,7 @@ from aiohttp.typedefs import Handler
 from splittune.common.credentials import Role
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
-from splittune.job.bundle import BUNDLE_FILE_NAMES
+from splittune.job.bundle import BUNDLE_FILE_NAMES, list_file_names
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
     BundleFile,
@@ -34,7 +34,7 @@ _HISTORY_ACKS_PER_SECOND = 25_000  # Shared by all readers; about a tenth of the
 
 
 def describe_bundle(directory: Path) -> list[BundleFile]:
-    paths = [directory / name for name in BUNDLE_FILE_NAMES]
+    paths = [directory / name for name in list_file_names(directory)]
     return [
         BundleFile(name=path.name, size_bytes=path.stat().st_size, sha256=hash_file(path)) for path in paths
     ]
