@@ -37,9 +37,12 @@ VARIANTS = {
     "all reserved": partial(patch.object, controller, "_RESERVED_FRACTION", 1.0),
     "no fixed cost": partial(patch.object, load, "_FIXED_COST_TOKENS", 0),
     "no short rounds": partial(patch.object, scheduler, "_SHORT_ROUND_FRACTION", 1),
-    "no batching": partial(patch.object, pacing, "_BATCH_STEP_COUNT", 1),
+    "no pacing": partial(patch.object, pacing, "_PACED_ACK_ROUNDS", 0),
+    "first in, first out": partial(patch.object, scheduler, "_MAX_POSTPONEMENT_ROUNDS", 0),
+    **{f"speed rounds {x}": partial(patch.object, load, "_SPEED_ROUND_COUNT", x) for x in (3, 7)},
+    "capacity rounds 7": partial(patch.object, load, "_CAPACITY_ROUND_COUNT", 7),
     **{f"compute {x}": partial(patch.object, load, "_COMPUTE_FRACTION", x) for x in (0.6, 0.8)},
-    **{f"margin {x}": partial(patch.object, routing, "_MARGIN_STANDARD_DEVIATIONS", x) for x in (0.3, 1.5)},
+    **{f"margin {x}": partial(patch.object, routing, "_MARGIN_STEP_COUNT", x) for x in (0, 48)},
 }
 
 
@@ -98,6 +101,12 @@ def run_peak(rate, pause_seconds=0.0):
     return simulation.run_for(20)
 
 
+def run_slowdown(speed_factor):
+    simulation = start_fleet(28_000, 11_000, MEASURED_POOL)
+    simulation.servers["12"].steps_per_second *= speed_factor
+    return simulation.run_for(20)
+
+
 def run_measured_failure(server_count, regroup_seconds):
     simulation = start_fleet(8_000, 3_000, replace(LOSSY_LINKS, regroup_seconds=regroup_seconds))
     simulation.remove_servers(list(simulation.servers)[:server_count])
@@ -116,6 +125,7 @@ def run_measured_shift(in_phase_count):
 SCENARIOS = {
     **{f"measured {rate}": partial(run_peak, rate) for rate in (10_000, 11_000, 12_000)},
     **{f"measured pause {x}": partial(run_peak, 11_000, x) for x in (0.5, 1, 2)},
+    **{f"measured slowdown {x}": partial(run_slowdown, x) for x in (0.5, 0.7)},
     "measured lossy 3000": lambda: start_fleet(8_000, 3_000, LOSSY_LINKS).run_for(20),
     "measured eight 1400": lambda: start_fleet(3_700, 1_400, EIGHT_SERVERS, MEASURED_SPEEDS[::3]).run_for(20),
     "measured kill": partial(run_measured_failure, 1, 0.5),

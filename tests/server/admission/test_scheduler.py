@@ -171,8 +171,8 @@ def test_tight_staleness_bound_still_serves_steps(max_staleness_versions):
 
 
 def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog():
-    simulation = SchedulingSimulation([350.0, 450.0, 550.0] * 2, Conditions(pause_interval_seconds=1e9))
-    simulation.add_devices(700 * INTERVAL_SECONDS)
+    simulation = SchedulingSimulation([350.0, 450.0, 550.0] * 8, Conditions(pause_interval_seconds=1e9))
+    simulation.add_devices(3_000 * INTERVAL_SECONDS)
     simulation.run_for(10)
     simulation.remove_servers(["0"])
     assert simulation.run_for(10).on_time_fraction >= 0.99
@@ -216,3 +216,37 @@ def test_reservations_of_departed_devices_do_not_keep_a_server_idle():
     simulation.add_devices(1.2 * CAPACITY, interval_seconds=1e-3, start_seconds=1)
     simulation.run_for(4)
     assert simulation.run_for(15).steps_per_second >= 0.9 * CAPACITY
+
+
+def test_rounds_are_paced_at_middling_load_and_leave_time_to_replace_a_killed_server():
+    simulation = SchedulingSimulation(
+        [650.0] * 8, Conditions(pause_interval_seconds=1e9, regroup_seconds=0.3)
+    )
+    simulation.add_devices(1_400 * INTERVAL_SECONDS)
+    simulation.run_for(10)
+    assert len(simulation.run_for(10).round_step_counts) < 25
+    simulation.remove_servers(["0"])
+    assert simulation.run_for(10).on_time_fraction >= 0.99
+
+
+def test_steps_that_a_stall_made_late_delay_few_later_steps_and_are_still_acked(monkeypatch):
+    def run_stall():
+        simulation = SchedulingSimulation(SPEEDS, Conditions(pause_interval_seconds=1e9, speed_drift=0))
+        simulation.add_devices(0.9 * CAPACITY * 6, interval_seconds=6, has_fixed_schedule=True)
+        simulation.run_for(15)
+        simulation.pause_pool(1.3)
+        return simulation.run_for(20)
+
+    result = run_stall()
+    assert max(result.upload_latencies) < 4.9  # The devices' timeout.
+    monkeypatch.setattr("splittune.server.admission.scheduler._MAX_POSTPONEMENT_ROUNDS", 0)
+    assert 1 - result.on_time_fraction < 0.7 * (1 - run_stall().on_time_fraction)
+
+
+def test_one_slow_server_makes_no_other_refuse_steps():
+    simulation = SchedulingSimulation([200.0] * 8, Conditions(pause_interval_seconds=1e9))
+    simulation.add_devices(1_150 * INTERVAL_SECONDS)
+    simulation.run_for(15)
+    simulation.servers["0"].steps_per_second /= 2
+    assert simulation.run_for(12).refusal_counts.total() < 50
+    assert simulation.run_for(10).on_time_fraction >= 0.99

@@ -45,13 +45,9 @@ class AdmissionController:
         return self._update_backlog(now) + self._deferred_step_count + reserved_count
 
     def count_free_steps(self, now: float, *, has_reservation: bool = False) -> float:
-        backlog = self._update_backlog(now)
-        if has_reservation:
-            return self._count_steps(_BURST_BACKLOG_ROUNDS) - backlog
-        if now < self._last_slot_time:
-            return self._count_steps(_OVERLOAD_BACKLOG_ROUNDS) - backlog
-        # A burst that finds the queue empty is acked in time. A standing queue of that length is not.
-        return self._count_steps(_BURST_BACKLOG_ROUNDS) - backlog - self._deferred_step_count
+        is_overloaded = now < self._last_slot_time and not has_reservation
+        max_backlog = self._count_steps(_OVERLOAD_BACKLOG_ROUNDS if is_overloaded else _BURST_BACKLOG_ROUNDS)
+        return max_backlog - self._update_backlog(now)
 
     def count_spare_steps(self, now: float) -> float:
         """Return how many steps peers may redirect to this server."""

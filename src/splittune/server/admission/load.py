@@ -16,7 +16,9 @@ _FIXED_COST_TOKENS = 64
 _ASSUMED_ROUND_STEP_COUNT = 128
 _FIRST_ROUND_STEP_COUNT = 32
 _MIN_ROUND_STEP_COUNT = 8
-_SAMPLE_ROUND_COUNT = 7
+_SPEED_ROUND_COUNT = 5
+# A few slow rounds must not lower the capacity: all servers would refuse steps, then run half-full rounds.
+_CAPACITY_ROUND_COUNT = 15
 _STEP_SIZE_SAMPLE_COUNT = 1_000
 
 
@@ -50,7 +52,8 @@ class CapacityEstimator:
         self.round_token_budget = _FIRST_ROUND_STEP_COUNT * mean_step_tokens
         self.steps_per_second = _ASSUMED_ROUND_STEP_COUNT / target_round_seconds  # If every round is full.
         self.round_ack_seconds = 0.0  # From taking a round's steps to their acks.
-        self._rounds: deque[_Round] = deque(maxlen=_SAMPLE_ROUND_COUNT)
+        self._rounds: deque[_Round] = deque(maxlen=_CAPACITY_ROUND_COUNT)
+        self._overhead_seconds = 0.0  # The part of round_ack_seconds in which this server does not compute.
         self._taken_version = 0
         self._take_time = 0.0
         self._period_seconds = 0.0
@@ -60,6 +63,11 @@ class CapacityEstimator:
         """Replace all samples with one round that this server computed alone."""
         self._rounds.clear()
         self._add_round(_Round(token_count, compute_seconds, compute_seconds, compute_seconds, False))
+
+    def predict_ack_seconds(self, token_count: int) -> float:
+        """Return the time from taking token_count tokens to their acks."""
+        full_seconds = _COMPUTE_FRACTION * self.target_round_seconds
+        return self._overhead_seconds + full_seconds * token_count / self.round_token_budget
 
     def record_take(self, scored_version: int, now: float, *, is_full: bool) -> None:
         self._was_full = is_full
@@ -90,8 +98,12 @@ class CapacityEstimator:
 
     def _add_round(self, new_sample: _Round) -> None:
         self._rounds.append(new_sample)
-        self.round_ack_seconds = statistics.median(sample.ack_seconds for sample in self._rounds)
-        self.tokens_per_second = self._compute_median_speed()
+        recent_rounds = list(self._rounds)[-_SPEED_ROUND_COUNT:]
+        self.round_ack_seconds = statistics.median(sample.ack_seconds for sample in recent_rounds)
+        self._overhead_seconds = statistics.median(
+            max(0.0, sample.ack_seconds - sample.compute_seconds) for sample in recent_rounds
+        )
+        self.tokens_per_second = _compute_median_speed(recent_rounds)
         full_seconds = _COMPUTE_FRACTION * self.target_round_seconds
         token_budget = self.tokens_per_second * full_seconds - _FIXED_COST_TOKENS
         self.round_token_budget = round(max(token_budget, _MIN_ROUND_STEP_COUNT * self.mean_step_tokens))
@@ -105,15 +117,16 @@ class CapacityEstimator:
         )
         self.steps_per_second = token_rate / self.mean_step_tokens
 
-    def _compute_median_speed(self) -> float:
-        """Return the median over tokens, so that one full round outweighs the light ones before it."""
-        speeds = sorted(
-            ((sample.token_count + _FIXED_COST_TOKENS) / sample.compute_seconds, sample.token_count)
-            for sample in self._rounds
-        )
-        remaining_count = sum(token_count for _, token_count in speeds) / 2
-        for speed, token_count in speeds:
-            remaining_count -= token_count
-            if remaining_count < 0:
-                return speed
-        raise AssertionError("a sampled round has no tokens")
+
+def _compute_median_speed(rounds: list[_Round]) -> float:
+    """Return the median over tokens, so that one full round outweighs the light ones before it."""
+    speeds = sorted(
+        ((sample.token_count + _FIXED_COST_TOKENS) / sample.compute_seconds, sample.token_count)
+        for sample in rounds
+    )
+    remaining_count = sum(token_count for _, token_count in speeds) / 2
+    for speed, token_count in speeds:
+        remaining_count -= token_count
+        if remaining_count < 0:
+            return speed
+    raise AssertionError("a sampled round has no tokens")

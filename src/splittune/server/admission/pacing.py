@@ -1,8 +1,9 @@
-"""Decides when a light round starts. No I/O.
+"""Decides when a round that is not full starts. No I/O.
 
 A round costs the same disk writes, network traffic and optimizer time whatever its size. Devices that
 pause between steps lose nothing by an ack anywhere within the latency target, so their steps wait to
-share a round. Closed-loop devices lose throughput by every delay, so their steps never wait.
+share a round. The wait leaves time to repeat the round after a failure, so it vanishes as rounds grow or
+slow down. Closed-loop devices lose throughput by every delay, so their steps never wait.
 """
 
 import math
@@ -10,11 +11,11 @@ import math
 from splittune.server.admission.load import CapacityEstimator
 from splittune.server.admission.step_queue import StepQueue
 
-_BATCH_STEP_COUNT = 32  # A queue of this length justifies a round.
+_BATCH_STEP_COUNT = 600  # This many steps in the whole pool justify a round.
 _PACED_SAMPLE_COUNT = 16
 
 # Durations, as multiples of target_round_seconds.
-_PACED_ACK_ROUNDS = 1.5  # From the upload of a round's oldest step to its ack.
+_PACED_ACK_ROUNDS = 1.75  # From the upload of a round's oldest step to its ack, if the round is repeated.
 _PACED_TURNAROUND_ROUNDS = 1.0
 
 
@@ -37,9 +38,13 @@ class RoundPacer:
         capacity, queue = self._capacity, self._queue
         if not queue:
             return math.inf
-        hold_seconds = _PACED_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
-        is_light = len(queue) < _BATCH_STEP_COUNT and queue.token_count < capacity.round_token_budget
+        ack_seconds = capacity.predict_ack_seconds(queue.token_count)
+        hold_seconds = _PACED_ACK_ROUNDS * capacity.target_round_seconds - 2 * ack_seconds
         expects_more_steps = pool_steps_per_second * hold_seconds > 2
-        if is_light and expects_more_steps and self._paced_fraction > 0.5:
-            return queue.get_oldest_time() + hold_seconds
+        if (
+            queue.token_count < capacity.round_token_budget
+            and expects_more_steps
+            and self._paced_fraction > 0.5
+        ):
+            return queue.get_oldest_time() + min(hold_seconds, _BATCH_STEP_COUNT / pool_steps_per_second)
         return 0.0

@@ -16,13 +16,10 @@ from splittune.replication.interface import MemberInfo
 from splittune.server.admission.load import LoadReport
 
 # Durations, as multiples of target_round_seconds.
-_DEMAND_ROUNDS = 3.0  # Time constant of the demand.
-_REDIRECT_ROUNDS = 1.5  # Until a peer's report includes a redirected step.
-_UNCONFIRMED_ROUNDS = 3.0
+_DEMAND_ROUNDS = 3.0  # Time constant of the demand, and time until a peer's report confirms a redirect.
 _PROBE_INTERVAL_ROUNDS = 15.0
 
-_MARGIN_STANDARD_DEVIATIONS = 0.7  # Of a Poisson count with the server's share as its mean.
-_MIN_MARGIN = 16  # About one closed-loop device's demand. Moving it would only move a smaller excess.
+_MARGIN_STEP_COUNT = 16  # About one closed-loop device's demand. Moving it would only move a smaller excess.
 
 
 @dataclass(slots=True)
@@ -63,7 +60,7 @@ class Router:
     def update_loads(self, own_load: LoadReport, peer_loads: Mapping[MemberInfo, LoadReport]) -> None:
         """Recompute the shares from the last report that each server sent."""
         self._peers = {
-            info: self._peers.get(info) or _Peer(load, DecayingCount(_REDIRECT_ROUNDS * self._round_seconds))
+            info: self._peers.get(info) or _Peer(load, DecayingCount(self.demand.time_constant_seconds))
             for info, load in peer_loads.items()
         }
         loads = [own_load, *peer_loads.values()]
@@ -81,10 +78,7 @@ class Router:
             peer.load, peer.deficit = peer_loads[info], -excess
         own_excess = max(own_excess, 0.0)
         self._allowance_fraction = own_excess / (own_excess + sum(max(x, 0.0) for x in excesses) or 1.0)
-
-        share = own_load.steps_per_second * load_per_capacity
-        margin = max(_MARGIN_STANDARD_DEVIATIONS * math.sqrt(share), _MIN_MARGIN)
-        self._redirect_probability = (own_excess - margin) / max(own_load.demand, 1.0)
+        self._redirect_probability = (own_excess - _MARGIN_STEP_COUNT) / max(own_load.demand, 1.0)
 
     def select_peer(self, now: float, *, is_admissible: bool) -> str | None:
         """Return the URL to which a step should go, or None.
@@ -116,7 +110,7 @@ class Router:
         peer = self._peers[info]
         # Behind a load balancer, all servers have the same URL.
         return info.url != self._own_url and (
-            now - peer.unconfirmed_since < _UNCONFIRMED_ROUNDS * self._round_seconds
+            now - peer.unconfirmed_since < self.demand.time_constant_seconds
             or now - peer.last_redirect_time > _PROBE_INTERVAL_ROUNDS * self._round_seconds
         )
 

@@ -31,6 +31,11 @@ _RETRY_SECONDS = {
 # The first rounds after an abort are short, so that the oldest steps do not wait for the whole backlog.
 _SHORT_ROUND_COUNT = 3
 _SHORT_ROUND_FRACTION = 0.35
+# After a stall, a first-in, first-out queue makes every step late until the backlog has drained. So steps
+# that would be late anyway get only the spare capacity, for a limited time (journal/0206). Both durations
+# are multiples of target_round_seconds.
+_LATE_ACK_ROUNDS = 2.6
+_MAX_POSTPONEMENT_ROUNDS = 4.0
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -149,8 +154,7 @@ class StepScheduler:
         if scored_version <= self._scored_version:  # A round was aborted.
             self._last_short_version = scored_version + _SHORT_ROUND_COUNT - 1
         self._scored_version = scored_version
-        fraction = _SHORT_ROUND_FRACTION if scored_version <= self._last_short_version else 1
-        steps = self.queue.pop_steps(round(fraction * self.capacity.round_token_budget))
+        steps = self._pop_steps(now, is_short=scored_version <= self._last_short_version)
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
         for step in steps:
             step.times.proposed = now
@@ -169,6 +173,16 @@ class StepScheduler:
     def get_load_report(self) -> bytes:
         self._sent_load = self._build_load_report()
         return msgspec.msgpack.encode(self._sent_load)
+
+    def _pop_steps(self, now: float, *, is_short: bool) -> list[QueuedStep]:
+        capacity = self.capacity
+        max_wait_seconds = _MAX_POSTPONEMENT_ROUNDS * capacity.target_round_seconds
+        late_wait_seconds = _LATE_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
+        self.queue.sort_steps(
+            lambda step: not is_short and late_wait_seconds < now - step.times.received < max_wait_seconds
+        )
+        fraction = _SHORT_ROUND_FRACTION if is_short else 1
+        return self.queue.pop_steps(round(fraction * capacity.round_token_budget))
 
     def _build_load_report(self) -> LoadReport:
         controller, now = self._controller, self._get_time()

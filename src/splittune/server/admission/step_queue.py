@@ -1,10 +1,10 @@
-"""The first-in, first-out queue of validated uploads."""
+"""The queue of validated uploads."""
 
 import asyncio
 import contextlib
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from splittune.protocol.messages import RefusalCause
@@ -50,8 +50,12 @@ class StepQueue:
             self.token_count += step.payload.token_count
         self._arrival.set()
 
+    def sort_steps(self, is_postponed: Callable[[QueuedStep], bool]) -> None:
+        """Order the steps by their arrival, but put the postponed ones last."""
+        self._steps = deque(sorted(self._steps, key=lambda step: (is_postponed(step), step.times.received)))
+
     def pop_steps(self, max_token_count: int) -> list[QueuedStep]:
-        """Remove the oldest steps that fit in max_token_count, and at least one."""
+        """Remove the first steps that fit in max_token_count, and at least one."""
         steps: list[QueuedStep] = []
         token_count = 0
         while self._steps:
