@@ -92,6 +92,7 @@ class Int8Front:
 
     def __init__(self, manifest: BundleManifest, weights: QuantizedWeights, max_update_count: int) -> None:
         self._update_count = 0
+        self._direction_seed: int | None = None
         self._weights = weights
         self._sign_count = manifest.sign_count
         self._coefficients = np.empty((2, max_update_count + 1), np.float32)
@@ -130,18 +131,18 @@ class Int8Front:
         return self._coefficients.shape[1] - 1 - self._update_count
 
     def add_update(self, update: Update) -> None:
-        changes = np.float32(update.coefficient) * self._store_factors(update.seed)
-        for value, _, sign_range in self._vectors:
-            value += changes[sign_range]
-        self._coefficients[:, self._update_count] = update.coefficient
-        self._update_count += 1
+        self._store_direction(update.seed)
+        coefficient = np.float32(update.coefficient)
+        for value, direction, _ in self._vectors:
+            value += coefficient * direction
+        self._coefficients[:, self._update_count] = coefficient
+        self._update_count, self._direction_seed = self._update_count + 1, None
 
     def build_inputs(self, seed: int, epsilon: float) -> GraphInputs:
         """Return the inputs that do not depend on the tokens. They are valid until the next method call."""
-        signs, rank = self._store_factors(seed), self._update_count + 1
-        for _, direction, sign_range in self._vectors:
-            direction[:] = signs[sign_range]
+        self._store_direction(seed)
         self._coefficients[:, self._update_count] = epsilon, -epsilon
+        rank = self._update_count + 1
         return {
             COEFFICIENTS_INPUT_NAME: self._coefficients[:, :rank].copy(),
             VECTOR_COEFFICIENTS_INPUT_NAME: np.array([[1, epsilon], [1, -epsilon]], np.float32),
@@ -150,12 +151,17 @@ class Int8Front:
             **self._weights.inputs,
         }
 
-    def _store_factors(self, seed: int) -> Float32Array:
-        """Write the matrices' signs after those of the updates, and return the whole sign stream."""
+    def _store_direction(self, seed: int) -> None:
+        """Write the signs of seed after those of the updates. A step's update finds them in place."""
+        if seed == self._direction_seed:
+            return
+        self._direction_seed = None
         signs = generate_signs(seed, self._sign_count)
         for rows, start, sign_range in self._factors.values():
             rows[start + self._update_count] = signs[sign_range]
-        return signs
+        for _, direction, sign_range in self._vectors:
+            direction[:] = signs[sign_range]
+        self._direction_seed = seed
 
 
 def _quantize_rows(rows: Float32Array, codes: npt.NDArray[np.int8]) -> Float32Array:

@@ -109,16 +109,19 @@ class _Int8Operations(_GraphBuilder):
 
     def apply_norm(self, name: str, inputs: str) -> str:
         size, is_rms = self.architecture.hidden_size, self.architecture.norm_kind == NormKind.RMS
-        vectors = [
-            self.add_node("MatMul", self._vector_coefficients, self.add_input(f"{name}.{suffix}", 2, size))
-            for suffix in (["weight"] if is_rms else ["weight", "bias"])
-        ]
         outputs = self.add_node(
             "RMSNormalization" if is_rms else "LayerNormalization",
-            self.reshape_value(inputs, -1, 2, size),
-            *vectors,
+            inputs,
+            np.ones(size, np.float32),  # A weight for each pass would select a slower kernel.
             epsilon=self.architecture.norm_epsilon,
         )
+        outputs = self.reshape_value(outputs, -1, 2 * size)
+        for operator, vector_name in (("Mul", f"{name}.weight"), ("Add", f"{name}.bias")):
+            if vector_name in self._shapes:
+                vectors = self.add_node(
+                    "MatMul", self._vector_coefficients, self.add_input(vector_name, 2, size)
+                )
+                outputs = self.add_node(operator, outputs, self.reshape_value(vectors, -1))
         return self.reshape_value(outputs, -1, size)
 
     def apply_attention(self, projections: str) -> str:
