@@ -11,6 +11,7 @@ from torch.nn import functional
 from experiments.promise_audit.front import Bundle, decode_passes
 
 _SEGMENT_LENGTH = 64
+_MAX_SCORE_SENSITIVITY = 8
 
 
 def compute_segment_lengths(note_lengths: list[int]) -> list[int]:
@@ -21,23 +22,42 @@ def compute_segment_lengths(note_lengths: list[int]) -> list[int]:
     return [sum(length for _, length in group) for _, group in groups]
 
 
+def apply_attention(query: Tensor, key: Tensor, value: Tensor, mask: Tensor) -> Tensor:
+    """Clips the gradient of each query's dot products, relative to that of its context."""
+    products = query @ key.mT
+    context = (products / math.sqrt(query.shape[-1])).masked_fill(~mask, -math.inf).softmax(-1) @ value
+    if context.requires_grad:
+        query_norms, context_gradients = query.detach().norm(dim=-1, keepdim=True), []
+
+        def clip_rows(gradient: Tensor) -> Tensor:
+            sizes = gradient.norm(dim=-1, keepdim=True) * query_norms
+            limits = _MAX_SCORE_SENSITIVITY * context_gradients.pop().norm(dim=-1, keepdim=True)
+            return gradient * torch.where(sizes > limits, limits / sizes, 1)
+
+        context.register_hook(context_gradients.append)
+        products.register_hook(clip_rows)
+    return context
+
+
 class Back:
     def __init__(self, job: dict, bundle: Bundle, base_weights: dict) -> None:
         self._job = job
         self._limits: dict[str, float] = {}
         self._sizes: dict[str, list[float]] = {}
         token_ids, labels = np.random.RandomState(0).randint(
-            job["architecture"]["vocabulary_size"], size=(2, 8, _SEGMENT_LENGTH)
+            job["architecture"]["vocabulary_size"], size=(2, 512)
         )
-        for step_ids, step_labels in zip(token_ids, labels, strict=True):
-            passes = bundle.compute_passes(bundle.base_weights, 0, step_ids, [16] * 4, epsilon=0)
+        starts = range(_SEGMENT_LENGTH, 512, 16)
+        for step_ids, step_labels in zip(np.split(token_ids, starts), np.split(labels, starts), strict=True):
+            lengths = [16] * (len(step_ids) // 16)
+            passes = bundle.compute_passes(bundle.base_weights, 0, step_ids, lengths, epsilon=0)
             payload = {
-                "note_lengths": np.full(4, 16, "<u2").tobytes(),
+                "note_lengths": np.array(lengths, "<u2").tobytes(),
                 "plus": passes[0].astype("<f2").tobytes(),
             }
             payload |= {"labels": step_labels.astype("<i4").tobytes(), "minus": payload["plus"]}
             self.compute_gradients(base_weights, payload)
-        self._limits = {name: 1.5 * float(np.median(sizes)) for name, sizes in self._sizes.items()}
+        self._limits = {name: 2 * float(np.median(sizes)) for name, sizes in self._sizes.items()}
 
     def compute_gradients(self, weights: dict, payload: dict) -> dict[str, Tensor]:
         leaves = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
@@ -85,9 +105,7 @@ class Back:
             projections = apply_linear(f"{block}.attention_input", normalized, is_clipped=True)
             heads = projections.reshape(len(labels), 3, architecture["head_count"], -1)
             query, key, value = heads.permute(1, 2, 0, 3)
-            context = functional.scaled_dot_product_attention(
-                rotate_heads(query), rotate_heads(key), value, mask
-            )
+            context = apply_attention(rotate_heads(query), rotate_heads(key), value, mask)
             expanded = functional.gelu(
                 apply_linear(f"{block}.mlp_input", apply_norm(f"{block}.mlp_norm", hidden))
             )
@@ -101,12 +119,10 @@ class Back:
     def _clip_segments(self, name: str, gradient: Tensor, note_lengths: list[int]) -> Tensor:
         segments = []
         for segment in gradient.split(compute_segment_lengths(note_lengths)):
-            length = max(len(segment), _SEGMENT_LENGTH)
-            size = math.sqrt(
-                segment.square().sum() / length + _SEGMENT_LENGTH * (segment.sum(0) / length).square().sum()
-            )
+            coherent_square = min(_SEGMENT_LENGTH / len(segment), 1) * segment.sum(0).square().sum()
+            size = math.sqrt(max(segment.square().sum(), coherent_square) / max(len(segment), 16))
             if not self._limits:
-                self._sizes.setdefault(name, []).append(size)
+                self._sizes.setdefault(name, []).extend([size] * len(segment))
             segments.append(segment * min(1, self._limits.get(name, math.inf) / size))
         return torch.cat(segments)
 

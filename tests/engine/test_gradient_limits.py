@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 import torch
 
+from experiments.promise_audit.transformer import apply_attention
+from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
 from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
@@ -18,10 +20,9 @@ from tests.support.engines import (
     build_settings,
     compute_reference,
     compute_round,
+    generate_payloads,
     generate_weights,
 )
-
-_TOKEN_COUNT = 128
 
 
 def build_deep_model(family, **overrides):
@@ -30,10 +31,10 @@ def build_deep_model(family, **overrides):
     return build_settings(architecture=architecture, **overrides), generate_weights(architecture)
 
 
-def build_honest_step(settings, weights, seed, note_length=16):
+def build_honest_step(settings, weights, seed, note_length=16, token_count=128):
     rng = np.random.default_rng(seed)
-    note_lengths = np.full(_TOKEN_COUNT // note_length, note_length, "<u2")
-    token_ids, labels = rng.integers(settings.architecture.vocabulary_size, size=(2, _TOKEN_COUNT))
+    note_lengths = np.full(token_count // note_length, note_length, "<u2")
+    token_ids, labels = rng.integers(settings.architecture.vocabulary_size, size=(2, token_count))
     operations = TorchOperations(settings.architecture, weights, build_positions(note_lengths.tolist()))
     hidden = operations.embed_tokens(torch.tensor(token_ids))
     center = run_blocks(operations, hidden, range(settings.cut_layer)).numpy()
@@ -73,13 +74,14 @@ def compute_norm(gradients):
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
 @pytest.mark.parametrize("precision", ["float32", "bfloat16"])
-def test_no_upload_outweighs_an_honest_step(family, precision):
+@pytest.mark.parametrize("token_count", [16, 128])
+def test_no_upload_outweighs_an_honest_step(family, precision, token_count):
     settings, weights = build_deep_model(family, precision=precision)
-    honest_step = build_honest_step(settings, weights, seed=1)
+    honest_step = build_honest_step(settings, weights, seed=1, token_count=token_count)
     with closing(Engine(settings, weights)) as engine:
         honest_norm = compute_norm(compute_round(engine, [honest_step])[1])
         for name, step in build_degenerate_steps(honest_step).items():
-            assert compute_norm(compute_round(engine, [step])[1]) < 4 * honest_norm, name
+            assert compute_norm(compute_round(engine, [step])[1]) < 3 * honest_norm, name
 
 
 @pytest.mark.parametrize("family", ["llama", "neox"])
@@ -110,6 +112,23 @@ def test_honest_steps_are_not_clipped(family):
         _, gradients = compute_round(engine, steps)
     for name, expected in compute_reference(settings, weights, steps)[1].items():
         assert (gradients[name] - expected).norm() <= 1e-3 * expected.norm(), name
+
+
+@pytest.mark.parametrize("family", ["neox", "llama"])
+def test_score_gradients_of_large_queries_are_clipped(family, monkeypatch):
+    monkeypatch.setattr(gradient_limits, "_LIMIT_FACTOR", math.inf)
+    architecture = ARCHITECTURES[family]
+    settings, weights = build_settings(family, precision="float32"), generate_weights(architecture)
+    weights["blocks.2.attention_input.weight"][: architecture.head_count * architecture.head_size] *= 100
+    steps = generate_payloads(architecture, 10, max_note_length=40)
+    with closing(Engine(settings, weights)) as engine:
+        _, gradients = compute_round(engine, steps)
+    _, unclipped_gradients = compute_reference(settings, weights, steps)
+    monkeypatch.setattr(torch.nn.functional, "scaled_dot_product_attention", apply_attention)
+
+    for name, expected in compute_reference(settings, weights, steps)[1].items():
+        assert (gradients[name] - expected).norm() <= 1e-3 * expected.norm(), name
+    assert compute_norm(gradients) < 0.7 * compute_norm(unclipped_gradients)
 
 
 def test_midpoint_scalar_of_a_clipped_step_is_the_unclipped_derivative():

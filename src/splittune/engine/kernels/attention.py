@@ -1,5 +1,11 @@
 """Causal attention in float32, on one note and one head at a time, so that no value crosses notes.
 
+The backward pass clips the gradient of each query's scores (journal/0213). With a large query, a softmax is
+saturated except within a narrow tie of two keys, where its gradient exceeds that of the rest of the step and
+changes with the smallest rounding of any earlier layer. The sensitivity of one token's head is
+
+    norm of the gradient of its dot products * norm of its query / norm of the gradient of its context.
+
 The memory of the operands must extend 16 rows past the note; see `attention_products`.
 """
 
@@ -25,11 +31,13 @@ from splittune.engine.kernels.vectors import (
     broadcast_scalar,
     compute_exponential,
     keep_lanes,
+    multiply_add,
     reduce_maximum,
     reduce_sum,
     select_maximum,
 )
 
+MAX_SCORE_SENSITIVITY = 8.0
 # Indexes of the temporary matrices in the workspace.
 _TRANSPOSED_KEY, _TRANSPOSED_VALUE, _PROBABILITIES, _SCORE_GRADIENTS, _TEMPORARY_COUNT = range(5)
 
@@ -151,26 +159,48 @@ def apply_attention(projections: Matrix, context: Matrix, heads: Heads) -> None:
             mix_rows(probabilities, False, value, _get_head(context, head, heads), False)
 
 
+@compile_inline
+def _compute_squared_row_norm(matrix: Matrix, row: int) -> float:
+    squares = broadcast_scalar(0.0)
+    for column in range(0, matrix.column_count, LANE_COUNT):
+        value = load_vector(matrix, row, column)
+        squares = multiply_add(value, value, squares)
+    return float(reduce_sum(squares))
+
+
 @compile_kernel
-def _backpropagate_softmax(probabilities: Matrix, gradients: Matrix, scale: float) -> None:
-    """Replace the gradients of probabilities with those of the unscaled scores."""
+def _backpropagate_softmax(
+    probabilities: Matrix, gradients: Matrix, query: Matrix, context_gradients: Matrix, max_sensitivity: float
+) -> None:
+    """Replace the gradients of probabilities with the clipped ones of the unscaled scores."""
+    scale = 1 / math.sqrt(query.column_count)
     for row in range(gradients.row_count):
         totals = broadcast_scalar(0.0)
         for column in range(0, row + 1, LANE_COUNT):
             values = load_full_vector(get_address(probabilities, row, column))
             products = values * load_full_vector(get_address(gradients, row, column))
             totals += keep_lanes(products, row + 1 - column, 0.0)
-        mean = reduce_sum(totals)
+        mean, squares = reduce_sum(totals), broadcast_scalar(0.0)
         for column in range(0, row + 1, LANE_COUNT):
             values = load_full_vector(get_address(probabilities, row, column))
             address = get_address(gradients, row, column)
             products = (load_full_vector(address) - mean) * values * scale
-            store_full_vector(address, keep_lanes(products, row + 1 - column, 0.0))
+            products = keep_lanes(products, row + 1 - column, 0.0)
+            store_full_vector(address, products)
+            squares = multiply_add(products, products, squares)
+        squared_size = reduce_sum(squares) * _compute_squared_row_norm(query, row)
+        squared_limit = max_sensitivity * max_sensitivity * _compute_squared_row_norm(context_gradients, row)
+        if squared_size > squared_limit:
+            for column in range(0, row + 1, LANE_COUNT):
+                address = get_address(gradients, row, column)
+                store_full_vector(
+                    address, load_full_vector(address) * math.sqrt(squared_limit / squared_size)
+                )
 
 
 @compile_kernel
 def backpropagate_attention(
-    projections: Matrix, context_gradients: Matrix, gradients: Matrix, heads: Heads
+    projections: Matrix, context_gradients: Matrix, gradients: Matrix, heads: Heads, max_sensitivity: float
 ) -> None:
     """Set the gradients of one note's projections, given them as apply_attention left them."""
     head_count, group_count = _count_heads(projections, context_gradients, heads)
@@ -197,7 +227,7 @@ def backpropagate_attention(
                 probabilities, True, context_gradient, _get_head(gradients, value_index, heads), is_added
             )
             compute_scores(context_gradient, transposed_value, score_gradients)
-            _backpropagate_softmax(probabilities, score_gradients, 1 / math.sqrt(heads.head_size))
+            _backpropagate_softmax(probabilities, score_gradients, query, context_gradient, max_sensitivity)
             mix_rows(score_gradients, True, query, _get_head(gradients, key_index, heads), is_added)
             mix_rows(score_gradients, False, key, _get_head(gradients, head, heads), False)
     _rotate_heads(gradients, head_count + group_count, heads, -1.0)

@@ -1,11 +1,11 @@
 """Clips the gradients that flow through the backward pass, for each segment of a step (journal/0119).
 
-A segment is a run of one step's notes; see `engine.batches`. With
-length = max(row_count, SEGMENT_LENGTH), the square of its gradient's size is
+A segment is a run of one step's notes; see `engine.batches`. The square of its gradient's size is
 
-    sum of the rows' squared norms / length + SEGMENT_LENGTH * squared norm of (sum of the rows / length).
+    max(sum of the rows' squared norms, coherence * squared norm of the rows' sum) / length,
 
-The second term covers tokens that repeat one gradient, whose weight gradients add up linearly.
+with length = max(row_count, _MIN_LENGTH) and coherence = min(SEGMENT_LENGTH / row_count, 1). The second term
+covers tokens that repeat one gradient, whose weight gradients add up linearly.
 """
 
 import math
@@ -13,42 +13,68 @@ import math
 import numpy as np
 import numpy.typing as npt
 
+from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.matrices import Matrix, load_wide, slice_rows, store_vector
+from splittune.engine.kernels.matrices import (
+    Matrix,
+    compute_squared_norm,
+    get_address,
+    load_wide,
+    slice_rows,
+    store_vector,
+)
 from splittune.engine.kernels.vectors import WIDE_LANE_COUNT, broadcast_wide, multiply_add, reduce_sum
 
 SEGMENT_LENGTH = 64
+_MIN_LENGTH = 16  # The length of the calibration's notes. A note's first tokens have the largest gradients.
+
+
+@compile_kernel
+def compute_row_norms(source: Matrix, norms: Matrix) -> None:
+    for row in range(source.row_count):
+        norm = math.sqrt(compute_squared_norm(slice_rows(source, row, 1)))
+        memory.store_float32(get_address(norms, row, 0), 1, norm)
 
 
 @compile_inline
-def _compute_size(segment: Matrix) -> float:
-    length, squares = max(segment.row_count, SEGMENT_LENGTH), broadcast_wide(0.0)
+def _compute_size(segment: Matrix, row_weights: Matrix) -> float:
+    squares, squared_sums = broadcast_wide(0.0), broadcast_wide(0.0)
     for column in range(0, segment.column_count, WIDE_LANE_COUNT):
         total, column_squares = broadcast_wide(0.0), broadcast_wide(0.0)
         for row in range(segment.row_count):
             value = load_wide(segment, row, column)
+            if row_weights.address:
+                value = value * memory.load_scalar(get_address(row_weights, row, 0))
             total += value
             column_squares = multiply_add(value, value, column_squares)
-        squares += multiply_add(total * (SEGMENT_LENGTH / length), total, column_squares)
-    return math.sqrt(reduce_sum(squares) / length)
+        squares, squared_sums = squares + column_squares, multiply_add(total, total, squared_sums)
+    coherence = min(SEGMENT_LENGTH / segment.row_count, 1.0)
+    squared_size = max(reduce_sum(squares), coherence * reduce_sum(squared_sums))
+    return math.sqrt(squared_size / max(segment.row_count, _MIN_LENGTH))
 
 
 @compile_kernel
 def clip_gradients(
     gradients: Matrix,
+    row_weights: Matrix,
+    clipped: Matrix,
     segment_lengths: npt.NDArray[np.int64],
     max_size: float,
     sizes: npt.NDArray[np.float64],
 ) -> None:
-    """Scale each segment down to max_size if it is larger, and set its tokens' sizes to the original size."""
+    """Set clipped, which may be gradients, to the segments scaled down to at most max_size.
+
+    The size counts each row times its optional row weight. Sets each token's element of sizes to its
+    segment's original size.
+    """
     start = 0
     while start < gradients.row_count:
-        segment = slice_rows(gradients, start, segment_lengths[start])
-        size = _compute_size(segment)
-        for row in range(segment.row_count):
-            sizes[start + row] = size
-            if size > max_size:
-                for column in range(0, segment.column_count, WIDE_LANE_COUNT):
-                    value = load_wide(segment, row, column) * (max_size / size)
-                    store_vector(segment, row, column, value)
-        start += segment.row_count
+        length = segment_lengths[start]
+        size = _compute_size(slice_rows(gradients, start, length), slice_rows(row_weights, start, length))
+        factor = max_size / size if size > max_size else 1.0
+        for row in range(start, start + length):
+            sizes[row] = size
+            if size > max_size or clipped.address != gradients.address:
+                for column in range(0, gradients.column_count, WIDE_LANE_COUNT):
+                    store_vector(clipped, row, column, load_wide(gradients, row, column) * factor)
+        start += length

@@ -43,8 +43,9 @@ class Opcode(IntEnum):
     ADD = auto()  # source, totals
     ROUND = auto()  # source, [centers], source minus centers in the type of a product
     SAMPLE = auto()  # source, its copy in Region.SAMPLES
+    ROW_NORMS = auto()  # source, the norm of each row
     NORM = auto()  # inputs, weight, [bias], outputs
-    NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient
+    NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient or each row's term of it
     ACTIVATION = auto()  # inputs, outputs, [derivatives]
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
     ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
@@ -56,7 +57,7 @@ class Opcode(IntEnum):
     MULTIPLY = auto()  # inputs, packed weights, [bias], outputs, [minus - plus inputs], [minus outputs]
     PACK_INPUTS = auto()  # source, packed
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
-    CLIP = auto()  # gradients
+    CLIP = auto()  # gradients, [row weights], clipped gradients (may be the first)
 
 
 class Region(IntEnum):
@@ -80,6 +81,7 @@ class Code(NamedTuple):
     samples_address: npt.NDArray[np.int64]  # One element; 0 skips the SAMPLE instructions.
     scratch_bytes_per_row: int
     head_size: int
+    max_score_sensitivity: float  # See `attention`.
     activation_code: int
     norm_epsilon: float
 
@@ -140,6 +142,8 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.SAMPLE:
         if code.samples_address[0]:
             copy_matrix(first, second)
+    elif opcode == Opcode.ROW_NORMS:
+        clipping.compute_row_norms(first, second)
     elif opcode == Opcode.NORM:
         rowwise.apply_norm(first, second, third, fourth, code.norm_epsilon)
     elif opcode == Opcode.NORM_BACKWARD:
@@ -153,7 +157,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         if opcode == Opcode.ATTENTION:
             attention.apply_attention(third, fourth, heads)
         else:
-            attention.backpropagate_attention(third, fourth, fifth, heads)
+            attention.backpropagate_attention(third, fourth, fifth, heads, code.max_score_sensitivity)
     elif opcode in (Opcode.PLUS_LOSS, Opcode.MINUS_LOSS):
         is_plus, results = opcode == Opcode.PLUS_LOSS, microbatch.results[tokens]
         losses = results[:, PLUS_LOSS if is_plus else MINUS_LOSS]
@@ -173,7 +177,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.CLIP:
         clip_index = code.clip_indexes[index]
         max_size, sizes = code.max_gradient_sizes[clip_index], microbatch.gradient_sizes[:, clip_index]
-        clipping.clip_gradients(first, microbatch.segment_lengths, max_size, sizes)
+        clipping.clip_gradients(first, second, third, microbatch.segment_lengths, max_size, sizes)
     elif second.item_size == INT8_BYTES:
         quantization.pack_columns(first, second.address, opcode == Opcode.PACK_GRADIENTS, third)
     else:

@@ -87,7 +87,10 @@ def backpropagate_norm(
     is_centered: bool,
     epsilon: float,
 ) -> None:
-    """Replace the gradients of a norm's outputs with those of its inputs, and add to weight_gradient."""
+    """Replace the gradients of a norm's outputs with those of its inputs.
+
+    Adds each row's term to weight_gradient if its row_stride is 0, and otherwise stores it in that row.
+    """
     for row in range(inputs.row_count):
         mean, scale = _compute_statistics(inputs, row, is_centered, epsilon)
         total, projection = broadcast_wide(0.0), broadcast_wide(0.0)
@@ -95,8 +98,10 @@ def backpropagate_norm(
             normalized = (load_wide(inputs, row, column) - mean) * scale
             prefetch_values(inputs, row + 2, column, WIDE_LANE_COUNT)
             gradient = load_wide(gradients, row, column)
-            accumulated = multiply_add(gradient, normalized, load_wide(weight_gradient, row, column))
-            store_vector(weight_gradient, row, column, accumulated)
+            earlier = (
+                broadcast_wide(0.0) if weight_gradient.row_stride else load_wide(weight_gradient, row, column)
+            )
+            store_vector(weight_gradient, row, column, multiply_add(gradient, normalized, earlier))
             weighted = gradient * load_wide(weight, row, column)
             total += weighted
             projection = multiply_add(weighted, normalized, projection)

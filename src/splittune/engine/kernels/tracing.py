@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splittune.engine.kernels.attention import MAX_SCORE_SENSITIVITY
 from splittune.engine.kernels.interpreter import OPERAND_DTYPE, Code, Opcode, Region
 from splittune.engine.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES
 from splittune.engine.kernels.packed_weights import PackedWeights
@@ -44,7 +45,9 @@ class Trace:
 
     The backward pass omits the matrices' gradients: each tile's is one product over all microbatches, of
     the operands in `gradient_operands`. It clips the residual stream's gradient after each norm, and the
-    gradients that leave a softmax only for their layer's weights. Losses do not depend on any of that.
+    gradients that leave a softmax only for their layer's weights. A gated MLP is quadratic in its input,
+    and its outputs can dominate the residual stream, so with one, the gradients of the MLPs' and the norms'
+    weights are clipped too (journal/0215). Losses do not depend on any of that.
     """
 
     def __init__(self, weights: PackedWeights, uses_midpoint_gradient: bool) -> None:
@@ -83,6 +86,7 @@ class Trace:
             samples_address=weights.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
             head_size=self.architecture.head_size,
+            max_score_sensitivity=MAX_SCORE_SENSITIVITY,
             activation_code=ACTIVATION_CODES[self.architecture.activation_kind],
             norm_epsilon=float(self.architecture.norm_epsilon),
         )
@@ -109,6 +113,9 @@ class Trace:
             Opcode.MULTIPLY, factors[0], matrix, bias, outputs.plus, *factors[1:], *outputs.passes[1:]
         )
         self._stage_weight_count += input_width * output_width
+        input_norms, has_gated_mlp = ABSENT, self.architecture.has_gated_mlp
+        if has_gated_mlp and name.endswith("mlp_output"):
+            input_norms = self._emit_instruction(Opcode.ROW_NORMS, inputs.plus, Operand(1))
 
         def emit_backward() -> None:
             matrix = weights.get_matrix(weight_name, Product.INPUT_GRADIENT)
@@ -117,13 +124,14 @@ class Trace:
             is_product_first, term = factor is outputs.gradients, Operand(input_width)
             if is_product_first:
                 self._emit_instruction(Opcode.MULTIPLY, factor, matrix, ABSENT, term)
-            if name.endswith(("head", "attention_input")):
-                self._emit_clipping(outputs.gradients, is_propagated=False)
+            gradients = outputs.gradients
+            if name.endswith(("head", "attention_input")) or (has_gated_mlp and ".mlp_" in name):
+                gradients = self._emit_clipping(gradients, input_norms, is_propagated=False)
             packed, bias_gradient = (
                 Operand(output_width, packed_size),
                 weights.get_vector(f"{name}.bias", is_gradient=True),
             )
-            self._emit_instruction(Opcode.PACK_GRADIENTS, outputs.gradients, packed, bias_gradient)
+            self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
             if not is_product_first:
                 self._emit_instruction(Opcode.MULTIPLY, factor, matrix, ABSENT, term)
             self._add_gradient(inputs, term)
@@ -152,9 +160,12 @@ class Trace:
                 bias_gradient = self._weights.get_vector(f"{name}.bias", is_gradient=True)
                 self._emit_instruction(Opcode.ADD, outputs.gradients, bias_gradient)
             weight_gradient = self._weights.get_vector(f"{name}.weight", is_gradient=True)
-            self._emit_instruction(
-                Opcode.NORM_BACKWARD, inputs.plus, weight, bias, outputs.gradients, weight_gradient
-            )
+            terms = Operand(weight.width) if self.architecture.has_gated_mlp else weight_gradient
+            self._emit_instruction(Opcode.NORM_BACKWARD, inputs.plus, weight, bias, outputs.gradients, terms)
+            if terms is not weight_gradient:
+                self._emit_instruction(
+                    Opcode.ADD, self._emit_clipping(terms, is_propagated=False), weight_gradient
+                )
             self._add_gradient(inputs, outputs.gradients)
             # The gradient of a parallel block's input is complete only after its attention norm.
             if not (self.architecture.has_parallel_residual and name.endswith("mlp_norm")):
@@ -223,9 +234,13 @@ class Trace:
             return source
         return self._emit_instruction(Opcode.ROUND, source, centers, Operand(source.width, item_size))
 
-    def _emit_clipping(self, gradients: Operand, *, is_propagated: bool) -> None:
+    def _emit_clipping(
+        self, gradients: Operand, row_weights: Operand = ABSENT, *, is_propagated: bool
+    ) -> Operand:
+        """Clip in place, or with row_weights into a copy, because the residual stream keeps that gradient."""
         self.is_clip_propagated.append(is_propagated)
-        self._emit_instruction(Opcode.CLIP, gradients)
+        clipped = gradients if row_weights is ABSENT else Operand(gradients.width)
+        return self._emit_instruction(Opcode.CLIP, gradients, row_weights, clipped)
 
     def _add_gradient(self, value: _Value, term: Operand) -> None:
         """Add term to the gradient of value, which may take over and later overwrite its buffer."""
