@@ -36,6 +36,7 @@ class ConstantTrainer:
         pass
 
     async def compute_steps(self, version, payloads, emit_gradient, report):
+        report.set_dropped_step_count(0)
         for tile_index in range(len(self.tile_sizes)):
             emit_gradient(tile_index, _UPDATE)
         report.is_draining.set()

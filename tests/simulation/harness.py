@@ -74,6 +74,7 @@ class Process:
         self.rng = simulation.rng
         self.is_alive = True
         self.is_paused = False
+        self.step_seconds = 0.0  # Extra compute time for each step after the first.
         self.deferred_callbacks = []
         self.queue = StepQueue()
         self.trainer = SimulatedTrainer(self)

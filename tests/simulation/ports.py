@@ -19,7 +19,7 @@ CRASH_POINTS = [
     *(f"send {topic.name}" for topic in Topic),
     *(f"{operation} {kind}" for operation in ("write", "sync") for kind in ("round", "snapshot", "history")),
     *("delete round", "delete snapshot", "read round", "before swap", "after swap", "apply", "import"),
-    *("stage", "overlapped compute", "discard"),
+    *("stage", "overlapped compute", "discard", "truncate"),
 ]
 _PAIR = struct.Struct("<qq")
 _decoder = msgspec.msgpack.Decoder(Envelope)
@@ -84,6 +84,17 @@ class SimulatedTrainer:
                 self.process.simulation.fault_counts["overlapped computations"] += 1
                 self.process.reach_point("overlapped compute")
             weights = [await self._read_tile(version, index) for index in reversed(range(TILE_COUNT))][::-1]
+            step_count = 1
+            while self.process.step_seconds and step_count < len(payloads) and not report.truncation_flag[0]:
+                await asyncio.sleep(self.process.step_seconds)
+                step_count += 1
+            if report.truncation_flag[0] and step_count < len(payloads):
+                self.process.simulation.fault_counts["truncated computations"] += 1
+                self.process.reach_point("truncate")
+            else:
+                step_count = len(payloads)
+            report.set_dropped_step_count(len(payloads) - step_count)
+            payloads = payloads[:step_count]
             for tile_index in range(TILE_COUNT):
                 if tile_index % 2 == 0:
                     await self.process.sleep(0.03)

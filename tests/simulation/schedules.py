@@ -120,6 +120,12 @@ def slow_down_disk(simulation):
     set_temporarily(simulation, disk, "latency_seconds", 8.0, 0.01)
 
 
+def slow_down_computation(simulation):
+    for name in draw_servers(simulation):
+        step_seconds = simulation.rng.choice([0.05, 0.3, 1.0])
+        set_temporarily(simulation, simulation.processes[name], "step_seconds", step_seconds, 0.0)
+
+
 def stop_servers(simulation):
     names = draw_servers(simulation)
     for name in names:
@@ -155,6 +161,7 @@ FAULTS = [
     *(kill_process_at_crash_point, refuse_connections),
     *(kill_processes, pause_processes, stop_servers, cut_random_links, cut_metadata_links, delay_commits),
     *(lose_messages, delay_messages, send_non_finite_steps, fill_disk, slow_down_disk, damage_disk),
+    *[slow_down_computation] * 2,
 ]
 
 
@@ -163,8 +170,10 @@ def run_schedule(seed):
     simulation = Simulation(
         seed,
         server_count=(3, 4, 3, 5, 2, 3, 6, 4, 1, 7)[seed % 10],
+        device_count=16 if seed % 13 > 9 else 4,  # A member needs several steps to drop any.
         zone_count=1 + seed % 3,
         min_round_seconds=0.2 if seed % 11 < 5 else 0.02,  # With the shorter period, most rounds overlap.
+        target_round_seconds=0.7 if seed % 13 < 6 else 0.05,  # With the latter, small delays count as slow.
         min_round_count=1 if seed % 7 else 2 * 10**8,  # Some schedules limit a round to five tokens.
     )
 

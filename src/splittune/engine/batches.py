@@ -24,7 +24,9 @@ _MAX_MEAN_TOKEN_COUNT = 192  # Above this, a product's operands no longer fit th
 _PARALLEL_MICROBATCH_COUNT = 8
 # A stage's gradients wait for its slowest microbatch, so a round with few microbatches uses shorter ones.
 _SHORT_TOKEN_COUNT = 128
-_MAX_SHORT_MICROBATCH_COUNT = 48
+_MAX_SHORT_MICROBATCH_COUNT = 16
+# A longer round with one chunk is split at fixed offsets, so its leading microbatches form a shorter round.
+_MAX_EVEN_TOKEN_COUNT = _PARALLEL_MICROBATCH_COUNT * _SHORT_TOKEN_COUNT
 
 
 def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture, clip_count: int) -> Tokens:
@@ -90,25 +92,40 @@ class Partition(NamedTuple):
 def partition_notes(
     note_lengths: npt.NDArray[np.uint16], segment_lengths: Int64Array, max_chunk_token_count: int
 ) -> Partition:
-    """Split notes evenly into chunks of microbatches, which hold whole segments.
+    """Split notes into chunks of microbatches, which hold whole segments.
 
     segment_lengths is by token. A chunk exceeds its limit by at most one segment.
     """
     token_starts = np.concatenate([[0], note_lengths.cumsum(dtype=np.int64)])
     token_count = int(token_starts[-1])
     chunk_count = math.ceil(token_count / max_chunk_token_count)
-    count = min(math.ceil(token_count / _SHORT_TOKEN_COUNT), _MAX_SHORT_MICROBATCH_COUNT)
-    count = max(count, math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT))
-    count = round_up(count, _PARALLEL_MICROBATCH_COUNT * chunk_count)
-    count = min(count, round_up(math.ceil(token_count / _MIN_MEAN_TOKEN_COUNT), chunk_count))
+    if chunk_count == 1 and token_count > _MAX_EVEN_TOKEN_COUNT:
+        short_offsets = np.arange(_MAX_SHORT_MICROBATCH_COUNT) * _SHORT_TOKEN_COUNT
+        long_offsets = np.arange(short_offsets[-1] + _SHORT_TOKEN_COUNT, token_count, _MAX_MEAN_TOKEN_COUNT)
+        offsets = np.concatenate([short_offsets, long_offsets, [token_count]]).clip(max=token_count)
+    else:
+        count = round_up(
+            math.ceil(token_count / _MAX_MEAN_TOKEN_COUNT), _PARALLEL_MICROBATCH_COUNT * chunk_count
+        )
+        count = min(count, round_up(math.ceil(token_count / _MIN_MEAN_TOKEN_COUNT), chunk_count))
+        offsets = np.linspace(0, token_count, count + 1)
     segment_centers: list[float] = []  # By note.
     start = stop = 0
     for token_start in token_starts[:-1].tolist():
         if token_start == stop:
             start, stop = stop, stop + int(segment_lengths[stop])
         segment_centers.append((start + stop) / 2)
-    boundaries = np.searchsorted(segment_centers, np.linspace(0, token_count, count + 1))
+    boundaries = np.searchsorted(segment_centers, offsets)
     note_starts, microbatch_indexes = np.unique(boundaries, return_inverse=True)  # Drops empty microbatches.
-    return Partition(
-        token_starts[note_starts], note_starts, np.unique(microbatch_indexes[:: count // chunk_count])
-    )
+    chunk_starts = microbatch_indexes[:: (len(offsets) - 1) // chunk_count]
+    return Partition(token_starts[note_starts], note_starts, np.unique(chunk_starts))
+
+
+def list_valid_counts(token_starts: Int64Array, step_stops: Int64Array) -> Int64Array:
+    """Return the numbers of leading microbatches that are also the partition of a round of fewer steps.
+
+    token_starts is of a partition with one chunk, and step_stops has the end of each step. The last number
+    is that of all microbatches.
+    """
+    is_valid = (token_starts > _MAX_EVEN_TOKEN_COUNT) & np.isin(token_starts, step_stops)
+    return np.append(np.flatnonzero(is_valid[:-1]), len(token_starts) - 1)

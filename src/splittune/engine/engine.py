@@ -90,6 +90,7 @@ class Engine:
         try:
             return self._score_steps(payloads, emit_gradient, control)
         except FloatingPointError as error:
+            control = RoundControl(control.version, control.cancellation, control.report_draining)
             step_indexes = self._bisect_steps(payloads, range(len(payloads)), control)
             raise NonFiniteStepsError(step_indexes) from error
 
@@ -142,7 +143,8 @@ class Engine:
         """Raises FloatingPointError."""
         tokens = self._scheduler.run_round(payloads, emit_gradient, control)
         token_counts = np.array([payload.token_count for payload in payloads])
-        starts = token_counts.cumsum() - token_counts
+        token_counts = token_counts[token_counts.cumsum() <= len(tokens.results)]
+        payloads, starts = payloads[: len(token_counts)], token_counts.cumsum() - token_counts
         with np.errstate(all="ignore"):
             means = np.add.reduceat(tokens.results, starts).T / token_counts
             # The unclipped derivative of a degenerate upload can exceed the range of float32.

@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 import msgspec
+import numpy as np
+import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
 from splittune.protocol.arithmetic import Arithmetic
@@ -49,9 +51,18 @@ class ComputeReport:
 
     # Set when the threads are about to run out of this call's tasks, and at the latest when it ends.
     is_draining: asyncio.Event = field(default_factory=asyncio.Event)
+    # The caller may set its one element. The call then drops as many of its last steps as it cheaply can.
+    truncation_flag: npt.NDArray[np.int64] = field(default_factory=lambda: np.zeros(1, np.int64))
+    # Set once no further step can be dropped, and before the first gradient.
+    is_step_count_final: asyncio.Event = field(default_factory=asyncio.Event)
+    dropped_step_count: int = 0
     busy_seconds: float = 0.0  # Spent in this call's tasks. Both times are valid once it has ended.
     wait_seconds: float = 0.0  # Spent waiting for staged tiles or for other threads, with nothing to do.
     thread_seconds: dict[str, float] = field(default_factory=dict)  # By activity, summed over the threads.
+
+    def set_dropped_step_count(self, step_count: int) -> None:
+        self.dropped_step_count = step_count
+        self.is_step_count_final.set()
 
 
 class Trainer(Protocol):
@@ -90,6 +101,8 @@ class Trainer(Protocol):
 
         Calls emit_gradient(tile_index, gradient) on the event loop once per tile, in about the order in
         which a forward pass reads the tiles, and never with non-finite values. Raises NonFiniteStepsError.
+
+        If report drops steps, the scores and gradients have the bits of a call without those steps.
         """
 
     async def reduce_tile(

@@ -18,7 +18,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
-from splittune.engine.batches import Partition, concatenate_steps, partition_notes
+from splittune.engine.batches import Partition, concatenate_steps, list_valid_counts, partition_notes
 from splittune.engine.codecs import allocate_matrices, view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.kernels import task_graph
@@ -28,6 +28,7 @@ from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, ThreadArena
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
 from splittune.engine.kernels.tracing import Trace
+from splittune.engine.kernels.truncation import Truncation, create_truncation, get_kept_count
 from splittune.engine.optimizer import TileKind
 from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundLease, RoundResources
 from splittune.engine.tiles import VECTORS_NAME, Tile
@@ -36,7 +37,7 @@ from splittune.protocol.messages import StepPayload
 
 # A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
 _MAX_SQUARED_NORM = 2.0**100
-_THREAD_EXIT = -3  # Sent through the pipe instead of a tile index.
+_THREAD_EXIT = -4  # Sent through the pipe instead of a tile index.
 # With this many unfinished gradients per thread, a caller has the duration of two tasks to start a round.
 _DRAINING_TILE_COUNT_PER_THREAD = 3
 _NICENESS_INCREMENT = 10  # With 5, an exchange beside busy threads takes half as long again (journal/0151).
@@ -55,6 +56,8 @@ class RoundControl:
     version: int | None = None  # None selects the committed version.
     cancellation: threading.Event = field(default_factory=threading.Event)
     report_draining: Callable[[], object] = lambda: None  # See `ComputeReport.is_draining`.
+    truncation_flag: Int64Array = field(default_factory=lambda: np.zeros(1, np.int64))
+    report_dropped_steps: Callable[[int], object] = lambda step_count: None  # Called before any gradient.
     # By activity (see `task_graph.REPACKING`), summed over the threads.
     nanoseconds: Int64Array = field(default_factory=lambda: np.zeros(task_graph.ACTIVITY_COUNT, np.int64))
 
@@ -95,7 +98,7 @@ class RoundScheduler:
     ) -> Tokens:
         """Emit each tile's gradient and return the tokens with their results, for at least one step.
 
-        Raises FloatingPointError or CancelledError.
+        The results omit dropped steps. Raises FloatingPointError or CancelledError.
         """
         tokens = concatenate_steps(payloads, self._settings.architecture, len(self.max_gradient_sizes))
         shapes, encoding = [tile.shape for tile in self._tiles], self._settings.gradient_encoding
@@ -105,12 +108,20 @@ class RoundScheduler:
         inputs = Inputs(self._store.table, version, self._store.events.address)
         max_token_count = max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
         partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, max_token_count)
+        step_stops = np.cumsum([payload.token_count for payload in payloads])
+        truncations = _create_truncations(partition, step_stops, control.truncation_flag)
         draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(shapes) - 1)
+
+        def count_kept_tokens() -> int:
+            last_chunk_start = partition.microbatch_starts[-2]
+            return int(partition.token_starts[last_chunk_start + get_kept_count(truncations[-1])])
 
         def handle_values(values: list[int], squared_norms: npt.NDArray[np.float64]) -> None:
             for value in values:
                 if value == task_graph.WEIGHTS_RELEASED:
                     self._resources.release_weights(lease)
+                elif value == task_graph.KEPT_COUNT_FINAL:
+                    control.report_dropped_steps(int(np.count_nonzero(step_stops > count_kept_tokens())))
                 elif value == task_graph.VERSION_LOST:
                     raise AssertionError(f"{version=} precedes the committed version={self._store.version}")
                 elif not (squared_norm := squared_norms[value]) <= _MAX_SQUARED_NORM:
@@ -130,10 +141,10 @@ class RoundScheduler:
                 contextlib.suppress(_PreemptedError),
                 self._resources.acquire_lease(version, control.cancellation) as lease,
             ):
-                for chunk in self._allocate_chunks(partition, lease):
+                for chunk in self._allocate_chunks(partition, truncations, lease):
                     self._run_chunk(inputs, tokens, chunk, views, handle_values, control)
         self._restore_projections(tokens)
-        return tokens
+        return tokens._replace(results=tokens.results[: count_kept_tokens()])
 
     def _restore_projections(self, tokens: Tokens) -> None:
         """Undo the effect of clipping on the projections, which give scalars in the midpoint mode."""
@@ -153,7 +164,9 @@ class RoundScheduler:
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
 
-    def _allocate_chunks(self, partition: Partition, lease: RoundLease) -> Iterator[Chunk]:
+    def _allocate_chunks(
+        self, partition: Partition, truncations: Sequence[Truncation], lease: RoundLease
+    ) -> Iterator[Chunk]:
         """Yield the round's chunks. Each reuses the memory of the one before."""
         token_starts, note_starts, microbatch_starts = partition
         row_capacities = [get_row_capacity(count) for count in np.diff(token_starts).tolist()]
@@ -174,7 +187,7 @@ class RoundScheduler:
             len(sizes_bytes) * vector_size * FLOAT32_BYTES
         )
         accumulator_bytes = len(self._tiles) * task_graph.ACCUMULATOR_BYTES
-        for chunk in chunks:
+        for chunk, truncation in zip(chunks, truncations, strict=True):
             boundaries = slice(chunk.start, chunk.stop + 1)
             yield Chunk(
                 token_starts=token_starts[boundaries],
@@ -189,6 +202,7 @@ class RoundScheduler:
                 accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes)
                 if len(chunks) > 1
                 else 0,
+                truncation=truncation,
                 is_first=chunk is chunks[0],
                 is_last=chunk is chunks[-1],
             )
@@ -204,7 +218,9 @@ class RoundScheduler:
     ) -> None:
         """Return or raise only after all threads have stopped, because they write to the round's memory."""
         code, token_counts = self._trace.code, np.diff(chunk.token_starts)
-        progress = task_graph.create_progress(self._tile_table, len(code.stage_starts) - 1, len(token_counts))
+        progress = task_graph.create_progress(
+            self._tile_table, len(code.stage_starts) - 1, len(token_counts), self._settings.thread_count
+        )
         scratch_bytes = task_graph.get_scratch_size(
             code, int(token_counts.max()), int(tokens.note_lengths.max())
         )
@@ -232,6 +248,14 @@ class RoundScheduler:
             control.nanoseconds += progress.nanoseconds
         for call in calls:
             call.result()
+
+
+def _create_truncations(partition: Partition, step_stops: Int64Array, flag: Int64Array) -> list[Truncation]:
+    """Return one for each chunk. A round with several chunks drops no microbatch."""
+    microbatch_counts = np.diff(partition.microbatch_starts)
+    if len(microbatch_counts) == 1:
+        return [create_truncation(flag, list_valid_counts(partition.token_starts, step_stops))]
+    return [create_truncation(flag, np.array([count])) for count in microbatch_counts]
 
 
 class _TilePipe:

@@ -79,7 +79,12 @@ class EngineTrainer:
     ) -> list[StepScore]:
         loop, report = asyncio.get_running_loop(), report or ComputeReport()
         control = RoundControl(
-            version, report_draining=partial(loop.call_soon_threadsafe, report.is_draining.set)
+            version,
+            report_draining=partial(loop.call_soon_threadsafe, report.is_draining.set),
+            truncation_flag=report.truncation_flag,
+            report_dropped_steps=lambda count: loop.call_soon_threadsafe(
+                report.set_dropped_step_count, count
+            ),
         )
 
         def deliver_gradient(tile_index: int, gradient: Buffer) -> None:

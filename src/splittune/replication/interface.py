@@ -39,6 +39,7 @@ class MemberSettings:
     min_round_count: int  # A round admits about token_budget / min_round_count tokens at most.
     max_staleness_versions: int
     min_round_seconds: float  # Minimum period between the starts of two rounds.
+    target_round_seconds: float = 0.7  # Scales the time limits for slow members.
     access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
     min_member_count: int = 2  # 1 only with --single-server. `PoolRecord` raises it for a large pool.
     snapshot_interval_versions: int = 32
@@ -100,7 +101,7 @@ class StepSource(Protocol):
         """
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
-        """Put steps of an aborted or full round back at the head of the queue."""
+        """Put steps of an aborted, full or truncated round back at the head of the queue."""
 
     def record_round(self, report: RoundReport) -> None:
         """Observe a committed round after it is applied."""

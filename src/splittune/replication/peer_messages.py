@@ -34,6 +34,7 @@ class Topic(IntEnum):
     DURABLE = 5  # To the coordinator; value: the manifest hash.
     COMMITTED = 6  # From the coordinator to all; value: the manifest hash.
     IDENTITIES = 7  # To all, possibly before the previous commit; value: planning.encode_identities.
+    STEP_COUNT = 8  # To all, before any gradient; value: how many of its admitted steps the sender computes.
 
 
 class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):

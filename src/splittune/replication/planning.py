@@ -1,6 +1,6 @@
 """The pure function by which every member selects the same steps for a round."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import lru_cache
@@ -41,6 +41,7 @@ class Verdict(IntEnum):
     DUPLICATE = 5
     DEFERRED = 6  # The round is full.
     REVOKED = 7
+    DROPPED = 8  # Admitted, but its member truncated the computation.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,6 +56,25 @@ class RoundPlan:
 
     def get_ranks_with(self, verdict: Verdict) -> list[int]:
         return [rank for rank, verdicts in enumerate(self.verdicts) if verdict.value in verdicts]
+
+    def get_admitted_ranks(self) -> npt.NDArray[np.int64]:
+        """Return the rank that proposed each admitted step."""
+        counts = [np.count_nonzero(verdicts == Verdict.ADMITTED.value) for verdicts in self.verdicts]
+        return np.repeat(np.arange(len(counts)), counts)
+
+    def truncate_steps(self, step_counts: Mapping[int, int]) -> "RoundPlan":
+        """Return the plan in which each rank of step_counts has only that many of its admitted steps."""
+        all_verdicts = [verdicts.copy() for verdicts in self.verdicts]
+        for rank, step_count in step_counts.items():
+            indexes = np.flatnonzero(all_verdicts[rank] == Verdict.ADMITTED.value)
+            all_verdicts[rank][indexes[step_count:]] = Verdict.DROPPED
+        was_admitted = np.concatenate(self.verdicts) == Verdict.ADMITTED.value
+        is_kept = np.concatenate(all_verdicts)[was_admitted] == Verdict.ADMITTED.value
+        return RoundPlan(
+            verdicts=all_verdicts,
+            admitted=self.admitted[is_kept],
+            previous_step_numbers=self.previous_step_numbers[is_kept],
+        )
 
 
 def encode_identities(steps: Sequence[PendingStep]) -> bytes:
@@ -175,7 +195,6 @@ def build_sessions(plan: RoundPlan, encoded_scores: Sequence[bytes], ledger: Led
     records["step_number"] = ledger.step_count + 1 + np.arange(len(steps))
     records["previous_step_number"] = plan.previous_step_numbers
     records["scored_version"] = ledger.version
-    admitted_counts = [np.count_nonzero(verdicts == Verdict.ADMITTED.value) for verdicts in plan.verdicts]
-    records["member_rank"] = np.repeat(np.arange(len(admitted_counts)), admitted_counts)
+    records["member_rank"] = plan.get_admitted_ranks()
     records["staleness"] = ledger.version - steps["ticket_version"]
     return sessions.tobytes()

@@ -38,6 +38,7 @@ from splittune.replication.records import (
     PoolRecord,
     get_part_blob_name,
 )
+from splittune.replication.step_counts import announce_step_count, receive_final_plan
 from splittune.replication.storage.blob_file import compute_checksum
 from splittune.replication.storage.round_log import EntryKind, LogEntry
 from splittune.replication.waiting import get_time, run_all, run_until_first
@@ -65,7 +66,7 @@ class RoundAttempt:
         self.epoch = record.epoch
         self.version = computation.channel.version
         self.computation = computation
-        self.steps = computation.steps
+        self.steps = computation.steps  # Without those that a truncation has returned to the queue.
         self.verdicts: list[int] = []  # On computation.proposed_steps.
         self.admitted_steps: list[PendingStep] = []
         self.is_size_limited = False
@@ -85,7 +86,9 @@ class RoundAttempt:
         self._arithmetics: list[Arithmetic] = []
         self._tile_checksums: dict[int, bytes] = {}
         self._phase_start_time = computation.take_time
-        self._predictable_plan: RoundPlan | None = None
+        self._is_predictable = False
+        self._final_plan: RoundPlan  # Valid once _has_final_plan is set.
+        self._has_final_plan = asyncio.Event()
         self._has_update = asyncio.Event()
         # A new epoch has new holders, so its first commit must restore every copy.
         self._has_snapshot = (
@@ -112,7 +115,8 @@ class RoundAttempt:
         """
         await self._has_update.wait()
         await self.computation.report.is_draining.wait()
-        return self._predictable_plan
+        await self._has_final_plan.wait()
+        return self._final_plan if self._is_predictable else None
 
     def end_phase(self, name: str, end_time: float | None = None) -> None:
         end_time = get_time() if end_time is None else end_time
@@ -128,15 +132,31 @@ class RoundAttempt:
         plan, commands = await self._receive_proposals(digest)
         self.computation.confirm_steps(self.admitted_steps)
         self.end_phase("propose", self.computation.start_time)
-        if not commands and not self.is_size_limited:
-            self._predictable_plan = plan
+        self._is_predictable = not commands and not self.is_size_limited
         await self._exchange_results(plan, commands, optimizer_states)
-        return self._build_manifest(digest, context.replica.ledger.step_count + len(plan.admitted))
+        return self._build_manifest(
+            digest, context.replica.ledger.step_count + len(self._final_plan.admitted)
+        )
 
     async def _exchange_results(
         self, plan: RoundPlan, commands: list[Command], optimizer_states: Mapping[int, Buffer]
     ) -> None:
+        await run_all(
+            [
+                self._finish_computation(),
+                self._drop_late_steps(plan),
+                self._persist_parent_state(),
+                self._reduce_results(plan, commands, optimizer_states),
+                self._stage_tiles(),
+            ]
+        )
+
+    async def _reduce_results(
+        self, plan: RoundPlan, commands: list[Command], optimizer_states: Mapping[int, Buffer]
+    ) -> None:
         computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
+        plan = self._final_plan = await receive_final_plan(self.computation, plan)
+        self._has_final_plan.set()
         ledger = self._context.replica.ledger
         progress = build_round_progress(
             ledger, ledger.control.token_budget, plan.token_count, plan.previous_step_numbers.tolist()
@@ -151,15 +171,7 @@ class RoundAttempt:
             )
             for index in self._owned_tiles
         ]
-        await run_all(
-            [
-                self._finish_computation(),
-                self._persist_parent_state(),
-                *reductions,
-                self._stage_tiles(),
-                self._collect_scores(plan, computing_ranks, commands),
-            ]
-        )
+        await run_all([*reductions, self._collect_scores(plan, computing_ranks, commands)])
 
     async def _receive_proposals(self, digest: bytes) -> tuple[RoundPlan, list[Command]]:
         values = await self._channel.receive_values(Topic.PROPOSAL, self._ranks)
@@ -177,6 +189,16 @@ class RoundAttempt:
         self.is_size_limited = bool(plan.get_ranks_with(Verdict.DEFERRED))
         return plan, [command for proposal in proposals for command in proposal.commands]
 
+    async def _drop_late_steps(self, plan: RoundPlan) -> None:
+        if not (steps := self.admitted_steps):
+            return
+        target_seconds = self._context.settings.target_round_seconds
+        step_count = await announce_step_count(self.computation, plan, len(steps), target_seconds)
+        self.admitted_steps, dropped_steps = steps[:step_count], dict.fromkeys(steps[step_count:])
+        self.steps = [step for step in self.steps if step not in dropped_steps]
+        if unanswered_steps := [step for step in dropped_steps if not step.outcome.done()]:
+            self._context.step_source.return_steps(unanswered_steps)
+
     async def _finish_computation(self) -> None:
         def send_gradient(tile_index: int, gradient: Buffer) -> None:
             self._channel.send_message(
@@ -191,6 +213,7 @@ class RoundAttempt:
                 for index in error.step_indexes:
                     steps[index].set_outcome(Rejection(cause=RejectionCause.INVALID_PAYLOAD, message=message))
                 raise RoundAbortedError(str(error)) from error
+            steps = steps[: len(steps) - self.computation.report.dropped_step_count]
             encoded_scores = encode_scores(self._context.settings.job_id, steps, scores)
             value = msgspec.msgpack.encode((encoded_scores, encode_observations(steps, scores)))
             self._channel.send_message(self._ranks, Topic.SCORES, value=value)

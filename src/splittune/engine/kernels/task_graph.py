@@ -1,9 +1,12 @@
 """Runs a round's passes as a graph of single-threaded tasks, without ever taking the GIL.
 
 A task repacks one tile's weights, runs one stage of one microbatch, or computes one tile's gradient over all
-microbatches. A free thread takes the first task that is ready, in that order of kinds, with tiles and stages
-in the order of the forward pass. So the gradients whose updates the next round needs first leave first, and
-the remaining gradients hide their exchange. A thread sleeps while no task is ready.
+microbatches. A free thread takes the first task that is ready, in that order of kinds, with tiles in the
+order of the forward pass. So the gradients whose updates the next round needs first leave first, and the
+remaining gradients hide their exchange. A thread sleeps while no task is ready.
+
+Earlier microbatches run ahead of later ones, so dropping the later ones wastes little work. The tasks of a
+dropped microbatch do nothing.
 """
 
 from typing import NamedTuple
@@ -32,12 +35,15 @@ from splittune.engine.kernels.synchronization import (
     add_atomic,
     get_element_address,
     load_atomic,
+    lock_mutex,
     read_event_count,
     read_nanoseconds,
     signal_event,
+    unlock_mutex,
     wait_for_event,
     write_int32,
 )
+from splittune.engine.kernels.truncation import Truncation, get_kept_count, update_truncation
 from splittune.engine.kernels.vectors import VECTOR_BYTES
 from splittune.engine.kernels.weight_tiles import (
     REPACKING_SCRATCH_BYTES,
@@ -59,8 +65,9 @@ TILE_DTYPE = np.dtype(
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
 
 REPACKING, STAGES, GRADIENTS, WAITING, ACTIVITY_COUNT = range(5)  # Indexes of `Progress.nanoseconds`.
-# Sent through the pipe like tile indexes: no task reads the weights any longer; the version is overwritten.
-WEIGHTS_RELEASED, VERSION_LOST = -1, -2
+# Sent through the pipe like tile indexes: no task reads the weights any longer; the version is overwritten;
+# the number of kept microbatches is final.
+WEIGHTS_RELEASED, VERSION_LOST, KEPT_COUNT_FINAL = -1, -2, -3
 
 _NO_READY_TASK, _NO_TASK_LEFT = -1, -2
 
@@ -87,6 +94,7 @@ class Chunk(NamedTuple):
     oldest_lease_number: Int64Array
     vector_gradients: Matrix  # One row for each microbatch of this and the earlier chunks.
     accumulators: int  # The address of ACCUMULATOR_BYTES for each tile; 0 if the round has one chunk.
+    truncation: Truncation
     is_first: bool
     is_last: bool
 
@@ -110,6 +118,7 @@ class Inputs(NamedTuple):
 class Progress(NamedTuple):
     """The counters that the threads of one chunk share."""
 
+    task_order: Int64Array  # All tasks, by priority.
     claim_counts: Int64Array  # By task. The thread that raises it from 0 runs the task.
     completion_counts: Int64Array  # By task.
     stage_completion_counts: Int64Array
@@ -118,9 +127,18 @@ class Progress(NamedTuple):
     stop_flag: Int64Array  # Once its one element is nonzero, no further task starts.
 
 
-def create_progress(tiles: npt.NDArray[np.void], stage_count: int, microbatch_count: int) -> Progress:
+def create_progress(
+    tiles: npt.NDArray[np.void], stage_count: int, microbatch_count: int, thread_count: int
+) -> Progress:
     task_count = 2 * len(tiles) + stage_count * microbatch_count
+    # About two microbatches per thread are in progress. With one, threads would idle behind the last.
+    window_size = 2 * thread_count
+    stages, indexes = np.divmod(np.arange(stage_count * microbatch_count), microbatch_count)
+    priorities = np.maximum(indexes, window_size) + stages * window_size / stage_count
+    task_order = np.arange(task_count)
+    task_order[len(tiles) : -len(tiles)] = len(tiles) + np.argsort(priorities, kind="stable")
     return Progress(
+        task_order=task_order,
         claim_counts=np.zeros(task_count, np.int64),
         completion_counts=np.zeros(task_count, np.int64),
         stage_completion_counts=np.zeros(stage_count, np.int64),
@@ -159,7 +177,7 @@ def _claim_task(tiles: npt.NDArray[np.void], inputs: Inputs, chunk: Chunk, progr
     result, first_gradient_task = _NO_TASK_LEFT, len(progress.claim_counts) - len(tiles)
     microbatch_count = len(chunk.token_starts) - 1
     has_shared_memory = _load_counter(chunk.oldest_lease_number, 0) == chunk.lease_number
-    for task in range(len(progress.claim_counts)):
+    for task in progress.task_order:
         if _load_counter(progress.claim_counts, task):
             continue
         if task < len(tiles):
@@ -177,7 +195,7 @@ def _claim_task(tiles: npt.NDArray[np.void], inputs: Inputs, chunk: Chunk, progr
         if not is_ready:
             result = _NO_READY_TASK
         elif _add_to_counter(progress.claim_counts, task, 1) == 1:
-            return task
+            return int(task)
     return result
 
 
@@ -198,12 +216,15 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
 
 @compile_kernel
 def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix) -> None:
+    kept_count = get_kept_count(chunk.truncation)
     if tile["is_vector"]:
         clear_matrix(total)
-        terms = slice_columns(chunk.vector_gradients, tile["column"], total.column_count)
+        row_count = chunk.vector_gradients.row_count - (len(chunk.token_starts) - 1) + kept_count
+        rows = slice_rows(chunk.vector_gradients, 0, row_count)
+        terms = slice_columns(rows, tile["column"], total.column_count)
         add_rows(terms, Matrix(total.address, 0, 1, total.column_count, FLOAT32_BYTES))
         return
-    operands, item_size = np.empty((len(chunk.token_starts) - 1, 3), np.int64), tile["item_size"]
+    operands, item_size = np.empty((kept_count, 3), np.int64), tile["item_size"]
     for index in range(len(operands)):
         token_count = chunk.token_starts[index + 1] - chunk.token_starts[index]
         address, row_capacity = chunk.saved_addresses[index], get_row_capacity(token_count)
@@ -254,6 +275,9 @@ def run_tasks(
     """Run tasks until all have started. Threads call this together, each with its own scratch address."""
     microbatch_count = len(chunk.token_starts) - 1
     first_gradient_task = len(progress.claim_counts) - len(tiles)
+    first_backward_stage = len(progress.stage_completion_counts)
+    for tile in tiles:
+        first_backward_stage = min(first_backward_stage, tile["last_stage"])
     while True:
         start_time, event_count = read_nanoseconds(), read_event_count(inputs.events)
         if _load_counter(progress.stop_flag, 0):
@@ -274,7 +298,13 @@ def run_tasks(
         elif task < first_gradient_task:
             activity = STAGES
             stage, index = divmod(task - len(tiles), microbatch_count)
-            run_stage(code, stage, _get_microbatch(tokens, chunk, index), scratch)
+            lock_mutex(inputs.events)
+            is_final = update_truncation(chunk.truncation, index + 1 if stage >= first_backward_stage else 0)
+            unlock_mutex(inputs.events)
+            if is_final and chunk.is_last:
+                _send_value(outputs, KEPT_COUNT_FINAL)
+            if index < get_kept_count(chunk.truncation):
+                run_stage(code, stage, _get_microbatch(tokens, chunk, index), scratch)
             _add_to_counter(progress.completion_counts, task, 1)
             is_complete = _add_to_counter(progress.stage_completion_counts, stage, 1) == microbatch_count
             signal_event(inputs.events)
