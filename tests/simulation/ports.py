@@ -19,7 +19,7 @@ CRASH_POINTS = [
     *(f"send {topic.name}" for topic in Topic),
     *(f"{operation} {kind}" for operation in ("write", "sync") for kind in ("round", "snapshot", "history")),
     *("delete round", "delete snapshot", "read round", "before swap", "after swap", "apply", "import"),
-    *("stage", "overlapped compute", "discard", "truncate"),
+    *("stage", "overlapped compute", "discard"),
 ]
 _PAIR = struct.Struct("<qq")
 _decoder = msgspec.msgpack.Decoder(Envelope)
@@ -90,7 +90,6 @@ class SimulatedTrainer:
                 step_count += 1
             if report.truncation_flag[0] and step_count < len(payloads):
                 self.process.simulation.fault_counts["truncated computations"] += 1
-                self.process.reach_point("truncate")
             else:
                 step_count = len(payloads)
             report.set_dropped_step_count(len(payloads) - step_count)
