@@ -250,3 +250,12 @@ def test_one_slow_server_makes_no_other_refuse_steps():
     simulation.servers["0"].steps_per_second /= 2
     assert simulation.run_for(12).refusal_counts.total() < 50
     assert simulation.run_for(10).on_time_fraction >= 0.99
+
+
+def test_pacing_is_suspended_while_devices_fail_over():
+    simulation = start_simulation(0.1, Conditions(pause_interval_seconds=1e9, regroup_seconds=0.3))
+    simulation.remove_servers(["0"])
+    simulation.run_for(1.5)
+    assert max(simulation.run_for(8).upload_latencies) < 0.6
+    simulation.run_for(2)
+    assert len(simulation.run_for(10).round_step_counts) < 15

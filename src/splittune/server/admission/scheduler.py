@@ -131,6 +131,7 @@ class StepScheduler:
             with contextlib.suppress(msgspec.DecodeError):
                 loads[info] = _LOAD_DECODER.decode(report)
         self._router.update_loads(self._sent_load, loads)
+        self._pacer.record_peer_count(len(loads), now)
         self.sites.record_peer_grants(
             {info.member_id: load.site_grant_counts for info, load in loads.items()}, now
         )
