@@ -109,7 +109,9 @@ class DeviceClient:
         self._untrusted_urls: set[str] = set()
 
     def get_job(self) -> JobDescription:
-        job = self._decode_reply(self._send_request("job"), JobDescription)
+        job = self._decode_reply(
+            self._send_request("job", headers=self._get_heartbeat_headers()), JobDescription
+        )
         if job.protocol_version != PROTOCOL_VERSION:
             raise SplittuneError(
                 f"the pool has protocol_version={job.protocol_version}; expected {PROTOCOL_VERSION}"
@@ -126,11 +128,11 @@ class DeviceClient:
         return response.body
 
     def begin_step(self, request: BeginRequest) -> Grant | Ack:
-        response = self._send_request("begin", msgspec.msgpack.encode(request), self._get_step_headers())
+        response = self._send_request("begin", msgspec.msgpack.encode(request), self._get_heartbeat_headers())
         return cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
 
     def submit_step(self, encoded_request: bytes) -> Ack:
-        response = self._send_request("submit", encoded_request, self._get_step_headers())
+        response = self._send_request("submit", encoded_request, self._get_heartbeat_headers())
         return self._decode_reply(response, Ack)
 
     def accept_grant(self, grant: Grant) -> None:
@@ -164,7 +166,7 @@ class DeviceClient:
             logger.warning("Offline, and retrying until the pool answers: %s", message)
         raise RetryableError(message, max(0.0, delay_seconds * random.random() - waited_seconds))
 
-    def _get_step_headers(self) -> dict[str, str] | None:
+    def _get_heartbeat_headers(self) -> dict[str, str] | None:
         return _HEARTBEAT_HEADERS if self._heartbeat_seconds > 0 else None
 
     def _get_silence_limits(self, name: str) -> SilenceLimits:

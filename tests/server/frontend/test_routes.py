@@ -47,3 +47,27 @@ def test_a_device_holds_few_stalled_downloads_and_displaces_only_its_own(tmp_pat
                 await asyncio.sleep(0.01)
 
     uvloop.run(run_test())
+
+
+def test_job_request_receives_heartbeats_while_the_server_reads_its_revocations(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    secrets = SecretsDirectory(job.secrets_directory)
+
+    async def run_test():
+        async with serve_uploads(tmp_path) as server, asyncio.timeout(10):
+            router = Router(
+                settings=job.load_settings(),
+                signer=secrets.signer,
+                gateway=RemoteGateway(),
+                api_address="",
+                record_authentication=server.listener.record_authentication,
+            )
+            server.handle_request = router.handle_request
+            authorization = secrets.issue_credential("device").authorization
+            request = f"GET /v1/job HTTP/1.1\r\nPrefer: processing\r\nAuthorization: {authorization}\r\n\r\n"
+            status = asyncio.create_task(read_status(await server.send_bytes(request.encode())))
+            while not (await asyncio.wait([status], timeout=0.1))[0]:
+                router.send_heartbeats()
+            assert status.result() == 102
+
+    uvloop.run(run_test())

@@ -84,7 +84,7 @@ class Router:
         self._heartbeat_times: dict[Request, float] = {}  # When each is due; earliest first.
 
     def send_heartbeats(self) -> None:
-        """Send `102 Processing` to each waiting `begin` and `submit` whose heartbeat is due."""
+        """Send `102 Processing` to each waiting `begin`, `submit` and `job` whose heartbeat is due."""
         now = self._loop.time()
         horizon = now + TICK_INTERVAL_SECONDS / 2
         for request, _ in list(
@@ -140,6 +140,7 @@ class Router:
                 body = await self._read_body(request, caller, max_size_bytes)
                 await self._device_forwarder.forward_request(request, body)
             case b"GET" | b"HEAD", b"/v1/job":
+                self._start_heartbeats(request)
                 request.discard_body()
                 request.send_response(*encode_reply(await self._gateway.describe_job(caller)))
             case _:
