@@ -87,6 +87,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
                 config.job, settings, services.member, services.reader, services.scheduler
             ).submit_steps(),
             services.status.publish_roster_entry(),
+            services.heldout_curve.mirror_points(services.member, config.data_directory),
             _drain_server(services, stop),
         ]
         if evaluator is not None:

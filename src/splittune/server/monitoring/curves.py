@@ -1,16 +1,19 @@
 """The training-loss and held-out-loss curves. Both survive restarts and have a bounded size."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 import numpy as np
 
+from splittune.common.credentials import write_private_file
 from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer
 from splittune.model.weight_arrays import WeightSource, load_front_arrays
@@ -26,6 +29,7 @@ _MAX_POINT_COUNT = 128
 _MIN_STRIDE_STEPS = 32
 _MAX_STEPS_PER_POINT = 512
 _HELDOUT_KEY = "heldout_curve"
+_HELDOUT_FILE_NAME = "heldout_curve"
 _MAX_HELDOUT_NOTE_COUNT = 256
 _MIN_HELDOUT_INTERVAL_SECONDS = 10.0
 _FIRST_HELDOUT_TIMEOUT_SECONDS = 60.0
@@ -78,6 +82,20 @@ class _HeldoutState(msgspec.Struct):
     points: list[HeldoutPoint] = []
 
 
+def save_heldout_points(data_directory: Path, points: list[HeldoutPoint]) -> None:
+    """Write the file from which a starting server restores points that the metadata store lacks."""
+    content = msgspec.msgpack.encode(_HeldoutState(points=points))
+    write_private_file(data_directory / _HELDOUT_FILE_NAME, content, is_durable=True)
+
+
+def _load_heldout_points(data_directory: Path) -> list[HeldoutPoint]:
+    try:
+        content = (data_directory / _HELDOUT_FILE_NAME).read_bytes()
+        return msgspec.msgpack.decode(content, type=_HeldoutState).points
+    except (OSError, msgspec.DecodeError):  # The store and the other servers have copies.
+        return []
+
+
 class HeldoutCurve:
     """Keeps its points in the metadata store. Any server that has the held-out text may add the next."""
 
@@ -105,15 +123,37 @@ class HeldoutCurve:
     async def append_point(self, point: HeldoutPoint, busy_seconds: float, member_count: int) -> None:
         """busy_seconds is the duration of point's evaluation, which determines the next interval."""
         time_fraction = min(_MAX_HELDOUT_TIME_FRACTION, _MAX_HELDOUT_MEMBER_FRACTION / max(member_count, 1))
+        await self._merge_points([point], max(_MIN_HELDOUT_INTERVAL_SECONDS, busy_seconds / time_fraction))
+
+    async def mirror_points(self, member: Member, data_directory: Path) -> None:
+        """Add data_directory's points to the store, then forever copy the store's points there."""
+        saved_points = await asyncio.to_thread(_load_heldout_points, data_directory)
+        is_merged = not saved_points
+        while not member.is_serving:  # The store may belong to another pool.
+            await asyncio.sleep(0.1)
+        while True:
+            with contextlib.suppress(MetadataUnavailableError, OSError):
+                if not is_merged:
+                    await self._merge_points(saved_points, None)
+                    is_merged = True
+                if value := (await self._metadata.get_prefix(_HELDOUT_KEY)).get(_HELDOUT_KEY):
+                    points = msgspec.msgpack.decode(value, type=_HeldoutState).points
+                    if points != saved_points:
+                        await asyncio.to_thread(save_heldout_points, data_directory, points)
+                        saved_points = points
+            await asyncio.sleep(_MIN_HELDOUT_INTERVAL_SECONDS / 4)
+
+    async def _merge_points(self, new_points: list[HeldoutPoint], interval_seconds: float | None) -> None:
+        """Add new_points to the store, and set the interval unless it is None."""
         while True:
             value, state = await self._read_state()
-            points = {existing.step_number: existing for existing in [*state.points, point]}
+            points = {point.step_number: point for point in [*state.points, *new_points]}
             numbers = sorted(points)
-            if len(numbers) > _MAX_POINT_COUNT:
+            while len(numbers) > _MAX_POINT_COUNT:
                 # Removing the point whose neighbours are closest keeps the curve evenly spaced.
                 del numbers[1 + int(np.subtract(numbers[2:], numbers[:-2]).argmin())]
             state.points = [points[number] for number in numbers]
-            state.interval_seconds = max(_MIN_HELDOUT_INTERVAL_SECONDS, busy_seconds / time_fraction)
+            state.interval_seconds = interval_seconds or state.interval_seconds
             if await self._metadata.compare_and_swap(_HELDOUT_KEY, value, msgspec.msgpack.encode(state)):
                 self.points = state.points
                 return
