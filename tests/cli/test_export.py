@@ -87,6 +87,19 @@ def test_export_combines_the_selected_checkpoint_and_front(tmp_path, pool, clien
     torch.testing.assert_close(load_exported_weights(tmp_path / "pinned"), expected, atol=0, rtol=0)
 
 
+def test_downloaded_checkpoint_has_no_name_that_a_crash_could_leave(tmp_path, pool, monkeypatch):
+    listings, stream_body = [], OperatorClient.stream_body
+
+    def list_files_after_download(*arguments):
+        stream_body(*arguments)
+        listings.append(list(tmp_path.iterdir()))
+
+    monkeypatch.setattr(OperatorClient, "stream_body", list_files_after_download)
+
+    assert run_export(pool.job, pool, tmp_path / "model") == 0
+    assert listings == [[]]
+
+
 def test_invalid_export_names_the_cause_and_writes_nothing(tmp_path, pool, capsys):
     for argument, message in (
         ("--device-id=unknown", "device_id='unknown' has no acked step"),

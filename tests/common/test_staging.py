@@ -1,9 +1,12 @@
 """Output directories under interruptions, crashes and concurrent writers."""
 
+import fcntl
 import os
 import signal
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -13,10 +16,13 @@ from splittune.common.staging import check_directory_is_empty, stage_directory
 
 OUTPUT_PATHS = {"bundle", "bundle/graph", "weights", "marker"}
 CRASH_SCRIPT = """
-import os, signal, sys
+import contextlib, os, signal, sys
 from pathlib import Path
+from splittune.common import staging
 from tests.common.test_staging import inject_fault_after_rename, write_output
-Path.rename = inject_fault_after_rename(int(sys.argv[2]), lambda: os.kill(os.getpid(), signal.SIGKILL))
+if sys.argv[3] == "True":
+    staging._start_cleanup_process = contextlib.nullcontext
+Path.rename = inject_fault_after_rename(int(sys.argv[2]), lambda: os.killpg(0, signal.SIGKILL))
 write_output(Path(sys.argv[1]), "crashed")
 """
 
@@ -45,9 +51,34 @@ def inject_fault_after_rename(rename_count, inject_fault):
     return rename_with_fault
 
 
-def crash_writer(directory, rename_count):
-    command = [sys.executable, "-c", CRASH_SCRIPT, str(directory), str(rename_count)]
-    assert subprocess.run(command, cwd=Path(__file__).parents[2]).returncode == -signal.SIGKILL
+def crash_writer(directory, rename_count, is_power_loss=True):
+    """Kill a writer's process group. After a power loss, no cleanup process runs."""
+    command = [sys.executable, "-c", CRASH_SCRIPT, str(directory), str(rename_count), str(is_power_loss)]
+    process = subprocess.run(command, cwd=Path(__file__).parents[2], start_new_session=True)
+    assert process.returncode == -signal.SIGKILL
+
+
+@pytest.mark.parametrize(("rename_count", "expected_paths"), [(1, set()), (2, set()), (3, OUTPUT_PATHS)])
+def test_killed_writer_leaves_all_of_its_output_or_nothing(tmp_path, rename_count, expected_paths):
+    crash_writer(tmp_path, rename_count, is_power_loss=False)
+
+    deadline = time.monotonic() + 60
+    while (tmp_path / ".staging-lock").exists():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    assert {path.relative_to(tmp_path).as_posix() for path in tmp_path.rglob("*")} == expected_paths
+
+
+def test_writer_waits_for_a_cleanup_in_progress(tmp_path):
+    crash_writer(tmp_path, 1)
+    lock_path = tmp_path / ".staging-lock"
+    with ThreadPoolExecutor() as executor, lock_path.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        write = executor.submit(write_output, tmp_path, "repeated")
+        assert not wait([write], timeout=0.3).done
+
+    write.result()
+    assert_output_equals(tmp_path, "repeated")
 
 
 @pytest.mark.parametrize("rename_count", [1, 2, 3])

@@ -2,7 +2,6 @@
 
 import argparse
 import logging
-import tempfile
 from pathlib import Path
 
 from splittune.cli._operator import print_result
@@ -27,12 +26,12 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     from splittune.common.credentials import read_credential
     from splittune.common.secrets import SecretsDirectory
-    from splittune.common.staging import STAGING_PREFIX, check_directory_is_empty
+    from splittune.common.staging import check_directory_is_empty
     from splittune.device.replay.front import replay_front
     from splittune.job.settings import JobDirectory
     from splittune.model.preparation.export import write_model
     from splittune.operations.client import OperatorClient
-    from splittune.operations.downloads import download_file
+    from splittune.operations.downloads import download_temporary_file
     from splittune.protocol.access import write_access_rules
     from splittune.protocol.operator import decode_checkpoint_metadata
 
@@ -46,16 +45,13 @@ def run_command(arguments: argparse.Namespace) -> int:
     # The system's temporary directory may be in memory, and the checkpoint is as large as the model.
     output_directory = arguments.output_directory.resolve()
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
-    with (
-        OperatorClient(arguments.url, credential, timeout_seconds) as client,
-        tempfile.NamedTemporaryFile(prefix=STAGING_PREFIX, dir=existing_directory) as file,
-    ):
+    with OperatorClient(arguments.url, credential, timeout_seconds) as client:
         access_rules = client.get_access_rules()
         request_path = "/checkpoint/pinned" if arguments.pinned else "/checkpoint"
-        download_file(arguments.url, credential, request_path, Path(file.name), timeout_seconds)
-        with safe_open(file.name, framework="pt") as tensors:
-            checkpoint = decode_checkpoint_metadata(tensors.metadata())
-        back_weights = load_file(file.name)  # The memory mapping outlives the file's name.
+        with download_temporary_file(client, request_path, existing_directory) as path:
+            with safe_open(path, framework="pt") as tensors:
+                checkpoint = decode_checkpoint_metadata(tensors.metadata())
+            back_weights = load_file(path)  # The memory mapping outlives the descriptor.
         acks = [] if arguments.device_id is None else client.read_device_acks(arguments.device_id)
     job.check_job_id(checkpoint.job_id)
     if arguments.device_id is not None and not acks:

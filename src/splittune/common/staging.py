@@ -2,23 +2,25 @@
 
 A writer holds a lock file in the output directory and fills a staging directory beside it. It lists the
 entries in the lock file before it moves them, so that it, or the next writer after a crash, can undo a
-partial move.
+partial move. If the writer is killed, a process that runs this module does so at once.
 """
 
 import fcntl
 import os
 import shutil
+import subprocess
+import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
 from splittune.common.durability import create_directory, sync_path
 from splittune.common.errors import InvalidInputError
 
-STAGING_PREFIX = ".staging-"
-_LOCK_NAME = f"{STAGING_PREFIX}lock"
-_STAGING_NAME = f"{STAGING_PREFIX}output"
+_STAGING_PREFIX = ".staging-"
+_LOCK_NAME = f"{_STAGING_PREFIX}lock"
+_STAGING_NAME = f"{_STAGING_PREFIX}output"
 # safetensors and tokenizers raise no OSError for an I/O error; their messages contain this text.
 _RUST_IO_ERROR_TEXT = "(os error "
 
@@ -27,8 +29,9 @@ def check_directory_is_empty(parameter: str, directory: Path) -> None:
     """Raise InvalidInputError if directory holds anything but the remains of an interrupted run."""
     if not directory.exists():
         return
-    names = {path.name for path in directory.iterdir()} - set(_list_partial_output(directory))
-    if any(not name.startswith((STAGING_PREFIX, "lost+found")) for name in names):
+    partial_names = _list_partial_output(directory)  # First, since a cleanup may be removing them.
+    names = {path.name for path in directory.iterdir()}.difference(partial_names)
+    if any(not name.startswith((_STAGING_PREFIX, "lost+found")) for name in names):
         raise InvalidInputError(f"{parameter}={directory} is not empty; choose a new directory")
 
 
@@ -41,7 +44,7 @@ def stage_directory(directory: Path, marker_name: str) -> Iterator[Path]:
     """
     create_directory(directory)
     staging_directory = directory / _STAGING_NAME
-    with _open_lock_file(directory) as lock_file:
+    with _start_cleanup_process(directory), _open_lock_file(directory) as lock_file:
         _discard_output(directory, _list_partial_output(directory), lock_file)
         try:
             with _describe_io_errors(directory):
@@ -59,16 +62,51 @@ def stage_directory(directory: Path, marker_name: str) -> Iterator[Path]:
 @contextmanager
 def _open_lock_file(directory: Path) -> Iterator[BinaryIO]:
     path = directory / _LOCK_NAME
-    with path.open("ab", buffering=0) as file:
+    while True:
+        with path.open("ab", buffering=0) as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # Only a writer's lock is exclusive.
+            except BlockingIOError:
+                raise InvalidInputError(f"another process is writing to {directory}") from None
+            fcntl.flock(file, fcntl.LOCK_EX)  # Waits for a cleanup process.
+            if _is_linked(file, path):
+                yield file
+                return
+
+
+def _is_linked(file: BinaryIO, path: Path) -> bool:
+    """Return whether file is still at path. Its previous holder may have unlinked it before the lock."""
+    try:
+        return os.path.samestat(os.fstat(file.fileno()), path.stat())
+    except FileNotFoundError:
+        return False
+
+
+@contextmanager
+def _start_cleanup_process(directory: Path) -> Iterator[None]:
+    """Run `_clean_up_after_exit` in a process that signals to this one's group do not reach."""
+    with subprocess.Popen(
+        [sys.executable, "-P", "-m", __name__, directory.resolve()],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+        start_new_session=True,
+    ) as process:
         try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            # The previous holder may have unlinked the file between the open and the lock.
-            is_locked = os.path.samestat(os.fstat(file.fileno()), path.stat())
-        except (BlockingIOError, FileNotFoundError):
-            is_locked = False
-        if not is_locked:
-            raise InvalidInputError(f"another process is writing to {directory}")
-        yield file
+            yield
+        finally:
+            process.kill()
+
+
+def _clean_up_after_exit(directory: Path) -> None:
+    """Wait until the writer's exit closes the standard input, then remove all but complete output."""
+    sys.stdin.buffer.read()
+    path = directory / _LOCK_NAME
+    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        if _is_linked(file, path):
+            _discard_output(directory, _list_partial_output(directory), file)
+            path.unlink()
 
 
 @contextmanager
@@ -126,8 +164,12 @@ def _discard_output(directory: Path, moved_names: list[str], lock_file: BinaryIO
         if path.exists():
             path.rename(directory / _STAGING_NAME / path.name)
     lock_file.truncate(0)
-    for path in directory.glob(f"{STAGING_PREFIX}*"):
+    for path in directory.glob(f"{_STAGING_PREFIX}*"):
         if path.is_dir():
             shutil.rmtree(path)
         elif path.name != _LOCK_NAME:
             path.unlink()
+
+
+if __name__ == "__main__":
+    _clean_up_after_exit(Path(sys.argv[1]))

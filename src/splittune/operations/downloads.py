@@ -1,7 +1,9 @@
 """Downloads from the operator API that go to a file, so that memory does not grow with the model."""
 
 import contextlib
+import tempfile
 from collections.abc import Iterator, Sequence
+from io import FileIO
 from pathlib import Path
 
 from splittune.common.credentials import Credential
@@ -13,16 +15,31 @@ def download_file(
     urls: Sequence[str], credential: Credential, request_path: str, output_path: Path, timeout_seconds: float
 ) -> None:
     """Try each of urls until one sends the whole body. timeout_seconds limits retries and each read."""
+    with _convert_write_error(output_path):
+        file = output_path.open("wb", buffering=0)
+    with file, OperatorClient(urls, credential, timeout_seconds) as client:
+        _download_body(client, request_path, file, output_path)
 
+
+@contextlib.contextmanager
+def download_temporary_file(client: OperatorClient, request_path: str, directory: Path) -> Iterator[Path]:
+    """Yield a path to the body, in an unnamed file on directory's disk, which no crash leaves behind."""
+    with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+        _download_body(client, request_path, file, directory)
+        file.seek(0)
+        yield Path(f"/dev/fd/{file.fileno()}")
+
+
+def _download_body(client: OperatorClient, request_path: str, file: FileIO, reported_path: Path) -> None:
     def write_chunks(chunks: Iterator[bytes]) -> None:
-        with _convert_write_error(output_path):
-            output_path.write_bytes(b"")
+        with _convert_write_error(reported_path):
+            file.truncate(file.seek(0))
         for chunk in chunks:
-            with _convert_write_error(output_path), output_path.open("ab") as file:
-                file.write(chunk)
+            with _convert_write_error(reported_path):
+                while chunk:  # An unbuffered write may be partial.
+                    chunk = chunk[file.write(chunk) :]
 
-    with OperatorClient(urls, credential, timeout_seconds) as client:
-        client.stream_body(request_path, write_chunks)
+    client.stream_body(request_path, write_chunks)
 
 
 @contextlib.contextmanager
