@@ -61,10 +61,10 @@ def compute_tile_progress(
     progress: RoundProgress, resets: Sequence[OptimizerReset], tile_index: int
 ) -> RoundProgress:
     """Return progress with update_count counted from the tile's last reset, for Adam's bias correction."""
-    reset_counts = [
+    reset_counts = (
         reset.update_count
-        for reset in resets
+        for reset in reversed(resets)
         if reset.update_count <= progress.update_count and tile_index in reset.tile_indexes
-    ]
-    update_count = progress.update_count - max(reset_counts, default=0)
+    )
+    update_count = progress.update_count - next(reset_counts, 0)
     return msgspec.structs.replace(progress, update_count=update_count)

@@ -14,7 +14,7 @@ from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
 from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
 from splittune.protocol.identifiers import derive_device_key, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
-from splittune.protocol.optimizer_resets import OptimizerReset
+from splittune.protocol.optimizer_resets import OptimizerReset, append_reset
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack
 from splittune.replication.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.storage.blob_file import compute_checksum
@@ -133,7 +133,7 @@ class Ledger:
     def list_resets_with(self, reset_tiles: list[int]) -> list[OptimizerReset]:
         """Return what optimizer_resets will be once the next round commits with reset_tiles."""
         reset = OptimizerReset(version=self.version, update_count=self.update_count, tile_indexes=reset_tiles)
-        return [*self.optimizer_resets, reset] if reset_tiles else self.optimizer_resets
+        return append_reset(self.optimizer_resets, reset) if reset_tiles else self.optimizer_resets
 
     def apply_update(self, encoded_update: Buffer) -> StepRecords:
         """Advance by one committed round and return its step records."""
