@@ -1,3 +1,4 @@
+import ctypes
 import math
 
 import numpy as np
@@ -5,6 +6,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from splittune.engine.kernels import tile_update
 from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind, compute_update
 from splittune.engine.schedule import compute_learning_rate_factor
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
@@ -159,3 +161,29 @@ def test_half_a_round_decays_momentum_by_the_square_root():
     )
 
     assert compute_relative_error(state, 0.9 * momentum + 0.1 * total) < 1e-5
+
+
+@pytest.mark.parametrize("encoding", list(TensorEncoding))
+def test_update_with_a_flipped_exponent_bit_is_not_returned(monkeypatch, encoding):
+    shape, compute_tile_update = (19, 7), tile_update.compute_tile_update
+    is_quantized = encoding in (TensorEncoding.INT8, TensorEncoding.INT4)
+
+    def compute_with_fault(gradients, old_moments, new_moments, update, *arguments):
+        compute_tile_update(gradients, old_moments, new_moments, update, *arguments)
+        # The top byte of the last row's scale, or of the first value.
+        address = update.address - 1 + (0 if is_quantized else update.item_size)
+        ctypes.c_uint8.from_address(address).value ^= 0x40
+
+    monkeypatch.setattr(tile_update, "compute_tile_update", compute_with_fault)
+    settings = replace(SETTINGS, update_encoding=encoding)
+
+    with pytest.raises(AssertionError, match="max_update="):
+        compute_update(TileKind.MATRIX, shape, generate_inputs(shape)[0], b"", PROGRESS, settings)
+
+
+def test_non_finite_state_that_would_freeze_a_tile_is_not_returned():
+    shape = (1, 64)
+    gradient = encode_values(np.full(shape, np.nan, np.float32), FLOAT32)
+
+    with pytest.raises(AssertionError, match="max_state=nan"):
+        compute_update(TileKind.VECTOR, shape, [gradient], b"", PROGRESS, TrainingSettings())

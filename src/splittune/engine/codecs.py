@@ -65,6 +65,26 @@ def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list
     return matrices
 
 
+def compute_max_magnitude(buffer: Buffer, shape: MatrixShape) -> float:
+    """Return the largest magnitude among the row scales of quantized matrices, and the values of others.
+
+    The result is NaN if one of those is.
+    """
+    maximum, offset = np.float32(0), 0
+    while offset < len(buffer):
+        item_size = _ITEM_SIZES[_ENCODINGS[_HEADER.unpack_from(buffer, offset)[1]]]
+        start, value_count = offset + _HEADER.size, shape[0] * shape[1]
+        if item_size == BFLOAT16_BYTES:
+            values = (np.frombuffer(buffer, "<u2", value_count, start).astype("<u4") << 16).view("<f4")
+        else:
+            values = np.frombuffer(
+                buffer, "<f4", value_count if item_size == FLOAT32_BYTES else shape[0], start
+            )
+        maximum = np.maximum(maximum, np.abs(values).max())
+        offset += _get_layout(shape, item_size)[-1]
+    return float(maximum)
+
+
 class UpdateView(NamedTuple):
     matrix: Matrix  # Absent if the update is empty.
     average_weight: float

@@ -10,7 +10,7 @@ from enum import StrEnum
 import numpy as np
 
 from splittune.common.buffers import Buffer
-from splittune.engine.codecs import MatrixShape, allocate_matrices, view_matrices
+from splittune.engine.codecs import MatrixShape, allocate_matrices, compute_max_magnitude, view_matrices
 from splittune.engine.interface import RoundProgress
 from splittune.engine.kernels import tile_update
 from splittune.engine.kernels.matrices import FLOAT32_BYTES, ThreadArena, build_table
@@ -19,6 +19,8 @@ from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, Tra
 
 _SECOND_MOMENT_DECAY = 0.95
 NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
+# Far above any step that leaves a usable model, and far below one whose top exponent bit has flipped.
+_MAX_UPDATE_MAGNITUDE = 1e6
 _WORKSPACE = ThreadArena()
 
 
@@ -41,7 +43,8 @@ def compute_update(
     """Return (encoded update, new state) without changing gradients or state.
 
     The sum of gradients is that over the round's tokens. An empty state is the initial one, and the
-    state of a tile without momentum stays empty.
+    state of a tile without momentum stays empty. Raises AssertionError on a result that would ruin the
+    tile for good, as after a hardware fault (journal/0222).
     """
     uses_muon = kind is not TileKind.VECTOR and settings.matrix_optimizer is MatrixOptimizer.MUON
     block_row_count = min(shape[0], settings.muon_block_rows)
@@ -92,4 +95,7 @@ def compute_update(
             tile_update.get_workspace_size(update_view, block_row_count if uses_muon else None)
         ),
     )
+    max_update, max_state = (compute_max_magnitude(buffer, shape) for buffer in (update, new_state))
+    if not (max_update <= _MAX_UPDATE_MAGNITUDE and math.isfinite(max_state)):
+        raise AssertionError(f"the optimizer computed {max_update=:g} and {max_state=:g} for a {kind} tile")
     return update, new_state
