@@ -13,6 +13,7 @@ from splittune.operations.recovery.commit_record import (
     select_last_round,
 )
 from splittune.operations.recovery.log_report import build_log_report
+from splittune.protocol.control import SetPaused
 from splittune.replication.records import POOL_KEY, encode_record
 from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation import schedules
@@ -46,6 +47,14 @@ async def build_reports(simulation, lost_names):
     ]
 
 
+def register_adopted_round(simulation, record, original):
+    """Tell the simulation's checks if the recovered record commits a round that original did not."""
+    if record.version > original.version:
+        simulation.committed_version = record.version
+        simulation.round_members[record.version] = original.members
+        simulation.damaged_names.update(simulation.names)  # Not every member has logged the round.
+
+
 @pytest.mark.parametrize("seed", range(SCHEDULE_COUNT))
 def test_recovery_keeps_every_committed_round(seed):
     simulation = Simulation(seed, server_count=(2, 3, 4, 6, 7)[seed % 5], zone_count=1 + seed % 3)
@@ -75,10 +84,7 @@ def test_recovery_keeps_every_committed_round(seed):
         holder_names = {holder.member_id for holder in manifest.holders}.difference(lost_names)
         assert record.lacks_copies or all(file_name in simulation.disks[name].files for name in holder_names)
         assert not record.lacks_copies or record.version > original.version
-        if record.version > original.version:
-            simulation.committed_version = record.version
-            simulation.round_members[record.version] = original.members
-            simulation.damaged_names.update(simulation.names)  # Not every member has logged the round.
+        register_adopted_round(simulation, record, original)
         for name in simulation.names:
             simulation.start_server(name)
         await simulation.check_promises()
@@ -107,3 +113,28 @@ def test_recovery_drops_a_rolled_forward_round_whose_only_copy_is_lost(snapshot_
         simulation.metadata_values[POOL_KEY] = encode_record(await recover_from(simulation.record))
         for name in simulation.names:
             simulation.start_server(name)
+
+
+def test_recovery_uses_tiles_that_survivors_wrote_from_memory():
+    simulation = Simulation(29, server_count=5)
+
+    @run_after_warm_up(simulation)
+    async def lose_disks_then_power_and_the_store():
+        lost_names, processes = ["s0", "s1", "s2"], simulation.processes.values()
+        await simulation.processes["s3"].member.execute_command(SetPaused(True))
+        await simulation.wait_until(lambda: all(p.member._runner.is_between_rounds for p in processes))
+        for name in lost_names:
+            simulation.replace_disk(name)
+        await asyncio.sleep(4)
+        simulation.cut_power(simulation.names)
+        original = simulation.record
+
+        reports = await build_reports(simulation, lost_names)
+        manifest = select_last_round(reports, SimulatedTrainer.tile_sizes, lost_names, allows_loss=True)
+        assert manifest.compute_hash() == original.manifest_hash
+        record = await recover_record(build_store(None), reports, manifest, original.base_digest)
+        simulation.metadata_values[POOL_KEY] = encode_record(record)
+        for name in simulation.names:
+            simulation.start_server(name)
+        await simulation.wait_for_full_pool()
+        await simulation.processes["s3"].member.execute_command(SetPaused(False))

@@ -157,8 +157,11 @@ def _find_missing_blobs(
 ) -> Iterator[tuple[LogEntry, str, set[str]]]:
     """Yield (entry, blob name, its holders) for each blob that manifest needs and no report has."""
     intact_names: dict[LogEntry, set[str]] = {}
+    spilled_names: set[str] = set()  # These tiles need no log entry.
     for report in reports:
         for item in report.entries:
+            if item.manifest == manifest:
+                spilled_names |= item.spilled_blob_names
             # A server does not replay a round whose manifest it cannot read.
             if item.manifest or item.entry.kind is EntryKind.SNAPSHOT:
                 intact_names.setdefault(item.entry, set()).update(item.blob_names)
@@ -169,5 +172,5 @@ def _find_missing_blobs(
     for version in range(manifest.snapshot_version, manifest.version + 1):
         required_blobs[LogEntry(EntryKind.ROUND, manifest.epoch, version)] = part_ranks
     for entry, ranks_by_name in required_blobs.items():
-        for name in sorted(ranks_by_name.keys() - intact_names.get(entry, set())):
+        for name in sorted(ranks_by_name.keys() - intact_names.get(entry, set()) - spilled_names):
             yield entry, name, {manifest.holders[rank].member_id for rank in ranks_by_name[name]}

@@ -17,12 +17,14 @@ from splittune.replication.records import (
 )
 from splittune.replication.storage.history_files import HistoryFiles
 from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.storage.spilled_tiles import SpilledTiles
 
 
 class EntryReport(msgspec.Struct, frozen=True):
     entry: LogEntry
     manifest: Manifest | None  # None for a snapshot, and for a torn or damaged manifest.
     blob_names: frozenset[str]  # Of the intact parts.
+    spilled_blob_names: frozenset[str] = frozenset()  # Of the tiles whose state after this round is intact.
 
 
 class LogReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,7 +52,8 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
         encoded_manifest = await file.read_blob(MANIFEST_BLOB)
         manifest = msgspec.msgpack.decode(encoded_manifest, type=Manifest) if encoded_manifest else None
         blob_names = frozenset([name for name in names if await file.read_blob(name) is not None])
-        entries.append(EntryReport(entry, manifest, blob_names))
+        spilled_names = await _list_spilled_names(disk, manifest, tile_count) if manifest else frozenset()
+        entries.append(EntryReport(entry, manifest, blob_names, spilled_names))
         if entry.kind is EntryKind.SNAPSHOT and (
             ledger_state := await file.read_blob(get_part_blob_name(LEDGER_PART))
         ):
@@ -63,6 +66,12 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
         last_step_number=await history.get_last_step_number(),
         entries=entries,
     )
+
+
+async def _list_spilled_names(disk: Disk, manifest: Manifest, tile_count: int) -> frozenset[str]:
+    tiles, manifest_hash = SpilledTiles(disk), manifest.compute_hash()
+    indexes = [i for i in range(tile_count) if await tiles.read_tile(manifest.version, manifest_hash, i)]
+    return frozenset(map(get_part_blob_name, indexes))
 
 
 async def _check_job_id(ledger: Ledger, history: HistoryFiles) -> None:
