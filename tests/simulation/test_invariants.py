@@ -13,12 +13,12 @@ from splittune.replication.catch_up import StateTransfer
 from splittune.replication.computation import Computation
 from splittune.replication.epoch import EpochRunner
 from splittune.replication.interface import PoolMismatchError
-from splittune.replication.ledger import Ledger
 from splittune.replication.member import Member
 from splittune.replication.peer_messages import RoundMessage
 from splittune.replication.peers import Peers
 from splittune.replication.records import LEDGER_PART, POOL_KEY, PoolRecord, encode_record
 from splittune.replication.replica import Replica
+from splittune.replication.session_table import SessionTable
 from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
@@ -60,7 +60,7 @@ def share_mailboxes_between_epochs(monkeypatch):
 
 
 def omit_sessions_from_snapshot(monkeypatch):
-    monkeypatch.setattr(Ledger, "_get_session_bytes", lambda _: b"")
+    monkeypatch.setattr(SessionTable, "get_bytes", lambda _: b"")
 
 
 def truncate_above_watermark(monkeypatch):
@@ -160,7 +160,7 @@ def read_without_the_metadata_store(monkeypatch):
 def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
     remove_mechanism(monkeypatch)
 
-    with pytest.raises((AssertionError, ValueError)):
+    with pytest.raises((AssertionError, PoolMismatchError, ValueError)):
         for seed in range(400):
             run_schedule(seed)
 

@@ -13,11 +13,21 @@ def sync_path(path: Path) -> None:
     except OSError:
         # Linux marks the pages of a failed write-back clean. Evicting them makes later reads, also those
         # of another process, return what the disk holds.
-        if hasattr(os, "posix_fadvise"):
-            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        _evict_pages(descriptor)
         raise
     finally:
         os.close(descriptor)
+
+
+def evict_cached_pages(path: Path) -> None:
+    """Advise the kernel to read the file from the disk the next time."""
+    with path.open("rb") as file:
+        _evict_pages(file.fileno())
+
+
+def _evict_pages(descriptor: int) -> None:
+    if hasattr(os, "posix_fadvise"):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def create_directory(directory: Path) -> None:

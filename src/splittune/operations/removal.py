@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from splittune.protocol.status import JobState, PoolStatus, WarningKind
+from splittune.protocol.status import JobState, PoolStatus
 from splittune.replication.interface import MemberState
 from splittune.replication.placement import COPY_COUNT
 
@@ -19,16 +19,22 @@ def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> li
     others = [server for server in status.servers if server.member_id not in member_ids and server.figures]
     expected_count = max(1, min(COPY_COUNT, len(others)))
     figures = [server.figures for server in others if server.figures and server.state == MemberState.SERVING]
+    missing_counts = [entry.missing_step_count for entry in figures if entry.missing_step_count is not None]
+    missing_count = min(missing_counts, default=0)
     copy_counts = {
         "last round": status.copy_count,
-        "step history": sum(entry.has_full_history for entry in figures),
+        "step history": missing_counts.count(missing_count),
     }
     if status.pinned_checkpoint:
         copy_counts["pinned checkpoint"] = sum(entry.has_pinned_checkpoint for entry in figures)
     for name, count in copy_counts.items():
         if count < expected_count:
             blockers.append(f"the {name} has copy_count={count}; expected {expected_count}")
-    blockers += [
-        warning.message for warning in status.warnings if warning.kind is WarningKind.MISSING_HISTORY
-    ]
+    if missing_count:
+        blockers += [
+            f"{member_id} may hold some of the {missing_count} steps that the pool's history lacks, so start "
+            "it once more"
+            for member_id in member_ids
+            if member_id not in status.gap_confirming_member_ids
+        ]
     return blockers

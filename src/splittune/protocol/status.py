@@ -199,6 +199,8 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     pinned_checkpoint: PinnedCheckpoint | None
     max_staleness_versions: int
     copy_count: int
+    # If steps are missing from the history: the servers, also stopped ones, that are known to lack them.
+    gap_confirming_member_ids: list[str] = []
     optimizer_resets: list[OptimizerReset] = []
     serving_server_count: int
     tokens_per_second: float

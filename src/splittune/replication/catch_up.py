@@ -30,10 +30,18 @@ class StateTransfer:
         self._committed_log = committed_log
 
     async def catch_up(self, record: PoolRecord) -> bool:
-        """Try once to bring every part to record.version or later, and return whether all are."""
+        """Try once to bring every part to record.version or later, and return whether all are.
+
+        Raises PoolMismatchError if this disk holds steps that are not the pool's.
+        """
         replica = self._context.replica
+        if not record.version:
+            self._context.history.is_verified.set()
 
         async def fetch_part(part: int, holder_ids: list[str]) -> bool:
+            # The ledger's records go into the history, where they would hide a difference.
+            if part == LEDGER_PART and not await self._verify_history(record):
+                return False
             for source in self._order_sources(part, holder_ids, record.version):
                 while not replica.has_part(part, record.version):
                     query = FetchPart(part, replica.part_versions[part], record.version)
@@ -77,6 +85,8 @@ class StateTransfer:
         context = self._context
         match query:
             case FetchHistory(first_step_number, count):
+                if not context.history.is_verified.is_set():
+                    return None
                 return (await context.history.read_local_steps(first_step_number, count)).tobytes()
             case FetchOptimizerState():
                 return msgspec.msgpack.encode(await context.optimizer_states.read_state(query))
@@ -87,6 +97,25 @@ class StateTransfer:
                     delta = delta or await self._read_spilled_tile(part, held_version)
                 delta = delta or await context.replica.read_delta(part, held_version)
                 return None if delta is None else msgspec.msgpack.encode(delta)
+
+    async def _verify_history(self, record: PoolRecord) -> bool:
+        """Return whether this disk's history is known to precede record.
+
+        Version numbers do not show that: a pool whose metadata store was restored reuses them (journal/0220).
+        """
+        context = self._context
+        try:
+            is_verified = (
+                context.info in record.members
+                or await self._committed_log.has_last_manifest(record)
+                or await context.history.compare_last_records(accepts_absence=context.view.is_settled)
+            )
+        except OSError as error:
+            _logger.warning("cannot read the step history: %s", error)
+            return False
+        if is_verified:
+            context.history.is_verified.set()
+        return is_verified
 
     async def _read_spilled_tile(self, part: int, held_version: int | None) -> PartDelta | None:
         record = self._context.view.record

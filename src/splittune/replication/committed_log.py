@@ -49,6 +49,13 @@ class CommittedLog:
             updates.append(update)
         return PartDelta(held_version, state, updates) if updates or state is not None else None
 
+    async def has_last_manifest(self, record: PoolRecord) -> bool:
+        """Return whether this disk logged the round that record commits."""
+        file = await self._log.open_entry(LogEntry(EntryKind.ROUND, record.commit_epoch, record.version))
+        if (encoded_manifest := await file.read_blob(MANIFEST_BLOB)) is None:
+            return False
+        return msgspec.msgpack.decode(encoded_manifest, type=Manifest).compute_hash() == record.manifest_hash
+
     async def has_committed_rounds(self, record: PoolRecord) -> bool:
         """Return whether this disk has the snapshot and all rounds that lead to record.version."""
         try:

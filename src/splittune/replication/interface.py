@@ -112,6 +112,7 @@ class StepSource(Protocol):
 
 class MemberState(StrEnum):
     CATCHING_UP = "catching_up"
+    COPYING_HISTORY = "copying_history"  # The step history or the pinned checkpoint, before it may join.
     JOINING = "joining"
     REGROUPING = "regrouping"
     SERVING = "serving"

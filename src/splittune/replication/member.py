@@ -4,7 +4,7 @@ import asyncio
 import errno
 import logging
 import random
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
 from splittune.engine.interface import Trainer
@@ -38,12 +38,12 @@ from splittune.replication.records import PoolRecord
 from splittune.replication.replica import Replica
 from splittune.replication.roll_forward import roll_record_forward
 from splittune.replication.spill import spill_tiles_forever
-from splittune.replication.startup import check_member_id_unused, open_pool
+from splittune.replication.startup import check_member_id_unused, fence_restored_store, open_pool
 from splittune.replication.state_export import ExportedState
 from splittune.replication.storage.history_files import HistoryFiles
 from splittune.replication.storage.round_log import RoundLog
 from splittune.replication.storage.spilled_tiles import SpilledTiles
-from splittune.replication.supervisor import Supervisor
+from splittune.replication.supervisor import COPYING_HISTORY_REASON, Supervisor
 from splittune.replication.waiting import ChangeSignal, get_time, run_until_first
 
 _logger = logging.getLogger(__name__)
@@ -107,10 +107,18 @@ class Member:
             if not self._is_holder():
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
+        except PoolMismatchError:
+            with suppress(MetadataUnavailableError, OSError):
+                await fence_restored_store(self._context.info.member_id, self._metadata, self._context.log)
+            raise
         finally:
             self._lifecycle.stop()
             self._supervisor.unavailable_reason = "stopped"
             self._runner.refuse_pending_work()
+
+    def set_checkpoint_probe(self, has_pinned_checkpoint: Callable[[], bool]) -> None:
+        """Register a fast test for a durable copy of the pinned checkpoint, on which joining can depend."""
+        self._supervisor.has_pinned_checkpoint = has_pinned_checkpoint
 
     def leave(self) -> None:
         """Leave at a round boundary. `run` returns once the others hold this member's copies."""
@@ -121,6 +129,8 @@ class Member:
         record = context.view.record
         if self._lifecycle.state.phase is Phase.STOPPED:
             state = MemberState.LEFT
+        elif self._supervisor.unavailable_reason == COPYING_HISTORY_REASON:
+            state = MemberState.COPYING_HISTORY
         elif context.info not in record.members:
             state = MemberState.JOINING if self._lifecycle.state.is_caught_up else MemberState.CATCHING_UP
         elif self.is_serving and record.commit_epoch == record.epoch:
@@ -154,7 +164,9 @@ class Member:
     async def wait_until_current(self) -> int:
         """Return this member's version once it includes every step acked before the call."""
         context = self._context
-        if not self._lifecycle.state.is_caught_up:
+        # A server that can prove a restore of the metadata store gets time to fence it.
+        may_trust_store = context.info in context.view.record.members or context.view.is_settled
+        if not (self._lifecycle.state.is_caught_up and may_trust_store):
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
         try:
             version = (await context.view.read_record()).version
@@ -203,6 +215,7 @@ class Member:
 
     async def _run_tasks(self) -> None:
         await self._open_pool()
+        await self.history.load_coverage()
         await run_until_first(
             self._context.view.poll_forever(self._supervisor.get_connectivity),
             self._context.peers.serve_requests(self._transfer.answer_query),
@@ -249,6 +262,7 @@ class Member:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _truncate_log_forever(self) -> None:
+        await self.history.is_verified.wait()  # Otherwise the log may be the only copy of acked rounds.
         truncated_at = None
         while True:
             record = self._context.view.record

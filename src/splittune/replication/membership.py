@@ -4,12 +4,13 @@ These rules provide liveness only. Safety comes from the compare-and-swap on the
 fences the open round whoever makes it.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from statistics import median_low
 
 from splittune.replication.interface import MemberInfo
 from splittune.replication.peer_messages import Heartbeat
+from splittune.replication.placement import COPY_COUNT
 from splittune.replication.records import PoolRecord
 
 
@@ -32,6 +33,24 @@ class Observation:
         return first is second or (
             second_id in first.heard_member_ids and first_id in second.heard_member_ids
         )
+
+    def has_history(self, member_id: str) -> bool:
+        """Return whether no peer has more of the step history or of the pinned checkpoint than member_id."""
+        heartbeat = self.heartbeats[member_id]
+        return (missing_count := heartbeat.missing_step_count) is not None and not any(
+            (peer.missing_step_count is not None and peer.missing_step_count < missing_count)
+            or peer.has_pinned_checkpoint > heartbeat.has_pinned_checkpoint
+            for key, peer in self.heartbeats.items()
+            if peer.is_eligible and self.are_connected(member_id, key)
+        )
+
+    def must_copy_history(self, joiner_id: str, member_ids: Collection[str]) -> bool:
+        """Return whether joiner_id lacks history of which member_ids have too few copies (journal/0218)."""
+        if self.has_history(joiner_id):
+            return False
+        holder_zones = [self.heartbeats[key].info.zone for key in member_ids if self.has_history(key)]
+        zones = {self.heartbeats[key].info.zone for key in (joiner_id, *member_ids)}
+        return len(holder_zones) < COPY_COUNT or len(set(holder_zones)) < min(2, len(zones))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -67,6 +86,7 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
             and not heartbeat.is_leaving
             and (not heartbeat.is_backing_off or len(member_ids) < observation.min_member_count)
             and all(observation.are_connected(key, other) for other in member_ids)
+            and not observation.must_copy_history(key, member_ids)
         ):
             member_ids.append(key)
     if len(member_ids) < observation.min_member_count or own_id not in (*healthy_ids, *member_ids):

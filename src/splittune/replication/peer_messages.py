@@ -23,6 +23,8 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     missing_data: str = ""  # Describes committed data that the sender needs and cannot reach.
     logged_epoch: int = 0  # The last epoch, from 1, whose committed rounds are on the sender's disk.
     load_report: bytes = b""
+    missing_step_count: int | None = 0  # See `StepHistory.gaps`.
+    has_pinned_checkpoint: bool = False
 
 
 class Topic(IntEnum):

@@ -90,7 +90,8 @@ class PoolView:
         )
 
     def observe_record(self, record: PoolRecord) -> None:
-        """Accept a record that the store is known to have held."""
+        """Accept a record that the store is known to have held. Raises PoolMismatchError."""
+        record.check_not_fenced()
         if record.position > self.record.position:
             self.record = record
             self._signal.notify()

@@ -79,11 +79,20 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
     # Set if version was committed although a holder may not have it. The next commit restores the copies.
     lacks_copies: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    # A server whose log proves that this record is outdated. No server uses the record any longer.
+    fenced_by: str | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def position(self) -> tuple[int, int]:
         """Increases with every change."""
         return self.epoch, self.version
+
+    def check_not_fenced(self) -> None:
+        if self.fenced_by is not msgspec.UNSET:
+            raise PoolMismatchError(
+                f"the metadata store is behind the log of member_id={self.fenced_by}, as in an old backup; "
+                "run `splittune recover-metadata`"
+            )
 
     def has_holder(self, member_id: str) -> bool:
         return any(holder.member_id == member_id for holder in self.holders)

@@ -55,6 +55,7 @@ async def roll_record_forward(
     if (value := await metadata.get(POOL_KEY)) is None:
         return
     record = decode_record(value)
+    record.check_not_fenced()
     pool_id = await log.read_pool_id()
     if pool_id is None and any(member.member_id == member_id for member in record.members):
         # Without this vote, its registration would look like proof that the round was never complete.

@@ -16,7 +16,7 @@ from splittune.replication.records import (
     encode_record,
 )
 from splittune.replication.storage.history_files import HistoryFiles
-from splittune.replication.storage.round_log import RoundLog
+from splittune.replication.storage.round_log import LogEntry, RoundLog
 
 
 async def open_pool(
@@ -50,14 +50,12 @@ async def open_pool(
             f"the metadata store names another pool: pool_id={record.pool_id}, but the data directory "
             f"belongs to pool_id={disk_pool_id}"
         )
-    # An entry for version v + 1 proves that version v was committed.
-    if last_step_number > record.step_count or any(
-        entry.epoch > record.epoch or entry.version > record.version + 1 for entry in entries
-    ):
+    if last_step_number > record.step_count or any(_is_ahead(entry, record) for entry in entries):
         raise PoolMismatchError(
             f"the metadata store is behind this server's log: it has epoch={record.epoch}, "
             f"version={record.version} and step_count={record.step_count}, as in an old backup"
         )
+    record.check_not_fenced()
     if not record.base_digest:  # The first server of a new pool records it, before any epoch starts.
         record = msgspec.structs.replace(record, base_digest=base_digest)
         if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
@@ -65,6 +63,27 @@ async def open_pool(
     if disk_pool_id is None:
         await log.write_pool_id(record.pool_id)
     return record
+
+
+async def fence_restored_store(member_id: str, metadata: MetadataStore, log: RoundLog) -> None:
+    """Stop every server from using the pool's record, if log proves that it lacks a later epoch.
+
+    The servers that this epoch excluded have no such proof, and would continue without its acked steps.
+    """
+    pool_id, entries = await log.read_pool_id(), await log.list_entries()
+    while (value := await metadata.get(POOL_KEY)) is not None:
+        record = decode_record(value)
+        if record.pool_id != pool_id or record.fenced_by is not msgspec.UNSET:
+            return
+        if not any(entry.epoch > record.commit_epoch and _is_ahead(entry, record) for entry in entries):
+            return
+        fenced_record = msgspec.structs.replace(record, fenced_by=member_id)
+        await metadata.compare_and_swap(POOL_KEY, value, encode_record(fenced_record))
+
+
+def _is_ahead(entry: LogEntry, record: PoolRecord) -> bool:
+    # An entry for version v + 1 proves that version v was committed.
+    return entry.epoch > record.epoch or entry.version > record.version + 1
 
 
 async def check_member_id_unused(info: MemberInfo, metadata: MetadataStore) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from splittune.replication.waiting import get_time
 _HEARTBEATS_PER_TIMEOUT = 5
 _MIN_INTERVAL_SECONDS = 0.005  # Combines the reactions to a burst of failure reports.
 _MAX_TIMEOUT_FACTOR = 8
+COPYING_HISTORY_REASON = "copying the step history and any pinned checkpoint, which have too few copies"
 _logger = logging.getLogger(__name__)
 
 
@@ -27,6 +29,7 @@ class Supervisor:
         self, context: MemberContext, runner: EpochRunner, transfer: StateTransfer, lifecycle: Lifecycle
     ) -> None:
         self.unavailable_reason = "starting"  # Empty while this member may accept steps.
+        self.has_pinned_checkpoint: Callable[[], bool] = lambda: False
         self._context = context
         self._runner = runner
         self._transfer = transfer
@@ -53,21 +56,22 @@ class Supervisor:
         )
 
     def decide_change(self) -> MembershipChange | None:
+        return decide_membership(self._build_observation())
+
+    def _build_observation(self) -> Observation:
         context = self._context
         record = context.view.record
         heartbeats = context.peers.get_heartbeats()
         # Each epoch without a commit extends the timeout, so that a slow pool still finishes a round.
         timeout_factor = min(max(1, record.epoch - record.commit_epoch), _MAX_TIMEOUT_FACTOR)
-        return decide_membership(
-            Observation(
-                member_id=context.info.member_id,
-                record=record,
-                heartbeats=heartbeats | {context.info.member_id: self.build_heartbeat()},
-                overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(0.5).keys()),
-                live_ids=context.view.get_live_member_ids(),
-                min_member_count=record.get_min_member_count(context.settings),
-                lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
-            )
+        return Observation(
+            member_id=context.info.member_id,
+            record=record,
+            heartbeats=heartbeats | {context.info.member_id: self.build_heartbeat()},
+            overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(0.5).keys()),
+            live_ids=context.view.get_live_member_ids(),
+            min_member_count=record.get_min_member_count(context.settings),
+            lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
         )
 
     async def send_heartbeats_forever(self) -> None:
@@ -136,6 +140,8 @@ class Supervisor:
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,
             missing_data=self._transfer.missing_data,
             logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
+            missing_step_count=context.history.missing_step_count,
+            has_pinned_checkpoint=self.has_pinned_checkpoint(),
         )
 
     def _get_delay_seconds(self, change: MembershipChange) -> float:
@@ -174,6 +180,10 @@ class Supervisor:
         if min_count > context.settings.min_member_count:
             remedy = f"; this pool acks only with {min_count} copies: add servers, or run `splittune shrink`"
         if context.info not in members:
+            observation = self._build_observation()
+            member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]
+            if observation.must_copy_history(context.info.member_id, member_ids):
+                return COPYING_HISTORY_REASON
             return f"waiting to join a pool of at least {min_count} mutually connected members{remedy}"
         heartbeats = context.peers.get_heartbeats()
         peers = [

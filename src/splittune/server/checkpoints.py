@@ -1,12 +1,15 @@
 """Checkpoint files, and the replication of the pinned one.
 
 A pinned checkpoint cannot be recomputed. It is durable on 3 members (or on all, if there are fewer)
-before the command that pins it commits, and every other member then copies it in the background.
+before the command that pins it commits, and every other member then copies it in the background. Each
+server rereads its copy at intervals, so that damage is repaired while other copies are intact.
 """
 
 import asyncio
 import contextlib
+import errno
 import logging
+import math
 import os
 import random
 import time
@@ -16,10 +19,10 @@ from pathlib import Path
 
 import safetensors.numpy
 
-from splittune.common.durability import commit_file, hash_file, sync_path
+from splittune.common.durability import commit_file, evict_cached_pages, hash_file, sync_path
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
 from splittune.protocol.operator import PoolVersion, encode_checkpoint_metadata
-from splittune.replication.interface import MemberInfo, PoolUnavailableError
+from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.placement import COPY_COUNT
 from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
@@ -27,6 +30,8 @@ from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
 _POLL_SECONDS = 1.0
+_MIN_SCRUB_INTERVAL_SECONDS = 5.0
+_SCRUB_TIME_FRACTION = 0.001  # Of one core and of the disk.
 # In timeouts. A file that is not pinned may belong to a pin that has not committed yet.
 _UNPINNED_LIFETIME = 30
 
@@ -50,6 +55,7 @@ class CheckpointStore:
         sync_path(directory.parent)
         # Content is synced before its rename, but a file can exist although the sync of that rename failed.
         self._durable_sha256s = {path.stem for path in directory.glob("*.safetensors")}
+        member.set_checkpoint_probe(self._is_pinned_file_durable)
 
     def get_path(self, sha256: str) -> Path:
         return self._directory / f"{sha256}.safetensors"
@@ -80,50 +86,71 @@ class CheckpointStore:
     def has_pinned_file(self) -> bool:
         """Return whether a checkpoint is pinned and this server has a durable copy."""
         pinned = self._member.ledger.control.pinned_checkpoint
-        return pinned is not None and self._has_durable_file(pinned.sha256)
-
-    async def fetch_file(self, sha256: str) -> Path:
-        """Return the path of a durable local copy, downloading it from another server if necessary."""
-        path = self.get_path(sha256)
-        async with self._fetch_lock:
-            if path.exists():
-                if sha256 not in self._durable_sha256s:
-                    await asyncio.to_thread(self._publish_file, path, sha256)
-                return path
-            status = self._member.get_status()
-            others = [info for info in status.registered_members if info not in status.members]
-            for peer in [*self._shuffle_peers(status.members), *self._shuffle_peers(others)]:
-                with contextlib.suppress(*PEER_ERRORS):
-                    if await self._download_file(peer, sha256):
-                        return path
-        raise PoolUnavailableError(f"cannot copy the checkpoint with sha256={sha256} from any server")
+        return pinned is not None and self._is_pinned_file_durable() and self.get_path(pinned.sha256).exists()
 
     async def fetch_verified_file(self, sha256: str) -> Path:
-        """Like fetch_file, but replace a local copy whose content does not match sha256.
+        """Return the path of a durable local copy, and download one if it is absent or corrupt.
 
         The file's lifetime as an unpinned checkpoint starts again.
         """
-        path = await self.fetch_file(sha256)
-        if await asyncio.to_thread(hash_file, path) != sha256:
-            _logger.warning("%s is corrupt; replacing it with another server's copy", path)
-            path.replace(path.with_suffix(".corrupt"))
-        path = await self.fetch_file(sha256)
-        os.utime(path)
-        return path
+        async with self._fetch_lock:
+            await self._discard_corrupt_file(sha256)
+            path = await self._fetch_file(sha256)
+            os.utime(path)
+            return path
 
     async def maintain_files(self) -> None:
-        """Forever: keep a copy of the pinned checkpoint and delete the others."""
+        """Forever: keep an intact copy of the pinned checkpoint and delete the others."""
+        next_scrub_time, delay_seconds = -math.inf, _POLL_SECONDS
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
-            if not self._member.is_serving:
+            await asyncio.sleep(delay_seconds)
+            previous_delay_seconds, delay_seconds = delay_seconds, _POLL_SECONDS
+            if self._member.get_status().state is MemberState.CATCHING_UP:
                 continue
             try:
-                if pinned := self._member.ledger.control.pinned_checkpoint:
-                    await self.fetch_file(pinned.sha256)
-                await self._delete_expired_files()
+                async with self._fetch_lock:
+                    if self._member.is_serving:
+                        await self._delete_expired_file()  # First, since it may free space for a download.
+                    if not (pinned := self._member.ledger.control.pinned_checkpoint):
+                        continue
+                    if (start_time := time.monotonic()) >= next_scrub_time:
+                        await self._discard_corrupt_file(pinned.sha256)
+                        interval_seconds = (time.monotonic() - start_time) / _SCRUB_TIME_FRACTION
+                        next_scrub_time = start_time + max(interval_seconds, _MIN_SCRUB_INTERVAL_SECONDS)
+                    await self._fetch_file(pinned.sha256)
             except (PoolUnavailableError, OSError) as error:
                 _logger.warning("%s", error)
-                await asyncio.sleep(self._timeout_seconds)
+                delay_seconds = min(2 * previous_delay_seconds, self._timeout_seconds)
+
+    async def _discard_corrupt_file(self, sha256: str) -> None:
+        """Rename a local copy that is unreadable or does not match sha256. Needs _fetch_lock."""
+        path = self.get_path(sha256)
+        if path.exists() and not await asyncio.to_thread(_is_file_intact, path, sha256):
+            _logger.warning("%s is corrupt; replacing it with another server's copy", path)
+            self._durable_sha256s.discard(sha256)
+            path.replace(path.with_suffix(".corrupt"))
+
+    async def _fetch_file(self, sha256: str) -> Path:
+        """Return the path of a durable local copy, downloading it if necessary. Needs _fetch_lock."""
+        path = self.get_path(sha256)
+        if path.exists():
+            if sha256 not in self._durable_sha256s:
+                await asyncio.to_thread(self._publish_file, path, sha256)
+            return path
+        self._durable_sha256s.discard(sha256)
+        status = self._member.get_status()
+        others = [info for info in status.registered_members if info not in status.members]
+        reasons = []
+        for peer in [*self._shuffle_peers(status.members), *self._shuffle_peers(others)]:
+            try:
+                if await self._download_file(peer, sha256):
+                    return path
+                # The peer would otherwise count as a holder until its next scrub.
+                await self._request_copy(peer, sha256)
+                reasons.append(f"{peer.member_id}: its copy was corrupt")
+            except PEER_ERRORS as error:  # Also an error of the local disk.
+                reasons.append(f"{peer.member_id}: {str(error) or type(error).__name__}")
+        raise PoolUnavailableError(f"cannot copy the checkpoint with sha256={sha256}: {'; '.join(reasons)}")
 
     async def _write_latest(self, path: Path) -> PoolVersion:
         async with self._export_lock:
@@ -153,11 +180,15 @@ class CheckpointStore:
             peer = min(candidates, key=lambda info: zones.count(info.zone))
             candidates.remove(peer)
             with contextlib.suppress(*PEER_ERRORS):
-                path = f"{REPLICA_PATH}/{sha256}"
-                async with self._peers.send_request("PUT", peer, path, self._timeout_seconds):
-                    zones.append(peer.zone)
-                    holders.append(peer)
+                await self._request_copy(peer, sha256)
+                zones.append(peer.zone)
+                holders.append(peer)
         return holders
+
+    async def _request_copy(self, peer: MemberInfo, sha256: str) -> None:
+        """Return once peer has verified or fetched its copy. Raises one of PEER_ERRORS."""
+        async with self._peers.send_request("PUT", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds):
+            pass
 
     async def _download_file(self, peer: MemberInfo, sha256: str) -> bool:
         request = self._peers.send_request("GET", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds)
@@ -185,17 +216,17 @@ class CheckpointStore:
         sync_path(self._directory.parent)
         self._durable_sha256s.add(sha256)
 
-    def _has_durable_file(self, sha256: str) -> bool:
-        return sha256 in self._durable_sha256s and self.get_path(sha256).exists()
+    def _is_pinned_file_durable(self) -> bool:
+        pinned = self._member.ledger.control.pinned_checkpoint
+        return pinned is not None and pinned.sha256 in self._durable_sha256s
 
-    async def _delete_expired_files(self) -> None:
-        async with self._fetch_lock:
-            if self._list_expired_files():
-                await self._member.wait_until_current()  # An outdated ledger could lack the pin.
-                for path in self._list_expired_files()[:1]:  # The list is outdated after an await.
-                    # The rename is immediate, so no request renews the file during a slow unlink.
-                    async with self._create_temporary_path() as temporary_path:
-                        path.replace(temporary_path)
+    async def _delete_expired_file(self) -> None:
+        """Needs _fetch_lock."""
+        if self._list_expired_files():
+            await self._member.wait_until_current()  # An outdated ledger could lack the pin.
+            for path in self._list_expired_files()[:1]:  # The list is outdated after an await.
+                self._durable_sha256s.discard(path.name.removesuffix(".safetensors"))
+                await asyncio.to_thread(path.unlink)
 
     def _list_expired_files(self) -> list[Path]:
         pinned = self._member.ledger.control.pinned_checkpoint
@@ -203,3 +234,14 @@ class CheckpointStore:
         expiry_time = time.time() - _UNPINNED_LIFETIME * self._timeout_seconds
         paths = (path for path in self._directory.glob("[!.]*") if path.stem not in retained_sha256s)
         return [path for path in paths if path.stat().st_mtime < expiry_time]
+
+
+def _is_file_intact(path: Path, sha256: str) -> bool:
+    """Return whether the disk, rather than the page cache, holds content that matches sha256."""
+    evict_cached_pages(path)
+    try:
+        return hash_file(path) == sha256
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return False

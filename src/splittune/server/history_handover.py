@@ -15,15 +15,19 @@ _LOG_INTERVAL_SECONDS = 30.0
 
 
 async def wait_for_history_copies(services: Services) -> None:
-    """Return once 3 other serving members, or all of them, hold what this one holds, or it cannot help."""
+    """Return once 3 other servers, or all of them, hold what this one holds, or it cannot help."""
     next_log_time = 0.0
-    while services.member.is_serving:
+    while services.member.get_status().state not in (MemberState.CATCHING_UP, MemberState.COPYING_HISTORY):
         own_figures = services.status.reporter.build_report().figures
-        if own_figures.missing_step_count is None and not own_figures.has_pinned_checkpoint:
+        if services.member.history.gaps is None and not own_figures.has_pinned_checkpoint:
             break
-        has_copy_by_id = {
+        servers = (await services.status.collect_status()).servers
+        copying_ids = [server.member_id for server in servers if server.state == MemberState.COPYING_HISTORY]
+        if not services.member.is_serving and not copying_ids:
+            break
+        has_copy_by_id = dict.fromkeys(copying_ids, False) | {
             server.member_id: _has_copies(server.figures, own_figures)
-            for server in (await services.status.collect_status()).servers
+            for server in servers
             if server.figures
             and server.member_id != services.info.member_id
             and server.state in (MemberState.SERVING, MemberState.REGROUPING)

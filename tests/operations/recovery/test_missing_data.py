@@ -1,25 +1,15 @@
-"""The step history and the pinned checkpoint cannot be recomputed, so their copies are accounted for."""
+"""The step history, the pinned checkpoint and the held-out curve cannot be recomputed."""
 
+import asyncio
 import os
 import shutil
 
-from splittune.cli.main import main
+from splittune.common.durability import hash_file
 from splittune.protocol.control import SetPaused
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
+from splittune.replication.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from tests.faults.test_history_handover import check_removal
 from tests.operations.recovery.test_backup import destroy_pool, run_backup, run_restore
-
-# A server that cannot download a checkpoint while the file in its first argument exists.
-BLOCKED_SERVER = """
-import os, sys
-from splittune.cli.main import main
-from splittune.server.checkpoints import CheckpointStore
-
-async def download_file(self, peer, sha256, download=CheckpointStore._download_file):
-    return not os.path.exists(sys.argv[1]) and await download(self, peer, sha256)
-
-CheckpointStore._download_file = download_file
-sys.exit(main(sys.argv[2:]))
-"""
 
 # A server whose pin takes so long that every copy exceeds its lifetime before the command commits.
 SLOW_PIN_SERVER = """
@@ -42,15 +32,26 @@ def list_warning_kinds(client):
     return [warning.kind for warning in client.get_status().warnings]
 
 
+def erase_second_and_third_steps(deployment, index):
+    with (deployment.get_data_directory(index) / "history-00000000").open("r+b") as file:
+        file.seek(STEP_RECORD_DTYPE.itemsize + 8)
+        file.write(bytes(2 * (STEP_RECORD_DTYPE.itemsize + 8)))
+
+
+async def delete_key(deployment, key):
+    prefix = f"/splittune/{deployment.job.load_settings().job_id}/"
+    async with EtcdMetadataStore(EtcdSettings(endpoints=deployment.etcd.endpoints, prefix=prefix)) as store:
+        assert await store.get(key)
+        await store.delete(key)
+
+
 def test_lost_history_gives_a_warning_and_a_backup_that_states_the_gap(deployment, tmp_path, capsys):
     with deployment.create_client() as client:
         deployment.wait_for_progress()
         client.execute_command(SetPaused(True))
         records = client.read_steps(1, client.get_version().step_count)
         for index in range(3):
-            with (deployment.get_data_directory(index) / "history-00000000").open("r+b") as file:
-                file.seek(STEP_RECORD_DTYPE.itemsize + 8)
-                file.write(bytes(2 * (STEP_RECORD_DTYPE.itemsize + 8)))
+            erase_second_and_third_steps(deployment, index)
         deployment.wait_until(lambda: "missing_history" in list_warning_kinds(client), "the warning")
         assert run_backup(deployment, tmp_path / "backup").missing_step_ranges == [(2, 3)]
         assert "The history lacks 2 steps between 2 and 3" in capsys.readouterr().out
@@ -63,42 +64,74 @@ def test_lost_history_gives_a_warning_and_a_backup_that_states_the_gap(deploymen
         assert deployment.pool.stop_server(0) == 0
 
 
-def test_removal_and_stop_wait_for_copies_of_the_pinned_checkpoint(create_deployment, tmp_path, capsys):
-    def check_removal():
-        credential_path = deployment.pool.secrets.operator_credential_path
-        url = deployment.pool.urls[2]
-        return main(["check-removal", "server-1", f"--url={url}", f"--credential={credential_path}"])
-
-    def is_blocked_by_checkpoint_alone():
-        return check_removal() and ": the pinned checkpoint has copy_count=1" in capsys.readouterr().out
-
-    deployment = create_deployment(server_count=2, device_count=1)
+def test_permanent_gap_blocks_only_the_removal_of_servers_that_may_hold_it(create_deployment, capsys):
+    deployment = create_deployment(server_count=4, device_count=1)
     deployment.start_training()
+    deployment.stop_devices(deployment.devices)
+    deployment.kill_servers([3])
+    for index in range(4):
+        erase_second_and_third_steps(deployment, index)
+    with deployment.create_client([0]) as client:
+        deployment.wait_until(lambda: len(client.get_status().gap_confirming_member_ids) == 3, "the gap")
+        assert check_removal(deployment, 0, "server-3") == 1
+        assert "server-3 may hold some of the 2 steps" in capsys.readouterr().out
+
+        deployment.start_servers()
+        deployment.wait_until(lambda: "server-3" in client.get_status().gap_confirming_member_ids, "the gap")
+        assert deployment.pool.stop_server(3) == 0
+        deployment.wait_until(lambda: check_removal(deployment, 0, "server-3") == 0, "the removal check")
+        assert "missing_history" in list_warning_kinds(client)
+
+
+def test_heldout_curve_survives_a_restore_and_the_loss_of_its_key(create_deployment, tmp_path):
+    def read_curve():
+        return client.get_status().health.heldout_curve
+
+    deployment = create_deployment(server_count=2, device_count=0)
+    (tmp_path / "heldout.txt").write_text("bin 4 is empty\n")
+    deployment.pool.servers[1].extra_arguments = [f"--heldout={tmp_path / 'heldout.txt'}"]
+    deployment.start_servers()
+    with deployment.create_client() as client:
+        curve = deployment.wait_until(read_curve, "a point")
+        deployment.wait_until((deployment.get_data_directory(0) / "heldout_curve").exists, "the copy")
+        deployment.pool.servers[1].extra_arguments = []
+        deployment.kill_servers(range(2))
+        asyncio.run(delete_key(deployment, "heldout_curve"))
+        deployment.start_servers()
+        assert deployment.wait_until(read_curve, "the saved curve") == curve
+
+        run_backup(deployment, tmp_path / "backup")
+        destroy_pool(deployment)
+        assert run_restore(deployment, tmp_path / "backup") == 0
+        deployment.start_servers()
+        assert deployment.wait_until(read_curve, "the restored curve") == curve
+
+
+def test_lost_pinned_checkpoint_gives_a_warning_and_a_backup_that_says_so(create_deployment, tmp_path):
+    deployment = create_deployment(server_count=2, device_count=0)
+    deployment.start_servers()
     with deployment.create_client() as client:
         client.pin_checkpoint()
-    block_path = deployment.directory / "block-checkpoint"
-    block_path.touch()
-    for _ in range(2):
-        server = deployment.pool.servers[deployment.add_server()]
-        server.launcher = (server.launcher[0], "-c", BLOCKED_SERVER, str(block_path))
-    deployment.start_servers()
-    deployment.kill_servers([1])
-    deployment.wait_for_members([0, 2, 3])
-    deployment.wait_until(is_blocked_by_checkpoint_alone, "the blocker")
-
-    old_server = deployment.pool.servers[0]
-    old_server.process.terminate()
-    deployment.wait_until(lambda: "delaying the stop" in old_server.log_path.read_text(), "the delay")
-    block_path.unlink()
-    assert deployment.pool.stop_server(0) == 0
-    deployment.wait_until(lambda: check_removal() == 0, "the removal check")
-
-    block_path.touch()
-    for index in (2, 3):
-        shutil.rmtree(deployment.get_data_directory(index) / "checkpoints")
-    with deployment.create_client([2]) as client:
+        for index in range(2):
+            deployment.server_faults[index].set_faults(blocked_copy="pinned checkpoint")
+        for index in range(2):
+            shutil.rmtree(deployment.get_data_directory(index) / "checkpoints")
         assert "missing_checkpoint" in list_warning_kinds(client)
     assert run_backup(deployment, tmp_path / "backup").is_pinned_checkpoint_missing
+
+
+def test_corrupt_pinned_checkpoint_is_repaired_without_a_read(create_deployment):
+    deployment = create_deployment(server_count=2, device_count=0)
+    deployment.start_servers()
+    with deployment.create_client() as client:
+        pinned = client.pin_checkpoint()
+    for index in range(2):  # Without the first repair, the second write would destroy the last copy.
+        path = deployment.get_data_directory(index) / "checkpoints" / f"{pinned.sha256}.safetensors"
+        with path.open("r+b") as file:
+            file.write(bytes(8))
+        corrupt_path = path.with_suffix(".corrupt")
+        deployment.wait_until(lambda: corrupt_path.exists() and path.exists(), "the repair")  # noqa: B023
+        assert hash_file(path) == pinned.sha256
 
 
 def test_slow_pin_keeps_its_copies_and_an_old_unpinned_file_expires(create_deployment):

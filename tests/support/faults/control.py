@@ -32,6 +32,7 @@ class Faults(msgspec.Struct, frozen=True, kw_only=True):
     # (file name prefix, version): such files stop syncing once the log entry of that version is written.
     blocked_sync: tuple[str, int] | None = None
     is_disk_full: bool = False
+    blocked_copy: str = ""  # "step history" or "pinned checkpoint": no peer sends it.
 
     # Devices.
     request_loss: float = 0.0

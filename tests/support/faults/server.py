@@ -13,13 +13,15 @@ from splittune.cli.main import main
 from splittune.engine.trainer import EngineTrainer
 from splittune.replication.catch_up import StateTransfer
 from splittune.replication.metadata.etcd import EtcdMetadataStore
-from splittune.replication.peer_messages import FetchPart
+from splittune.replication.peer_messages import FetchHistory, FetchPart
+from splittune.replication.peers import Peers
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.records import POOL_KEY, decode_record
 from splittune.replication.replica import Replica
 from splittune.replication.storage.disk import DirectoryDisk
 from splittune.replication.transaction import RoundAttempt
 from splittune.replication.transport.network import TcpNetwork
+from splittune.server.checkpoints import CheckpointStore
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
 
@@ -37,6 +39,17 @@ def inject_network_faults(injector: Injector) -> None:
         if injector.faults.packet_loss:
             drop_incoming_packets(listener, injector.faults.packet_loss)
         original(listener, address)
+
+    @wrap_function(Peers, "send_request")
+    async def send_request(original, peers, peer, query):
+        is_blocked = injector.faults.blocked_copy == "step history" and isinstance(query, FetchHistory)
+        return None if is_blocked else await original(peers, peer, query)
+
+    @wrap_function(CheckpointStore, "_download_file")
+    async def download_file(original, *arguments):
+        if injector.faults.blocked_copy == "pinned checkpoint":
+            raise ConnectionError("injected failure")
+        return await original(*arguments)
 
     async def call_etcd(original, *arguments):
         if injector.faults.is_etcd_blocked:

@@ -16,7 +16,6 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-import numpy as np
 
 from splittune.common.credentials import Credential
 from splittune.common.durability import hash_file
@@ -26,8 +25,9 @@ from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
 from splittune.operations.downloads import download_file
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
-from splittune.protocol.status import WarningKind
+from splittune.protocol.status import HeldoutPoint, WarningKind
 from splittune.replication.state_export import verify_state
+from splittune.replication.storage.history_coverage import HistoryCoverage, StepRange, find_gaps
 
 MANIFEST_NAME = "backup.json"
 JOB_NAME = "job"
@@ -46,6 +46,7 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     created_at: datetime
     sha256_by_path: dict[str, str]
     reset_tiles: list[int] = []  # Tiles whose optimizer state the pool had lost.
+    heldout_curve: list[HeldoutPoint] = []
 
     def describe_missing_data(self) -> str:
         """Return lines to append to a command's output; empty if no history or checkpoint is missing."""
@@ -85,6 +86,7 @@ def create_backup(
                 path = directory / PINNED_NAME
                 download_file(urls, credential, "/checkpoint/pinned", path, timeout_seconds)
             missing_step_ranges = _download_history(client, header.step_count, directory / HISTORY_NAME)
+            heldout_curve = client.get_status().health.heldout_curve
             shutil.copytree(job.path, directory / JOB_NAME)
             manifest = BackupManifest(
                 job_id=header.job_id,
@@ -95,6 +97,7 @@ def create_backup(
                 created_at=created_at,
                 sha256_by_path=_hash_files(directory),
                 reset_tiles=header.reset_tiles,
+                heldout_curve=[point for point in heldout_curve if point.version <= header.version],
             )
             if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:
                 raise SplittuneError(f"version={pinned.version} was unpinned during the backup; run it again")
@@ -122,10 +125,9 @@ def verify_backup(directory: Path) -> BackupManifest:
     return manifest
 
 
-def _download_history(client: OperatorClient, step_count: int, path: Path) -> list[tuple[int, int]]:
+def _download_history(client: OperatorClient, step_count: int, path: Path) -> list[StepRange]:
     """Write steps 1 to step_count, and return the inclusive ranges that the pool lacks."""
-    missing_ranges: list[tuple[int, int]] = []
-    last_step_number = 0
+    gaps: list[StepRange] = []
     with path.open("wb") as file:
         for first_step_number in range(1, step_count + 1, MAX_STEP_RECORDS_PER_REQUEST):
             count = min(MAX_STEP_RECORDS_PER_REQUEST, step_count + 1 - first_step_number)
@@ -136,15 +138,8 @@ def _download_history(client: OperatorClient, step_count: int, path: Path) -> li
                 if len(records) < count:
                     raise SplittuneError(f"the pool did not send {count=} steps from {first_step_number=}")
             file.write(records.tobytes())
-            numbers = np.append(last_step_number, records["step_number"].astype(np.int64))
-            missing_ranges += [
-                (int(numbers[index]) + 1, int(numbers[index + 1]) - 1)
-                for index in np.flatnonzero(np.diff(numbers) > 1)
-            ]
-            last_step_number = int(numbers[-1])
-    if last_step_number < step_count:
-        missing_ranges.append((last_step_number + 1, step_count))
-    return missing_ranges
+            gaps += find_gaps((first_step_number, first_step_number + count - 1), records["step_number"])
+    return list(HistoryCoverage(step_count).add_gaps(gaps).gaps)
 
 
 def _has_warning(client: OperatorClient, kind: WarningKind) -> bool:

@@ -41,8 +41,10 @@ from splittune.replication.records import (
 from splittune.replication.state_export import ExportedState, read_state
 from splittune.replication.storage.blob_file import compute_checksum
 from splittune.replication.storage.disk import DirectoryDisk
+from splittune.replication.storage.history_coverage import HistoryCoverage
 from splittune.replication.storage.history_files import SEGMENT_RECORD_COUNT, HistoryFiles
 from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
+from splittune.server.monitoring.curves import save_heldout_points
 from splittune.server.services import CHECKPOINT_DIRECTORY_NAME
 
 _EPOCH = 1
@@ -70,6 +72,7 @@ async def restore_backup(
         await RoundLog(disk).write_pool_id(record.pool_id)
         manifest = await _write_entries(RoundLog(disk), entry, state, member_id)
         await _write_history(HistoryFiles(disk), backup_directory / HISTORY_NAME, backup)
+        save_heldout_points(directory, backup.heldout_curve)
         if (pinned := header.pinned_checkpoint) and not backup.is_pinned_checkpoint_missing:
             path = directory / CHECKPOINT_DIRECTORY_NAME / f"{pinned.sha256}.safetensors"
             path.parent.mkdir()
@@ -117,5 +120,4 @@ async def _write_history(files: HistoryFiles, path: Path, backup: BackupManifest
     with path.open("rb") as file:
         while chunk := file.read(SEGMENT_RECORD_COUNT * STEP_RECORD_DTYPE.itemsize):
             await files.write_records(np.frombuffer(chunk, STEP_RECORD_DTYPE))
-    prefix_counts = [first - 1 for first, _ in backup.missing_step_ranges]
-    await files.write_complete_count(min(prefix_counts, default=backup.step_count))
+    await files.write_coverage(HistoryCoverage(backup.step_count).add_gaps(backup.missing_step_ranges))

@@ -10,11 +10,13 @@ import re
 import struct
 from collections.abc import Iterator
 
+import msgspec
 import numpy as np
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 from splittune.replication.ports import Disk
 from splittune.replication.storage.blob_file import BlobFile, write_blob_file
+from splittune.replication.storage.history_coverage import HistoryCoverage
 from splittune.replication.storage.row_checksums import compute_row_checksums
 
 SEGMENT_RECORD_COUNT = 1 << 20
@@ -83,13 +85,19 @@ class HistoryFiles:
             default=0,
         )
 
-    async def read_complete_count(self) -> int:
-        """Return the length of the prefix that was last recorded as having no gaps."""
-        count = await (await BlobFile.open(self._disk, _CURSOR_NAME)).read_blob("complete_count")
-        return int.from_bytes(count or b"", "little")
+    async def read_coverage(self) -> HistoryCoverage:
+        """Return the last saved coverage, or less if its file is damaged."""
+        file = await BlobFile.open(self._disk, _CURSOR_NAME)
+        if encoded_coverage := await file.read_blob("coverage"):  # Absent in release 0.1.0.
+            return msgspec.msgpack.decode(encoded_coverage, type=HistoryCoverage)
+        return HistoryCoverage(int.from_bytes(await file.read_blob("complete_count") or b"", "little"))
 
-    async def write_complete_count(self, count: int) -> None:
-        await write_blob_file(self._disk, _CURSOR_NAME, {"complete_count": count.to_bytes(8, "little")})
+    async def write_coverage(self, coverage: HistoryCoverage) -> None:
+        blobs = {
+            "complete_count": coverage.complete_count.to_bytes(8, "little"),
+            "coverage": msgspec.msgpack.encode(coverage),
+        }
+        await write_blob_file(self._disk, _CURSOR_NAME, blobs)
 
 
 def _locate_range(first_step_number: int, count: int) -> Iterator[tuple[str, int, int]]:

@@ -14,6 +14,7 @@ from splittune.replication.interface import MemberInfo
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 from splittune.replication.records import POOL_KEY, decode_record
+from splittune.replication.storage.blob_file import compute_checksum
 
 MAX_WRITE_INTERVAL_SECONDS = 60.0
 _MIN_WRITE_INTERVAL_SECONDS = 3.0  # Unless the epoch changes.
@@ -32,6 +33,7 @@ class RosterEntry(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int
     unix_time: float
     site_refusal_counts: dict[str, int]  # Over all runs of this server.
+    history_gaps_checksum: bytes = b""  # See `_hash_history_gaps`.
 
 
 class Roster:
@@ -49,6 +51,13 @@ class Roster:
         entries = (msgspec.msgpack.decode(value, type=RosterEntry) for value in values)
         self.entries = {entry.member_id: entry for entry in entries}
 
+    def list_servers_with_same_gaps(self, member: Member) -> list[str]:
+        """Return the servers, also stopped ones, that last reported the gaps of member's history."""
+        checksum = _hash_history_gaps(member)
+        return [
+            key for key, entry in self.entries.items() if checksum and entry.history_gaps_checksum == checksum
+        ]
+
     async def publish_forever(self, member: Member, info: MemberInfo, refusal_counts: Counter[str]) -> None:
         """Add the refusals of earlier runs to refusal_counts, then keep this server's entry current."""
         entry: RosterEntry | None = None
@@ -65,7 +74,8 @@ class Roster:
                     is_loaded = True
                     registered_ids = {other.member_id for other in [*status.registered_members, info]}
                     await self._remove_old_entries(registered_ids, refusal_counts)
-                if entry is not None and entry.epoch == status.epoch:
+                gaps_checksum = _hash_history_gaps(member)
+                if entry and (entry.epoch, entry.history_gaps_checksum) == (status.epoch, gaps_checksum):
                     is_current = entry.site_refusal_counts == refusal_counts
                     interval_seconds = (
                         MAX_WRITE_INTERVAL_SECONDS if is_current else _MIN_WRITE_INTERVAL_SECONDS
@@ -81,6 +91,7 @@ class Roster:
                     epoch=status.epoch,
                     unix_time=time.time(),
                     site_refusal_counts=dict(refusal_counts),
+                    history_gaps_checksum=gaps_checksum,
                 )
                 await self._metadata.put(_PREFIX + info.member_id, msgspec.msgpack.encode(new_entry))
                 entry, write_time = new_entry, time.monotonic()
@@ -99,3 +110,9 @@ class Roster:
                 if await self._metadata.compare_and_swap(key, *map(msgspec.msgpack.encode, (entry, emptied))):
                     refusal_counts.update(entry.site_refusal_counts)
                     await self._metadata.delete(key)
+
+
+def _hash_history_gaps(member: Member) -> bytes:
+    """Return a checksum of the steps that member lacks; empty if there are none or it does not know."""
+    gaps = member.history.gaps
+    return compute_checksum(msgspec.msgpack.encode(gaps)) if gaps else b""
