@@ -92,12 +92,12 @@ def test_downloaded_checkpoint_has_no_name_that_a_crash_could_leave(tmp_path, po
 
     def list_files_after_download(*arguments):
         stream_body(*arguments)
-        listings.append(list(tmp_path.iterdir()))
+        listings.append(sorted(path.name for path in tmp_path.iterdir()))
 
     monkeypatch.setattr(OperatorClient, "stream_body", list_files_after_download)
 
     assert run_export(pool.job, pool, tmp_path / "model") == 0
-    assert listings == [[]]
+    assert listings == [["job", "pool"]]
 
 
 def test_invalid_export_names_the_cause_and_writes_nothing(tmp_path, pool, capsys):

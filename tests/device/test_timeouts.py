@@ -24,7 +24,7 @@ def test_download_to_an_unwritable_path_is_not_retried(pool, tmp_path):
 
     with pytest.raises(SplittuneError, match=r"cannot write .*missing"):
         download_file(pool.urls, pool.credential, "/state", tmp_path / "missing" / "state", 5)
-    assert len(pool.requests) == 1
+    assert not pool.requests
 
 
 def list_upload_urls(pool):
