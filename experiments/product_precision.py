@@ -46,7 +46,7 @@ def build_settings(job, variant):
     if name == "all":
         pairs = itertools.product(LAYER_KINDS, Product)
         kept = (pair for pair in pairs if not {*pair, ".".join(pair)} & set(exceptions))
-        types = ProductTypes(types.float_size, frozenset(kept))
+        types = ProductTypes(types.float_type, frozenset(kept))
     return settings, types
 
 

@@ -7,6 +7,7 @@ import torch
 from msgspec.structs import replace
 
 from splittune.engine.kernels import tile_update
+from splittune.engine.kernels.elements import ElementType
 from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind, compute_update
 from splittune.engine.schedule import compute_learning_rate_factor
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
@@ -46,12 +47,14 @@ def compute_relative_error(buffer, expected):
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-@pytest.mark.parametrize(("item_size", "tolerance"), [(4, 1e-4), (2, 0.1)])
-def test_muon_without_momentum_has_no_state(shape, item_size, tolerance):
+@pytest.mark.parametrize(
+    ("element_type", "tolerance"), [(ElementType.FLOAT32, 1e-4), (ElementType.BFLOAT16, 0.1)]
+)
+def test_muon_without_momentum_has_no_state(shape, element_type, tolerance):
     (gradients, total, _), key_rows = generate_inputs(shape), range(shape[0] // 3, shape[0] // 2)
 
     update, state = compute_update(
-        TileKind.MATRIX, shape, gradients, b"", PROGRESS, SETTINGS, item_size, key_rows
+        TileKind.MATRIX, shape, gradients, b"", PROGRESS, SETTINGS, element_type, key_rows
     )
 
     direction = compute_muon_direction(total)

@@ -14,15 +14,9 @@ import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.engine.kernels.encodings import INT4_GROUP_SIZE, INT4_ITEM_SIZE
-from splittune.engine.kernels.matrices import (
-    ABSENT_MATRIX,
-    BFLOAT16_BYTES,
-    FLOAT32_BYTES,
-    INT8_BYTES,
-    Matrix,
-    round_up,
-)
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
+from splittune.engine.kernels.encodings import INT4_GROUP_SIZE
+from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, round_up
 from splittune.job.training_settings import TensorEncoding
 
 FORMAT_VERSION = 1
@@ -32,18 +26,18 @@ MatrixShape = tuple[int, int]
 _HEADER = struct.Struct("<HH")
 _AVERAGED_UPDATE_PREFIX = _HEADER.pack(2, 0)
 _AVERAGED_UPDATE_HEADER = struct.Struct("<4sf")
-_ITEM_SIZES = {
-    TensorEncoding.INT8: INT8_BYTES,
-    TensorEncoding.BFLOAT16: BFLOAT16_BYTES,
-    TensorEncoding.FLOAT32: FLOAT32_BYTES,
-    TensorEncoding.INT4: INT4_ITEM_SIZE,
+_ELEMENT_TYPES = {
+    TensorEncoding.INT8: ElementType.INT8,
+    TensorEncoding.BFLOAT16: ElementType.BFLOAT16,
+    TensorEncoding.FLOAT32: ElementType.FLOAT32,
+    TensorEncoding.INT4: ElementType.INT4,
 }
-_ENCODINGS = tuple(_ITEM_SIZES)  # The header stores an index into this tuple.
+_ENCODINGS = tuple(_ELEMENT_TYPES)  # The header stores an index into this tuple.
 
 
 def allocate_matrices(shape: MatrixShape, matrix_count: int, encoding: TensorEncoding) -> Buffer:
     """Return a buffer with headers and uninitialized values, for `kernels.encodings` to fill."""
-    rows = np.empty((matrix_count, _get_layout(shape, _ITEM_SIZES[encoding])[-1]), np.uint8)
+    rows = np.empty((matrix_count, _get_layout(shape, _ELEMENT_TYPES[encoding])[-1]), np.uint8)
     rows[:, -3:] = 0  # Covers the padding.
     rows[:, : _HEADER.size] = list(_HEADER.pack(FORMAT_VERSION, _ENCODINGS.index(encoding)))
     return rows.reshape(-1).data
@@ -56,9 +50,9 @@ def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list
         format_version, encoding_index = _HEADER.unpack_from(buffer, offset)
         if format_version != FORMAT_VERSION or encoding_index >= len(_ENCODINGS):
             raise InvalidInputError(f"unsupported tensor {format_version=}, {encoding_index=}")
-        item_size = _ITEM_SIZES[_ENCODINGS[encoding_index]]
-        values_offset, row_stride, size_bytes = _get_layout(shape, item_size)
-        matrices.append(Matrix(address + offset + values_offset, row_stride, *shape, item_size))
+        element_type = _ELEMENT_TYPES[_ENCODINGS[encoding_index]]
+        values_offset, row_stride, size_bytes = _get_layout(shape, element_type)
+        matrices.append(Matrix(address + offset + values_offset, row_stride, *shape, element_type))
         offset += size_bytes
     if len(matrices) != matrix_count or offset != len(buffer):
         raise InvalidInputError(f"buffer of {len(buffer)} bytes does not match {shape=}, {matrix_count=}")
@@ -111,9 +105,13 @@ def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     return UpdateView(view_matrices(update, shape, 1)[0], average_weight, update)
 
 
-def _get_layout(shape: MatrixShape, item_size: int) -> tuple[int, int, int]:
+def _get_layout(shape: MatrixShape, element_type: ElementType) -> tuple[int, int, int]:
     """Return the offset of the values in one encoded matrix, their row stride, and its size in bytes."""
-    is_int4 = item_size == INT4_ITEM_SIZE
-    values_offset = _HEADER.size + (shape[0] * FLOAT32_BYTES if is_int4 or item_size == INT8_BYTES else 0)
-    row_stride = round_up(shape[1], INT4_GROUP_SIZE) // 2 if is_int4 else shape[1] * item_size
+    is_int4 = element_type == ElementType.INT4
+    values_offset = _HEADER.size + (
+        shape[0] * FLOAT32_BYTES if is_int4 or element_type == ElementType.INT8 else 0
+    )
+    row_stride = (
+        round_up(shape[1], INT4_GROUP_SIZE) // 2 if is_int4 else shape[1] * get_element_size(element_type)
+    )
     return values_offset, row_stride, values_offset + round_up(shape[0] * row_stride, 4)

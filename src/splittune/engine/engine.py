@@ -106,7 +106,7 @@ class Engine:
             optimizer_state,
             progress,
             settings.training,
-            settings.product_types.float_size,
+            settings.product_types.float_type,
             tile.key_rows,
         )
         return attach_average_weight(update, compute_average_weight(progress, settings.training)), state

@@ -13,7 +13,8 @@ from splittune.common.buffers import Buffer
 from splittune.engine.codecs import MatrixShape, allocate_matrices, compute_max_magnitude, view_matrices
 from splittune.engine.interface import RoundProgress
 from splittune.engine.kernels import tile_update
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, ThreadArena, build_table
+from splittune.engine.kernels.elements import ElementType
+from splittune.engine.kernels.matrices import ThreadArena, build_table
 from splittune.engine.schedule import compute_learning_rate_factor, compute_round_fraction
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
 
@@ -37,7 +38,7 @@ def compute_update(
     state: Buffer,
     progress: RoundProgress,
     settings: TrainingSettings,
-    item_size: int = FLOAT32_BYTES,
+    element_type: ElementType = ElementType.FLOAT32,
     key_rows: range = range(0),
 ) -> tuple[Buffer, Buffer]:
     """Return (encoded update, new state) without changing gradients or state.
@@ -73,7 +74,7 @@ def compute_update(
         key_stop=key_rows.stop,
         block_row_count=block_row_count,
         coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
-        item_size=item_size,
+        element_type=element_type,
     )
 
     moment_count, state_encoding = (

@@ -22,9 +22,10 @@ from splittune.engine.batches import Partition, concatenate_steps, list_valid_co
 from splittune.engine.codecs import allocate_matrices, view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.kernels import task_graph
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.interpreter import PROJECTION
 from splittune.engine.kernels.layouts import get_row_capacity
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, ThreadArena, build_table
+from splittune.engine.kernels.matrices import Matrix, ThreadArena, build_table
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
 from splittune.engine.kernels.tracing import Trace
@@ -159,7 +160,7 @@ class RoundScheduler:
         fields = (
             operands.output_gradients.offset_per_row,
             operands.inputs.offset_per_row,
-            operands.inputs.item_size,
+            operands.inputs.element_type,
         )
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
@@ -197,7 +198,7 @@ class RoundScheduler:
                 lease_number=lease.number,
                 oldest_lease_number=self._resources.oldest_lease_number,
                 vector_gradients=Matrix(
-                    vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, FLOAT32_BYTES
+                    vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, ElementType.FLOAT32
                 ),
                 accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes)
                 if len(chunks) > 1

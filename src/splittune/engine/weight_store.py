@@ -15,7 +15,8 @@ from splittune.common.errors import InvalidInputError
 from splittune.engine.codecs import UpdateView, view_update
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
 from splittune.engine.kernels import weight_tiles
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, build_table, view_array
+from splittune.engine.kernels.elements import FLOAT32_BYTES
+from splittune.engine.kernels.matrices import Matrix, build_table, view_array
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.synchronization import EventCount, get_element_address
 from splittune.engine.kernels.weight_tiles import NO_VERSION, WeightTiles

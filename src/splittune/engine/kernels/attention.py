@@ -14,8 +14,8 @@ from typing import NamedTuple
 
 from splittune.engine.kernels.attention_products import compute_scores, mix_rows
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
     Matrix,
     get_address,
     load_vector,
@@ -67,9 +67,8 @@ def get_workspace_size(max_note_length: int, head_size: int) -> int:
 def _get_temporary(heads: Heads, index: int, row_count: int, token_count: int) -> Matrix:
     """Return a matrix in the workspace, with one column for each token."""
     address = heads.workspace + index * _get_temporary_size(token_count, heads.head_size)
-    return Matrix(
-        address, round_up(token_count, LANE_COUNT) * FLOAT32_BYTES, row_count, token_count, FLOAT32_BYTES
-    )
+    row_stride = round_up(token_count, LANE_COUNT) * FLOAT32_BYTES
+    return Matrix(address, row_stride, row_count, token_count, ElementType.FLOAT32)
 
 
 @compile_inline

@@ -11,7 +11,8 @@ from numba.core import cgutils
 from numba.core.types import UniTuple, boolean, int64, void
 
 from splittune.engine.kernels.compilation import HAS_AVX512, Intrinsic, compile_kernel, define_intrinsic
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix
+from splittune.engine.kernels.elements import FLOAT32_BYTES
+from splittune.engine.kernels.matrices import Matrix
 from splittune.engine.kernels.memory import (
     emit_address,
     load_float32,

@@ -9,9 +9,8 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
-    INT8_BYTES,
     Matrix,
     add_rows,
     clear_matrix,
@@ -33,7 +32,6 @@ from splittune.engine.kernels.vectors import (
     select_maximum,
 )
 
-INT4_ITEM_SIZE = -1  # A tag for Matrix.item_size: int4 values have no addresses of their own.
 INT4_GROUP_SIZE = 2 * LANE_COUNT
 
 _INT4_MAX = 7.0
@@ -114,10 +112,10 @@ def _add_int4(encoded: Matrix, total: Matrix) -> None:
 
 @compile_kernel
 def encode_rows(source: Matrix, encoded: Matrix) -> None:
-    if encoded.item_size == INT4_ITEM_SIZE:
+    if encoded.element_type == ElementType.INT4:
         _encode_int4(source, encoded)
         return
-    if encoded.item_size != INT8_BYTES:
+    if encoded.element_type != ElementType.INT8:
         copy_matrix(source, encoded)
         return
     for row in range(source.row_count):
@@ -134,10 +132,10 @@ def add_encoded(encoded: Matrix, total: Matrix) -> None:
     Decoding is exact, so each value gets one rounding with or without fused multiply-add: the result has
     the same bits on every CPU.
     """
-    if encoded.item_size == INT4_ITEM_SIZE:
+    if encoded.element_type == ElementType.INT4:
         _add_int4(encoded, total)
         return
-    if encoded.item_size != INT8_BYTES:
+    if encoded.element_type != ElementType.INT8:
         add_rows(encoded, total)
         return
     for row in range(total.row_count):

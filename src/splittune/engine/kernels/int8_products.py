@@ -4,6 +4,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.compilation import HAS_AVX512, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_STRIDE,
@@ -16,15 +17,7 @@ from splittune.engine.kernels.layouts import (
     get_scale_address,
     get_weights_size,
 )
-from splittune.engine.kernels.matrices import (
-    ABSENT_MATRIX,
-    FLOAT32_BYTES,
-    INT8_BYTES,
-    Matrix,
-    round_up,
-    slice_columns,
-    slice_rows,
-)
+from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, round_up, slice_columns, slice_rows
 from splittune.engine.kernels.microkernel import BLOCK_WIDTH, build_int8_microkernel
 from splittune.engine.kernels.vectors import VECTOR_BYTES
 
@@ -89,8 +82,10 @@ def multiply_passes(
     # Both products share the last depth block's pass, while its weights and the outputs are cached.
     for index in range(2 * block_count - 1 if differences.address else block_count):
         depth_start = index % block_count * DEPTH_BLOCK_SIZE
-        panel = weights + get_weights_size(depth_start, width, INT8_BYTES)
-        panel_bytes = get_weights_size(min(DEPTH_BLOCK_SIZE, depth - depth_start), PANEL_WIDTH, INT8_BYTES)
+        panel = weights + get_weights_size(depth_start, width, ElementType.INT8)
+        panel_bytes = get_weights_size(
+            min(DEPTH_BLOCK_SIZE, depth - depth_start), PANEL_WIDTH, ElementType.INT8
+        )
         has_difference = differences.address != 0 and index >= block_count - 1
         for column in range(0, width, PANEL_WIDTH):
             plus, minus = (
@@ -127,11 +122,11 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
         for index in range(len(operands)):
-            word_count = count_words(operands[index, 2], INT8_BYTES)
+            word_count = count_words(operands[index, 2], ElementType.INT8)
             panel_bytes = WORDS_OFFSET + word_count * PANEL_STRIDE
             left, right = operands[index, 0] + strip_start // PANEL_WIDTH * panel_bytes, operands[index, 1]
             following = operands[(index + 1) % len(operands)]
-            next_left = following[0] + get_packed_size(following[2], strip_start, INT8_BYTES)
+            next_left = following[0] + get_packed_size(following[2], strip_start, ElementType.INT8)
             for column in range(0, strip.column_count, BLOCK_WIDTH):
                 right_panel = right + column // PANEL_WIDTH * panel_bytes
                 right_block = right_panel + column % PANEL_WIDTH * WORD_BYTES

@@ -16,22 +16,19 @@ from splittune.engine.kernels import (
     uploads,
 )
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.elements import ElementType, cast_element_type
 from splittune.engine.kernels.layouts import get_row_capacity
-from splittune.engine.kernels.matrices import (
-    ABSENT_MATRIX,
-    INT8_BYTES,
-    Matrix,
-    add_rows,
-    clear_matrix,
-    copy_matrix,
-)
+from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, add_rows, clear_matrix, copy_matrix
 
 # The columns of a token's results. The projection is dot(gradient of the summed losses, plus - minus).
 # IS_CORRECT is 1 if no logit of the plus pass exceeds that of the label, and otherwise 0.
 PLUS_LOSS, MINUS_LOSS, PROJECTION, IS_CORRECT, RESULT_COUNT = range(5)
 MAX_OPERAND_COUNT = 6
 OPERAND_DTYPE = np.dtype(
-    [(name, np.int64) for name in ("region", "offset", "offset_per_row", "row_stride", "width", "item_size")]
+    [
+        (name, np.int64)
+        for name in ("region", "offset", "offset_per_row", "row_stride", "width", "element_type")
+    ]
 )
 
 
@@ -114,7 +111,11 @@ def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
     if operand["region"] != Region.ABSOLUTE:  # Rotary tables have a row for each position in a note.
         address += operand["offset_per_row"] * rows.capacity + operand["row_stride"] * rows.start
     return Matrix(
-        address, operand["row_stride"], rows.stop - rows.start, operand["width"], operand["item_size"]
+        address,
+        operand["row_stride"],
+        rows.stop - rows.start,
+        operand["width"],
+        cast_element_type(operand["element_type"]),
     )
 
 
@@ -135,7 +136,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.ADD:
         add_rows(first, second)
     elif opcode == Opcode.ROUND:
-        if third.item_size == INT8_BYTES:
+        if third.element_type == ElementType.INT8:
             quantization.quantize_rows(first, second, third, True, workspace)
         else:
             rowwise.subtract_rows(first, second, third)
@@ -168,7 +169,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         )
     elif opcode == Opcode.MULTIPLY:
         sixth = _resolve_operand(code.operands[index, 5], rows)
-        if first.item_size == INT8_BYTES:
+        if first.element_type == ElementType.INT8:
             int8_products.multiply_passes(first, second.address, third.address, fourth, fifth, sixth)
         else:
             products.multiply_packed(first, second.address, third.address, ABSENT_MATRIX, fourth)
@@ -178,10 +179,10 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         clip_index = code.clip_indexes[index]
         max_size, sizes = code.max_gradient_sizes[clip_index], microbatch.gradient_sizes[:, clip_index]
         clipping.clip_gradients(first, second, third, microbatch.segment_lengths, max_size, sizes)
-    elif second.item_size == INT8_BYTES:
+    elif second.element_type == ElementType.INT8:
         quantization.pack_columns(first, second.address, opcode == Opcode.PACK_GRADIENTS, third)
     else:
-        products.pack_panels(first, second.address, second.item_size, True)
+        products.pack_panels(first, second.address, second.element_type, True)
         if third.address:
             add_rows(first, third)
 

@@ -6,7 +6,8 @@ DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. Se
 """
 
 from splittune.engine.kernels.compilation import compile_inline
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, INT8_BYTES, Matrix, round_up
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
+from splittune.engine.kernels.matrices import Matrix, round_up
 from splittune.engine.kernels.vectors import LANE_COUNT, VECTOR_BYTES
 
 PANEL_WIDTH = 64
@@ -23,14 +24,12 @@ def get_row_capacity(row_count: int) -> int:
     return round_up(row_count, WORD_BYTES) + LANE_COUNT
 
 
-def get_row_stride(column_count: int, item_size: int) -> int:
+def get_row_stride(column_count: int, element_type: ElementType) -> int:
     """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
-    scale_count = (
-        round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE if item_size == INT8_BYTES else 1
-    )
-    return round_up(column_count, PANEL_WIDTH) * item_size + round_up(
-        scale_count * FLOAT32_BYTES, VECTOR_BYTES
-    )
+    block_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE
+    scale_bytes = (block_count if element_type == ElementType.INT8 else 1) * FLOAT32_BYTES
+    value_bytes = round_up(column_count, PANEL_WIDTH) * get_element_size(element_type)
+    return value_bytes + round_up(scale_bytes, VECTOR_BYTES)
 
 
 @compile_inline
@@ -41,24 +40,24 @@ def get_scale_address(matrix: Matrix, row: int, column: int) -> int:
 
 
 @compile_inline
-def count_words(depth: int, item_size: int) -> int:
-    return (depth * item_size + WORD_BYTES - 1) // WORD_BYTES
+def count_words(depth: int, element_type: ElementType) -> int:
+    return (depth * get_element_size(element_type) + WORD_BYTES - 1) // WORD_BYTES
 
 
 @compile_inline
-def get_packed_size(row_count: int, column_count: int, item_size: int) -> int:
+def get_packed_size(row_count: int, column_count: int, element_type: ElementType) -> int:
     """Return the size in bytes of a packed matrix."""
-    panel_bytes = count_words(row_count, item_size) * PANEL_STRIDE + (
-        WORDS_OFFSET if item_size == INT8_BYTES else 0
+    panel_bytes = count_words(row_count, element_type) * PANEL_STRIDE + (
+        WORDS_OFFSET if element_type == ElementType.INT8 else 0
     )
     return round_up(column_count, PANEL_WIDTH) // PANEL_WIDTH * panel_bytes
 
 
 @compile_inline
-def get_weights_size(depth: int, column_count: int, item_size: int) -> int:
+def get_weights_size(depth: int, column_count: int, element_type: ElementType) -> int:
     """Return the size in bytes of packed weights. In int8, the depth is padded to whole groups."""
     block_count, remainder = divmod(
-        round_up(depth, PANEL_WIDTH if item_size == INT8_BYTES else 1), DEPTH_BLOCK_SIZE
+        round_up(depth, PANEL_WIDTH if element_type == ElementType.INT8 else 1), DEPTH_BLOCK_SIZE
     )
-    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, item_size)
-    return size_bytes + (get_packed_size(remainder, column_count, item_size) if remainder else 0)
+    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, element_type)
+    return size_bytes + (get_packed_size(remainder, column_count, element_type) if remainder else 0)

@@ -9,6 +9,7 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type, get_element_size
 from splittune.engine.kernels.vectors import (
     LANE_COUNT,
     VECTOR_BYTES,
@@ -19,10 +20,6 @@ from splittune.engine.kernels.vectors import (
     reduce_sum,
 )
 
-FLOAT32_BYTES = 4
-BFLOAT16_BYTES = 2
-INT8_BYTES = 1
-
 
 class Matrix(NamedTuple):
     """A view that does not keep its memory alive. An absent optional matrix has address 0."""
@@ -31,16 +28,17 @@ class Matrix(NamedTuple):
     row_stride: int  # In bytes, like all strides.
     row_count: int
     column_count: int
-    item_size: int  # In bytes; it determines the type.
+    element_type: ElementType
 
 
-ABSENT_MATRIX = Matrix(0, 0, 0, 0, 0)
+ABSENT_MATRIX = Matrix(0, 0, 0, 0, ElementType.FLOAT32)
 
 
 def view_array(array: npt.NDArray[Any]) -> Matrix:
-    """Return a view of a two-dimensional array with contiguous rows."""
+    """Return a view of a two-dimensional array of 32-bit values with contiguous rows."""
     assert array.ndim == 2 and (array.shape[1] == 1 or array.strides[1] == array.itemsize)
-    return Matrix(array.ctypes.data, array.strides[0], array.shape[0], array.shape[1], array.itemsize)
+    assert array.itemsize == FLOAT32_BYTES
+    return Matrix(array.ctypes.data, array.strides[0], array.shape[0], array.shape[1], ElementType.FLOAT32)
 
 
 def build_table(matrices: Sequence[Matrix]) -> npt.NDArray[np.int64]:
@@ -72,28 +70,29 @@ def round_up(value: int, multiple: int) -> int:
 
 @compile_inline
 def get_address(matrix: Matrix, row: int, column: int) -> int:
-    return matrix.address + row * matrix.row_stride + column * matrix.item_size
+    return matrix.address + row * matrix.row_stride + column * get_element_size(matrix.element_type)
 
 
 @compile_inline
 def slice_rows(matrix: Matrix, start: int, max_count: int) -> Matrix:
     row_count = min(max_count, matrix.row_count - start)
     address = matrix.address + start * matrix.row_stride
-    return Matrix(address, matrix.row_stride, row_count, matrix.column_count, matrix.item_size)
+    return Matrix(address, matrix.row_stride, row_count, matrix.column_count, matrix.element_type)
 
 
 @compile_inline
 def slice_columns(matrix: Matrix, start: int, max_count: int) -> Matrix:
     column_count = min(max_count, matrix.column_count - start)
-    address = matrix.address + start * matrix.item_size
-    return Matrix(address, matrix.row_stride, matrix.row_count, column_count, matrix.item_size)
+    address = matrix.address + start * get_element_size(matrix.element_type)
+    return Matrix(address, matrix.row_stride, matrix.row_count, column_count, matrix.element_type)
 
 
 @compile_inline
 def read_matrix(table: npt.NDArray[np.int64], row: int, start: int) -> Matrix:
     """Return the view whose fields are in a row of table, from the column start on."""
     address, row_stride = table[row, start], table[row, start + 1]
-    return Matrix(address, row_stride, table[row, start + 2], table[row, start + 3], table[row, start + 4])
+    element_type = cast_element_type(table[row, start + 4])
+    return Matrix(address, row_stride, table[row, start + 2], table[row, start + 3], element_type)
 
 
 @compile_inline
@@ -113,7 +112,7 @@ def store_vector(matrix: Matrix, row: int, column: int, value: Vector) -> None:
 @compile_inline
 def load_converted(matrix: Matrix, row: int, column: int) -> Vector:
     """Like load_vector, for a float32 or bfloat16 matrix."""
-    if matrix.item_size == BFLOAT16_BYTES:
+    if matrix.element_type == ElementType.BFLOAT16:
         return memory.load_bfloat16(get_address(matrix, row, column), matrix.column_count - column)
     return load_vector(matrix, row, column)
 
@@ -127,7 +126,7 @@ def load_wide(matrix: Matrix, row: int, column: int) -> Vector:
 
 @compile_inline
 def load_wide_converted(matrix: Matrix, row: int, column: int) -> Vector:
-    if matrix.item_size == BFLOAT16_BYTES:
+    if matrix.element_type == ElementType.BFLOAT16:
         return memory.load_wide_bfloat16(get_address(matrix, row, column), matrix.column_count - column)
     return load_wide(matrix, row, column)
 
@@ -135,14 +134,14 @@ def load_wide_converted(matrix: Matrix, row: int, column: int) -> Vector:
 @compile_inline
 def prefetch_values(matrix: Matrix, row: int, column: int, value_count: int) -> None:
     address = get_address(matrix, row, column)
-    for offset in range(0, value_count * matrix.item_size, VECTOR_BYTES):
+    for offset in range(0, value_count * get_element_size(matrix.element_type), VECTOR_BYTES):
         memory.prefetch_line(address + offset)
 
 
 @compile_inline
 def store_converted(matrix: Matrix, row: int, column: int, value: Vector) -> None:
     """Like store_vector, for a float32 or bfloat16 matrix."""
-    if matrix.item_size == BFLOAT16_BYTES:
+    if matrix.element_type == ElementType.BFLOAT16:
         memory.store_bfloat16(get_address(matrix, row, column), matrix.column_count - column, value)
     else:
         store_vector(matrix, row, column, value)

@@ -6,10 +6,10 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size
 from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
-    FLOAT32_BYTES,
     Matrix,
     compute_squared_norm,
     copy_matrix,
@@ -51,11 +51,11 @@ def get_workspace_size(matrix: Matrix, block_row_count: int) -> int:
 
 @compile_inline
 def _get_temporary(
-    workspace: tuple[int, int], index: int, row_count: int, column_count: int, item_size: int
+    workspace: tuple[int, int], index: int, row_count: int, column_count: int, element_type: ElementType
 ) -> Matrix:
     """Return a padded matrix in workspace, which is (address, size of one temporary)."""
-    row_stride = round_up(column_count, PANEL_WIDTH) * item_size + VECTOR_BYTES
-    return Matrix(workspace[0] + index * workspace[1], row_stride, row_count, column_count, item_size)
+    row_stride = round_up(column_count, PANEL_WIDTH) * get_element_size(element_type) + VECTOR_BYTES
+    return Matrix(workspace[0] + index * workspace[1], row_stride, row_count, column_count, element_type)
 
 
 @compile_kernel
@@ -74,15 +74,15 @@ def _add_diagonal(matrix: Matrix, value: float) -> None:
 
 @compile_kernel
 def _multiply_rounded(
-    left: Matrix, right: Matrix, output: Matrix, item_size: int, workspace: tuple[int, int]
+    left: Matrix, right: Matrix, output: Matrix, element_type: ElementType, workspace: tuple[int, int]
 ) -> None:
-    """Set output, which may be a factor, to the product of left and right rounded to item_size bytes."""
-    rounded = _get_temporary(workspace, _LEFT, left.row_count, left.column_count, item_size)
-    packed = _get_temporary(workspace, _RIGHT, right.row_count, right.column_count, item_size).address
+    """Set output, which may be a factor, to the product of left and right rounded to element_type."""
+    rounded = _get_temporary(workspace, _LEFT, left.row_count, left.column_count, element_type)
+    packed = _get_temporary(workspace, _RIGHT, right.row_count, right.column_count, element_type).address
     copy_matrix(left, rounded)
     for row in range(0, right.row_count, DEPTH_BLOCK_SIZE):
-        address = packed + get_packed_size(row, right.column_count, item_size)
-        pack_panels(slice_rows(right, row, DEPTH_BLOCK_SIZE), address, item_size, False)
+        address = packed + get_packed_size(row, right.column_count, element_type)
+        pack_panels(slice_rows(right, row, DEPTH_BLOCK_SIZE), address, element_type, False)
     multiply_packed(rounded, packed, 0, ABSENT_MATRIX, output)
 
 
@@ -92,7 +92,7 @@ def orthogonalize_rows(
     block_row_count: int,
     coefficients: npt.NDArray[np.float64],
     factor: float,
-    item_size: int,
+    element_type: ElementType,
     address: int,
 ) -> None:
     """Normalize each block of rows, apply Newton-Schulz iterations, and multiply the result by factor.
@@ -103,17 +103,19 @@ def orthogonalize_rows(
     for start in range(0, matrix.row_count, block_row_count):
         block = slice_rows(matrix, start, block_row_count)
         height, width, workspace = block.row_count, block.column_count, (address, _get_temporary_size(block))
-        iterate = _get_temporary(workspace, _ITERATE, height, width, FLOAT32_BYTES)
-        rounded = _get_temporary(workspace, _LEFT, height, width, item_size)
-        gram = _get_temporary(workspace, _GRAM, height, height, FLOAT32_BYTES)
-        polynomial = _get_temporary(workspace, _POLYNOMIAL, height, height, FLOAT32_BYTES)
+        iterate = _get_temporary(workspace, _ITERATE, height, width, ElementType.FLOAT32)
+        rounded = _get_temporary(workspace, _LEFT, height, width, element_type)
+        gram = _get_temporary(workspace, _GRAM, height, height, ElementType.FLOAT32)
+        polynomial = _get_temporary(workspace, _POLYNOMIAL, height, height, ElementType.FLOAT32)
         scale_matrix(block, iterate, compute_inverse_norm(block))
         for index in range(len(coefficients)):
             copy_matrix(iterate, rounded)
-            compute_gram(rounded, gram, _get_temporary(workspace, _RIGHT, width, height, item_size).address)
+            compute_gram(
+                rounded, gram, _get_temporary(workspace, _RIGHT, width, height, element_type).address
+            )
             scale_matrix(gram, polynomial, coefficients[index, 2])
             _add_diagonal(polynomial, coefficients[index, 1])
-            _multiply_rounded(gram, polynomial, polynomial, item_size, workspace)
+            _multiply_rounded(gram, polynomial, polynomial, element_type, workspace)
             _add_diagonal(polynomial, coefficients[index, 0])
-            _multiply_rounded(polynomial, iterate, iterate, item_size, workspace)
+            _multiply_rounded(polynomial, iterate, iterate, element_type, workspace)
         scale_matrix(iterate, block, factor)

@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.interpreter import Region
 from splittune.engine.kernels.layouts import PANEL_WIDTH, get_row_capacity, get_weights_size
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, INT8_BYTES, Arena
+from splittune.engine.kernels.matrices import Arena
 from splittune.engine.kernels.precision import Product, ProductTypes
 from splittune.engine.kernels.program import ABSENT, Operand
 from splittune.job.architecture import Architecture
@@ -18,12 +19,12 @@ from splittune.model.numpy_operations import compute_rotation
 
 
 class BlockLocation(NamedTuple):
-    """The addresses and item sizes of the copies of a tile. A vector tile has only one address."""
+    """The addresses and element types of the copies of a tile. A vector tile has only one address."""
 
     address: int
-    item_size: int = 0
+    element_type: ElementType = ElementType.FLOAT32
     transposed_address: int = 0
-    transposed_item_size: int = 0
+    transposed_element_type: ElementType = ElementType.FLOAT32
     centers_address: int = 0
 
 
@@ -53,7 +54,9 @@ class PackedWeights:
         matrix_sizes = {}  # In order of use, so that prefetching continues from one matrix into the next.
         for name, product in uses:
             depth, width = self.shapes[name][:: -1 if product is Product.FORWARD else 1]
-            matrix_sizes[name, product] = get_weights_size(depth, width, types.get_item_size(name, product))
+            matrix_sizes[name, product] = get_weights_size(
+                depth, width, types.get_element_type(name, product)
+            )
         self._arena = Arena()
         base_address = self._arena.reserve_bytes(sum(matrix_sizes.values()))
         addresses = itertools.accumulate(matrix_sizes.values(), initial=base_address)
@@ -62,7 +65,7 @@ class PackedWeights:
         widths = {
             name: self.shapes[name][1]
             for name in names
-            if types.get_item_size(name, Product.FORWARD) == INT8_BYTES
+            if types.get_element_type(name, Product.FORWARD) == ElementType.INT8
         }
         *starts, center_count = itertools.accumulate(widths.values(), initial=0)
         self._center_starts = dict(zip(widths, starts, strict=True))
@@ -88,26 +91,26 @@ class PackedWeights:
 
     def locate_block(self, name: str, rows: slice, columns: slice) -> BlockLocation:
         """Locate the copies of a matrix's 512 x 512 block, which is smaller at an edge."""
-        fields = []
+        copies = []
         for product, depths, others, width in (
             (Product.INPUT_GRADIENT, rows, columns, self.shapes[name][1]),
             (Product.FORWARD, columns, rows, self.shapes[name][0]),
         ):
             matrix = self.get_matrix(name, product)
-            get_size = partial(get_weights_size, item_size=matrix.item_size)
+            get_size = partial(get_weights_size, element_type=matrix.element_type)
             offset = get_size(depths.start, width) + get_size(depths.stop - depths.start, others.start)
-            fields += [matrix.offset + offset, matrix.item_size]
+            copies.append((matrix.offset + offset, matrix.element_type))
         centers = self.get_centers(name)
-        fields.append(0 if centers is ABSENT else centers.offset + columns.start * FLOAT32_BYTES)
-        return BlockLocation(*fields)
+        centers_address = 0 if centers is ABSENT else centers.offset + columns.start * FLOAT32_BYTES
+        return BlockLocation(*copies[0], *copies[1], centers_address)
 
     def locate_vectors(self, columns: slice) -> BlockLocation:
         """Like locate_block, for a part of the concatenated vectors."""
         return BlockLocation(self._vectors[columns].ctypes.data)
 
     def get_matrix(self, name: str, product: Product) -> Operand:
-        item_size = self.types.get_item_size(name, product)
-        return Operand(0, item_size, Region.ABSOLUTE, self._matrix_addresses[name, product])
+        element_type = self.types.get_element_type(name, product)
+        return Operand(0, element_type, Region.ABSOLUTE, self._matrix_addresses[name, product])
 
     def get_centers(self, name: str) -> Operand:
         """Return the centers of a matrix's inputs as one repeated row, or ABSENT if it has none."""

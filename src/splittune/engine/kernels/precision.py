@@ -6,7 +6,7 @@ from enum import StrEnum
 from typing import Literal
 
 from splittune.engine.kernels.compilation import HAS_AVX2, HAS_NATIVE_BFLOAT16
-from splittune.engine.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES, INT8_BYTES
+from splittune.engine.kernels.elements import ElementType
 
 Precision = Literal["auto", "float32", "bfloat16", "int8"]
 
@@ -23,7 +23,7 @@ _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
 
 @dataclass(frozen=True)
 class ProductTypes:
-    float_size: int  # The item size of Muon's products, and of those that are not in int8_products.
+    float_type: ElementType  # Of Muon's products, and of those that are not in int8_products.
     int8_products: frozenset[tuple[str, Product]] = frozenset()  # By layer kind.
 
     @property
@@ -32,18 +32,19 @@ class ProductTypes:
 
     @property
     def float_name(self) -> Literal["float32", "bfloat16"]:
-        return "bfloat16" if self.float_size == BFLOAT16_BYTES else "float32"
+        return "bfloat16" if self.float_type == ElementType.BFLOAT16 else "float32"
 
-    def get_item_size(self, matrix_name: str, product: Product) -> int:
-        return INT8_BYTES if (matrix_name.split(".")[-2], product) in self.int8_products else self.float_size
+    def get_element_type(self, matrix_name: str, product: Product) -> ElementType:
+        is_int8 = (matrix_name.split(".")[-2], product) in self.int8_products
+        return ElementType.INT8 if is_int8 else self.float_type
 
 
 def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -> ProductTypes:
     """Resolve precision for the CPU that the kernels target; "auto" selects the fastest accurate types."""
     if precision in ("float32", "bfloat16"):
-        return ProductTypes(FLOAT32_BYTES if precision == "float32" else BFLOAT16_BYTES)
-    float_size = BFLOAT16_BYTES if HAS_NATIVE_BFLOAT16 else FLOAT32_BYTES
+        return ProductTypes(ElementType.FLOAT32 if precision == "float32" else ElementType.BFLOAT16)
+    float_type = ElementType.BFLOAT16 if HAS_NATIVE_BFLOAT16 else ElementType.FLOAT32
     if precision == "auto" and HAS_AVX2 and has_gated_mlp:
         # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
-        return ProductTypes(float_size, _INT8_PRODUCTS - {("mlp_output", Product.FORWARD)})
-    return ProductTypes(float_size, _INT8_PRODUCTS if precision == "int8" or HAS_AVX2 else frozenset())
+        return ProductTypes(float_type, _INT8_PRODUCTS - {("mlp_output", Product.FORWARD)})
+    return ProductTypes(float_type, _INT8_PRODUCTS if precision == "int8" or HAS_AVX2 else frozenset())

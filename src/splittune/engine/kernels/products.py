@@ -5,6 +5,7 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_STRIDE,
@@ -14,8 +15,6 @@ from splittune.engine.kernels.layouts import (
 )
 from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
-    BFLOAT16_BYTES,
-    FLOAT32_BYTES,
     Matrix,
     get_address,
     load_converted,
@@ -37,12 +36,12 @@ _multiply_gradient_block = build_microkernel(_GRADIENT_BLOCK_HEIGHT, BLOCK_WIDTH
 
 
 @compile_kernel
-def pack_panels(source: Matrix, address: int, item_size: int, bypasses_caches: bool) -> None:
+def pack_panels(source: Matrix, address: int, element_type: ElementType, bypasses_caches: bool) -> None:
     """Write source at address as a packed matrix, padded with zeros."""
-    word_count = count_words(source.row_count, item_size)
+    word_count = count_words(source.row_count, element_type)
     for word_index in range(word_count):
         for column in range(0, round_up(source.column_count, PANEL_WIDTH), LANE_COUNT):
-            if item_size == BFLOAT16_BYTES:
+            if element_type == ElementType.BFLOAT16:
                 row = 2 * word_index
                 high = (
                     load_converted(source, row + 1, column)
@@ -63,7 +62,7 @@ def pack_panels(source: Matrix, address: int, item_size: int, bypasses_caches: b
 @compile_inline
 def _clear_word_padding(matrix: Matrix) -> None:
     """Clear the unused half of each row's last word, which could hold a stale NaN."""
-    if matrix.item_size == BFLOAT16_BYTES and matrix.column_count % 2:
+    if matrix.element_type == ElementType.BFLOAT16 and matrix.column_count % 2:
         for row in range(matrix.row_count):
             memory.store_bfloat16(get_address(matrix, row, matrix.column_count), 1, 0.0)
 
@@ -71,14 +70,14 @@ def _clear_word_padding(matrix: Matrix) -> None:
 @compile_kernel
 def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, outputs: Matrix) -> None:
     """Set outputs = inputs @ weights + bias + addend. Rows of the last three are padded to whole panels."""
-    is_bfloat16 = inputs.item_size == BFLOAT16_BYTES
+    is_bfloat16 = inputs.element_type == ElementType.BFLOAT16
     _clear_word_padding(inputs)
     # The blocks of one panel together prefetch the next panel, at an even rate.
     block_count = (inputs.row_count + _BLOCK_HEIGHT - 1) // _BLOCK_HEIGHT
     prefetch_stride = min(VECTOR_BYTES, (PANEL_STRIDE + block_count - 1) // block_count)
     for depth_start in range(0, inputs.column_count, DEPTH_BLOCK_SIZE):
         left = slice_columns(inputs, depth_start, DEPTH_BLOCK_SIZE)
-        word_count = count_words(left.column_count, left.item_size)
+        word_count = count_words(left.column_count, left.element_type)
         for panel_start in range(0, outputs.column_count, PANEL_WIDTH):
             next_panel = weights + word_count * PANEL_STRIDE
             for column in range(panel_start, panel_start + PANEL_WIDTH, BLOCK_WIDTH):
@@ -102,12 +101,12 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
 def compute_gram(inputs: Matrix, gram: Matrix, panel_address: int) -> None:
     """Set gram = inputs @ inputs.T, using one panel at panel_address. Upper blocks are copied by symmetry."""
     _clear_word_padding(inputs)
-    word_count = count_words(inputs.column_count, inputs.item_size)
+    word_count = count_words(inputs.column_count, inputs.element_type)
     for start in range(0, inputs.row_count, PANEL_WIDTH):
         rows, stop = slice_rows(inputs, start, inputs.row_count), min(start + PANEL_WIDTH, inputs.row_count)
         transpose_matrix(  # Transposing words, instead of values, gives the packed layout directly.
-            Matrix(rows.address, rows.row_stride, stop - start, word_count, WORD_BYTES),
-            Matrix(panel_address, PANEL_STRIDE, word_count, stop - start, WORD_BYTES),
+            Matrix(rows.address, rows.row_stride, stop - start, word_count, ElementType.FLOAT32),
+            Matrix(panel_address, PANEL_STRIDE, word_count, stop - start, ElementType.FLOAT32),
         )
         columns = slice_columns(gram, start, PANEL_WIDTH)
         multiply_packed(rows, panel_address, 0, ABSENT_MATRIX, slice_rows(columns, start, gram.row_count))
@@ -117,7 +116,7 @@ def compute_gram(inputs: Matrix, gram: Matrix, panel_address: int) -> None:
 
 @compile_kernel
 def accumulate_gradient(
-    operands: npt.NDArray[np.int64], item_size: int, total: Matrix, is_initialized: bool
+    operands: npt.NDArray[np.int64], element_type: ElementType, total: Matrix, is_initialized: bool
 ) -> None:
     """Add each microbatch's left.T @ right in order to total, whose memory is padded to whole panels.
 
@@ -127,7 +126,7 @@ def accumulate_gradient(
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
         for index in range(len(operands)):
-            word_count = count_words(operands[index, 2], item_size)
+            word_count = count_words(operands[index, 2], element_type)
             panel_bytes = word_count * PANEL_STRIDE
             left, right = operands[index, 0] + strip_start // PANEL_WIDTH * panel_bytes, operands[index, 1]
             for column in range(0, strip.column_count, BLOCK_WIDTH):
@@ -136,7 +135,7 @@ def accumulate_gradient(
                     left_block = left + row // PANEL_WIDTH * panel_bytes + row % PANEL_WIDTH * WORD_BYTES
                     address = get_address(strip, row, column)
                     _multiply_gradient_block(
-                        item_size == BFLOAT16_BYTES,
+                        element_type == ElementType.BFLOAT16,
                         word_count,
                         (left_block, WORD_BYTES, PANEL_STRIDE),
                         (right_block, PANEL_STRIDE),

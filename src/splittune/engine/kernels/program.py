@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.interpreter import MAX_OPERAND_COUNT, OPERAND_DTYPE, Opcode, Region
 from splittune.engine.kernels.layouts import get_row_stride
-from splittune.engine.kernels.matrices import FLOAT32_BYTES
 
 
 @dataclass(eq=False)
@@ -13,7 +13,7 @@ class Operand:
     """A matrix with one row for each token. `assign_memory` locates one that has no region."""
 
     width: int
-    item_size: int = FLOAT32_BYTES
+    element_type: ElementType = ElementType.FLOAT32
     region: Region | None = None
     offset: int = 0
     offset_per_row: int = 0  # Scaled by the microbatch's row capacity, so that its buffers are contiguous.
@@ -85,6 +85,6 @@ def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
         for operand in instruction.operands:
             if operand.region is None:
                 operand.region = Region.SAVED if operand in saved_operands else Region.SCRATCH
-                operand.row_stride = get_row_stride(operand.width, operand.item_size)
+                operand.row_stride = get_row_stride(operand.width, operand.element_type)
                 allocators[operand.region].allocate_range(operand)
     return {region: allocator.size for region, allocator in allocators.items()}

@@ -19,6 +19,7 @@ from numba.core.types import UniTuple, boolean
 
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel, define_intrinsic
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
     OFFSETS_OFFSET,
@@ -31,8 +32,7 @@ from splittune.engine.kernels.layouts import (
     get_scale_address,
 )
 from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
-    INT8_BYTES,
+    ABSENT_MATRIX,
     Matrix,
     load_vector,
     round_up,
@@ -214,8 +214,8 @@ def pack_weight_panel(columns: Matrix, centers: Matrix, address: int, workspace:
     """Write one panel, given its transpose. Its terms are centers @ weights, or 0 if centers is absent."""
     depth, panel = columns.column_count, workspace + PANEL_WIDTH * _ROW_STRIDE
     word_count = round_up(depth, _GROUP_SIZE) // WORD_BYTES
-    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, INT8_BYTES)
-    quantize_rows(columns, Matrix(0, 0, 0, 0, 0), rows, False, panel)
+    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, ElementType.INT8)
+    quantize_rows(columns, ABSENT_MATRIX, rows, False, panel)
     for index in range(PANEL_WIDTH):
         scale, products = 0.0, broadcast_scalar(0.0)
         if index < columns.row_count:
@@ -227,8 +227,8 @@ def pack_weight_panel(columns: Matrix, centers: Matrix, address: int, workspace:
         memory.store_float32(panel + index * FLOAT32_BYTES, 1, scale)
         memory.store_float32(panel + TERMS_OFFSET + index * FLOAT32_BYTES, 1, reduce_sum(products))
     transpose_matrix(
-        Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, WORD_BYTES),
-        Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, WORD_BYTES),
+        Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, ElementType.FLOAT32),
+        Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
     )
     for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
         totals = broadcast_scalar(0.0)
@@ -293,7 +293,7 @@ def pack_columns(source: Matrix, address: int, is_left: bool, totals: Matrix) ->
                 memory.prefetch_line(row_address + _PREFETCH_BYTES + line)
             first, second = _extend_statistics(first, group[0]), _extend_statistics(second, group[1])
             third, fourth = _extend_statistics(third, group[2]), _extend_statistics(fourth, group[3])
-        panel = address + get_packed_size(source.row_count, column, INT8_BYTES)
+        panel = address + get_packed_size(source.row_count, column, ElementType.INT8)
         for index, statistics in enumerate((first, second, third, fourth)):
             _pack_vector_column(
                 source, offset + index * VECTOR_BYTES, statistics, panel + index * VECTOR_BYTES, is_left

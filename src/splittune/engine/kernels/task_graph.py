@@ -16,12 +16,11 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import attention, int8_products, products, quantization
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type
 from splittune.engine.kernels.encodings import encode_rows
 from splittune.engine.kernels.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size, get_row_capacity
 from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
-    INT8_BYTES,
     Matrix,
     add_rows,
     clear_matrix,
@@ -57,10 +56,8 @@ Int64Array = npt.NDArray[np.int64]
 # A matrix tile's gradient is left.T @ right over the packed, saved operands with these offsets per row.
 TILE_DTYPE = np.dtype(
     [(name, np.int64) for name in ("index", "first_stage")]  # first_stage is the first that reads the tile.
-    + [
-        (name, np.int64)
-        for name in ("last_stage", "is_vector", "row", "column", "left_offset", "right_offset", "item_size")
-    ]
+    + [(name, np.int64) for name in ("last_stage", "is_vector", "row", "column")]
+    + [(name, np.int64) for name in ("left_offset", "right_offset", "element_type")]
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
 
@@ -222,9 +219,9 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix) -> None:
         row_count = chunk.vector_gradients.row_count - (len(chunk.token_starts) - 1) + kept_count
         rows = slice_rows(chunk.vector_gradients, 0, row_count)
         terms = slice_columns(rows, tile["column"], total.column_count)
-        add_rows(terms, Matrix(total.address, 0, 1, total.column_count, FLOAT32_BYTES))
+        add_rows(terms, Matrix(total.address, 0, 1, total.column_count, ElementType.FLOAT32))
         return
-    operands, item_size = np.empty((kept_count, 3), np.int64), tile["item_size"]
+    operands, element_type = np.empty((kept_count, 3), np.int64), cast_element_type(tile["element_type"])
     for index in range(len(operands)):
         token_count = chunk.token_starts[index + 1] - chunk.token_starts[index]
         address, row_capacity = chunk.saved_addresses[index], get_row_capacity(token_count)
@@ -232,13 +229,13 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix) -> None:
             address + tile["left_offset"] * row_capacity,
             address + tile["right_offset"] * row_capacity,
         )
-        operands[index, 0] = left + get_packed_size(token_count, tile["row"], item_size)
-        operands[index, 1] = right + get_packed_size(token_count, tile["column"], item_size)
+        operands[index, 0] = left + get_packed_size(token_count, tile["row"], element_type)
+        operands[index, 1] = right + get_packed_size(token_count, tile["column"], element_type)
         operands[index, 2] = token_count
-    if item_size == INT8_BYTES:
+    if element_type == ElementType.INT8:
         int8_products.accumulate_gradient(operands, total, not chunk.is_first)
     else:
-        products.accumulate_gradient(operands, item_size, total, not chunk.is_first)
+        products.accumulate_gradient(operands, element_type, total, not chunk.is_first)
 
 
 @compile_inline
@@ -253,7 +250,7 @@ def _compute_gradient(tile: np.void, chunk: Chunk, outputs: Outputs, scratch: in
     gradient = read_matrix(outputs.gradients, index, 0)
     address = chunk.accumulators + index * ACCUMULATOR_BYTES if chunk.accumulators else scratch
     row_stride = round_up(gradient.column_count, PANEL_WIDTH) * FLOAT32_BYTES + VECTOR_BYTES
-    total = Matrix(address, row_stride, gradient.row_count, gradient.column_count, FLOAT32_BYTES)
+    total = Matrix(address, row_stride, gradient.row_count, gradient.column_count, ElementType.FLOAT32)
     _sum_gradient(tile, chunk, total)
     if chunk.is_last:
         encode_rows(total, gradient)

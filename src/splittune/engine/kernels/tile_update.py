@@ -7,9 +7,9 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import newton_schulz
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.encodings import encode_rows, sum_encoded
 from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
     Matrix,
     load_vector,
     read_matrix,
@@ -33,14 +33,14 @@ class Hyperparameters(NamedTuple):
     key_stop: int
     block_row_count: int
     coefficients: npt.NDArray[np.float64]  # See `newton_schulz.orthogonalize_rows`.
-    item_size: int  # Of the operands of Muon's products.
+    element_type: ElementType  # Of the operands of Muon's products.
 
 
 @compile_inline
 def _get_temporary(workspace: int, index: int, update: Matrix) -> Matrix:
     row_stride = round_up(update.column_count, LANE_COUNT) * FLOAT32_BYTES
     address = workspace + index * update.row_count * row_stride
-    return Matrix(address, row_stride, update.row_count, update.column_count, FLOAT32_BYTES)
+    return Matrix(address, row_stride, update.row_count, update.column_count, ElementType.FLOAT32)
 
 
 def get_workspace_size(update: Matrix, block_row_count: int | None) -> int:
@@ -124,7 +124,7 @@ def compute_tile_update(
             settings.block_row_count,
             settings.coefficients,
             settings.factor,
-            settings.item_size,
+            settings.element_type,
             first.address,
         )
     keys = slice_rows(direction, settings.key_start, settings.key_stop - settings.key_start)

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from splittune.engine.kernels.attention import MAX_SCORE_SENSITIVITY
+from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.interpreter import OPERAND_DTYPE, Code, Opcode, Region
-from splittune.engine.kernels.matrices import BFLOAT16_BYTES, FLOAT32_BYTES
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.precision import Product
 from splittune.engine.kernels.program import ABSENT, Instruction, Operand, assign_memory, encode_operands
@@ -98,15 +98,15 @@ class Trace:
             weights.get_matrix(weight_name, Product.FORWARD),
             weights.shapes[weight_name],
         )
-        packed_size = weights.types.get_item_size(weight_name, Product.WEIGHT_GRADIENT)
+        packed_type = weights.types.get_element_type(weight_name, Product.WEIGHT_GRADIENT)
         if (centers := weights.get_centers(weight_name)) is not ABSENT:
             self._emit_instruction(Opcode.SAMPLE, inputs.plus, weights.get_samples(weight_name))
         factors = [
-            self._emit_rounding(operand, subtrahend, matrix.item_size)
+            self._emit_rounding(operand, subtrahend, matrix.element_type)
             for operand, subtrahend in zip(inputs.passes, (centers, inputs.plus), strict=False)
         ]
         packed_inputs = self._emit_instruction(
-            Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_size)
+            Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_type)
         )
         outputs, bias = _Value(*(Operand(output_width) for _ in factors)), weights.get_vector(f"{name}.bias")
         self._emit_instruction(
@@ -119,7 +119,7 @@ class Trace:
 
         def emit_backward() -> None:
             matrix = weights.get_matrix(weight_name, Product.INPUT_GRADIENT)
-            factor = self._emit_rounding(outputs.gradients, ABSENT, matrix.item_size)
+            factor = self._emit_rounding(outputs.gradients, ABSENT, matrix.element_type)
             # Clipping changes the gradients in place, so a product that reads them directly comes first.
             is_product_first, term = factor is outputs.gradients, Operand(input_width)
             if is_product_first:
@@ -128,7 +128,7 @@ class Trace:
             if name.endswith(("head", "attention_input")) or (has_gated_mlp and ".mlp_" in name):
                 gradients = self._emit_clipping(gradients, input_norms, is_propagated=False)
             packed, bias_gradient = (
-                Operand(output_width, packed_size),
+                Operand(output_width, packed_type),
                 weights.get_vector(f"{name}.bias", is_gradient=True),
             )
             self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
@@ -199,7 +199,7 @@ class Trace:
         width, is_gated = self.architecture.mlp_size, self.architecture.has_gated_mlp
         outputs = _Value(*(Operand(width) if is_gated else operand for operand in inputs.passes))
         is_exact = self._weights.types.name == "float32"
-        derivatives = Operand(inputs.plus.width, FLOAT32_BYTES if is_exact else BFLOAT16_BYTES)
+        derivatives = Operand(inputs.plus.width, ElementType.FLOAT32 if is_exact else ElementType.BFLOAT16)
         for operands in zip(inputs.passes, outputs.passes, (derivatives, ABSENT), strict=False):
             self._emit_instruction(Opcode.ACTIVATION, *operands)
 
@@ -229,10 +229,10 @@ class Trace:
         self._stages[-1].append(Instruction(opcode, list(operands)))
         return operands[-1]
 
-    def _emit_rounding(self, source: Operand, centers: Operand, item_size: int) -> Operand:
-        if centers is ABSENT and item_size == source.item_size:
+    def _emit_rounding(self, source: Operand, centers: Operand, element_type: ElementType) -> Operand:
+        if centers is ABSENT and element_type == source.element_type:
             return source
-        return self._emit_instruction(Opcode.ROUND, source, centers, Operand(source.width, item_size))
+        return self._emit_instruction(Opcode.ROUND, source, centers, Operand(source.width, element_type))
 
     def _emit_clipping(
         self, gradients: Operand, row_weights: Operand = ABSENT, *, is_propagated: bool

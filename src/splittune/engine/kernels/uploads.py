@@ -5,7 +5,8 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.matrices import FLOAT32_BYTES, Matrix, load_vector, store_vector
+from splittune.engine.kernels.elements import FLOAT32_BYTES
+from splittune.engine.kernels.matrices import Matrix, load_vector, store_vector
 from splittune.engine.kernels.vectors import LANE_COUNT, Vector, broadcast_scalar, multiply_add, reduce_sum
 from splittune.protocol.activations import GROUP_SIZE
 

@@ -2,16 +2,9 @@
 
 from splittune.engine.kernels import memory, quantization
 from splittune.engine.kernels.compilation import compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_STRIDE, PANEL_WIDTH, get_weights_size
-from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
-    INT8_BYTES,
-    Matrix,
-    copy_matrix,
-    slice_columns,
-    slice_rows,
-    transpose_matrix,
-)
+from splittune.engine.kernels.matrices import Matrix, copy_matrix, slice_columns, slice_rows, transpose_matrix
 from splittune.engine.kernels.products import pack_panels
 from splittune.engine.kernels.vectors import VECTOR_BYTES
 
@@ -25,8 +18,8 @@ def _transpose_strip(strip: Matrix, workspace: int) -> Matrix:
     """Return the transpose of at most 64 rows or 64 columns, whose memory need not be padded."""
     height, width = strip.row_count, strip.column_count
     strides = (_STAGING_STRIDE, PANEL_STRIDE) if height <= PANEL_WIDTH else (PANEL_STRIDE, _STAGING_STRIDE)
-    padded = Matrix(workspace, strides[0], height, width, FLOAT32_BYTES)
-    transposed = Matrix(workspace + _STAGING_BYTES, strides[1], width, height, FLOAT32_BYTES)
+    padded = Matrix(workspace, strides[0], height, width, ElementType.FLOAT32)
+    transposed = Matrix(workspace + _STAGING_BYTES, strides[1], width, height, ElementType.FLOAT32)
     copy_matrix(strip, padded)
     transpose_matrix(padded, transposed)
     return transposed
@@ -34,7 +27,12 @@ def _transpose_strip(strip: Matrix, workspace: int) -> Matrix:
 
 @compile_kernel
 def pack_weights(
-    weights: Matrix, is_transposed: bool, centers_address: int, address: int, item_size: int, workspace: int
+    weights: Matrix,
+    is_transposed: bool,
+    centers_address: int,
+    address: int,
+    element_type: ElementType,
+    workspace: int,
 ) -> None:
     """Pack at most 512 x 512 float32 weights or their transpose, using PACKING_WORKSPACE_BYTES bytes.
 
@@ -47,12 +45,12 @@ def pack_weights(
             if is_transposed
             else slice_columns(weights, start, PANEL_WIDTH)
         )
-        if is_transposed != (item_size == INT8_BYTES):  # Quantization reads the depth along rows.
+        if is_transposed != (element_type == ElementType.INT8):  # Quantization reads the depth along rows.
             strip = _transpose_strip(strip, workspace)
-        panel = address + get_weights_size(depth, start, item_size)
-        if item_size == INT8_BYTES:
-            centers = Matrix(centers_address, 0, 1, depth, FLOAT32_BYTES)
+        panel = address + get_weights_size(depth, start, element_type)
+        if element_type == ElementType.INT8:
+            centers = Matrix(centers_address, 0, 1, depth, ElementType.FLOAT32)
             quantization.pack_weight_panel(strip, centers, panel, workspace + 2 * _STAGING_BYTES)
         else:
-            pack_panels(strip, panel, item_size, True)
+            pack_panels(strip, panel, element_type, True)
     memory.fence_stores()

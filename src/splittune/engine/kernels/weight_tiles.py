@@ -6,10 +6,10 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type
 from splittune.engine.kernels.encodings import add_encoded
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.kernels.matrices import (
-    FLOAT32_BYTES,
     Matrix,
     clear_matrix,
     copy_matrix,
@@ -87,7 +87,7 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
         column_count * FLOAT32_BYTES,
         row_count,
         column_count,
-        FLOAT32_BYTES,
+        ElementType.FLOAT32,
     )
     lock_mutex(mutex)
     committed_version = tiles.committed_versions[index]
@@ -99,14 +99,16 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
     unlock_mutex(mutex)
     if committed_version > version:
         return False
-    address, item_size, transposed_address, transposed_item_size, centers = tiles.locations[
+    address, element_type, transposed_address, transposed_element_type, centers = tiles.locations[
         index, _ADDRESSES:
     ]
     if transposed_address:
-        pack_weights(staged, True, centers, transposed_address, transposed_item_size, scratch)
-        pack_weights(staged, False, 0, address, item_size, scratch)
+        pack_weights(
+            staged, True, centers, transposed_address, cast_element_type(transposed_element_type), scratch
+        )
+        pack_weights(staged, False, 0, address, cast_element_type(element_type), scratch)
     else:
-        copy_matrix(staged, Matrix(address, 0, 1, column_count, FLOAT32_BYTES))
+        copy_matrix(staged, Matrix(address, 0, 1, column_count, ElementType.FLOAT32))
     tiles.packed_versions[index] = version
     return True
 

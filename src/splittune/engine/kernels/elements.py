@@ -1,0 +1,34 @@
+# mypy: disable-error-code="no-untyped-call"
+"""The types of a matrix's elements."""
+
+from enum import IntEnum, auto
+from typing import Any
+
+from numba.core import types
+
+from splittune.engine.kernels.compilation import compile_inline, define_intrinsic
+
+FLOAT32_BYTES = 4
+
+
+class ElementType(IntEnum):
+    """The values are not stored. See `quantization` and `encodings` for the scales of the integer types."""
+
+    FLOAT32 = 0  # Also the type of words and hashes that are only moved.
+    BFLOAT16 = auto()
+    INT8 = auto()
+    INT4 = auto()
+
+
+@compile_inline
+def get_element_size(element_type: ElementType) -> int:
+    """Return the distance between two columns in bytes. It is 0 for INT4, whose values share bytes."""
+    if element_type == ElementType.FLOAT32:
+        return FLOAT32_BYTES
+    return 2 if element_type == ElementType.BFLOAT16 else int(element_type == ElementType.INT8)
+
+
+@define_intrinsic(types.IntEnumMember(ElementType, types.int64)(types.int64))
+def cast_element_type(builder: Any, value: Any) -> Any:
+    """Return the member with a value from an integer table. Numba does not compile `ElementType(value)`."""
+    return value
