@@ -39,6 +39,13 @@ def compute_tiles(engine, payload):
     return [np.frombuffer(gradients[index], "<f4", offset=4) for index in range(len(gradients))]
 
 
+def get_group_name(tile, architecture):
+    """Tiles that have rows of queries or keys count as a matrix of their own."""
+    value_start = (architecture.head_count + architecture.key_value_head_count) * architecture.head_size
+    has_scores = "attention_input" in tile.matrix_name and tile.rows.start < value_start
+    return tile.matrix_name + (".scores" if has_scores else "")
+
+
 def measure_tail(job, trained_weights, payloads):
     base_weights, engines, rows = load_base_weights(job), [], []
     with ExitStack() as stack:
@@ -50,7 +57,7 @@ def measure_tail(job, trained_weights, payloads):
             engines.append(stack.enter_context(open_engine(settings, types, base_weights)))
             import_weights(engines[-1], settings, base_weights | trained_weights)
         names, matrix_indexes = np.unique(
-            [tile.matrix_name for tile in engines[0].tiles], return_inverse=True
+            [get_group_name(tile, settings.architecture) for tile in engines[0].tiles], return_inverse=True
         )
         for payload in payloads:
             tiles = (compute_tiles(engine, payload) for engine in engines)
@@ -58,11 +65,13 @@ def measure_tail(job, trained_weights, payloads):
             actual, cross, expected = (np.bincount(matrix_indexes, column) for column in products.T)
             rows.append([np.sqrt((actual - 2 * cross + expected) / expected), abs(cross / expected - 1)])
     for title, values in zip(("relative error", "|slope - 1|"), np.swapaxes(rows, 0, 1), strict=True):
-        is_attention = np.char.endswith(names, "attention_input.weight")
-        for kind, mask in (("attention inputs", is_attention), ("other matrices", ~is_attention)):
+        has_scores = np.char.endswith(names, ".scores")
+        for kind, mask in (("queries and keys", has_scores), ("other matrices", ~has_scores)):
             worst = values[:, mask].max(1)
             percentiles = np.percentile(worst, [50, 90, 99, 100]).round(2)
-            print(f"{title}, {kind}: p50, p90, p99, max {percentiles}; {(worst > 0.5).sum()} steps above 0.5")
+            print(
+                f"{title}, {kind}: p50, 90, 99, 100 {percentiles}; {(worst > 0.5).sum()}/{len(worst)} > 0.5"
+            )
 
 
 def main(job_directory, corpus, weights_file, step_count):
