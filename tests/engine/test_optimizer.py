@@ -7,7 +7,7 @@ import torch
 from msgspec.structs import replace
 
 from splittune.engine.kernels import tile_update
-from splittune.engine.kernels.elements import ElementType
+from splittune.engine.kernels.elements import ElementType, get_element_size
 from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind, compute_update
 from splittune.engine.schedule import compute_learning_rate_factor
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
@@ -174,7 +174,7 @@ def test_update_with_a_flipped_exponent_bit_is_not_returned(monkeypatch, encodin
     def compute_with_fault(gradients, old_moments, new_moments, update, *arguments):
         compute_tile_update(gradients, old_moments, new_moments, update, *arguments)
         # The top byte of the last row's scale, or of the first value.
-        address = update.address - 1 + (0 if is_quantized else update.item_size)
+        address = update.address - 1 + (0 if is_quantized else get_element_size(update.element_type))
         ctypes.c_uint8.from_address(address).value ^= 0x40
 
     monkeypatch.setattr(tile_update, "compute_tile_update", compute_with_fault)

@@ -66,16 +66,16 @@ def compute_max_magnitude(buffer: Buffer, shape: MatrixShape) -> float:
     """
     maximum, offset = np.float32(0), 0
     while offset < len(buffer):
-        item_size = _ITEM_SIZES[_ENCODINGS[_HEADER.unpack_from(buffer, offset)[1]]]
+        element_type = _ELEMENT_TYPES[_ENCODINGS[_HEADER.unpack_from(buffer, offset)[1]]]
         start, value_count = offset + _HEADER.size, shape[0] * shape[1]
-        if item_size == BFLOAT16_BYTES:
+        if element_type == ElementType.BFLOAT16:
             values = (np.frombuffer(buffer, "<u2", value_count, start).astype("<u4") << 16).view("<f4")
         else:
             values = np.frombuffer(
-                buffer, "<f4", value_count if item_size == FLOAT32_BYTES else shape[0], start
+                buffer, "<f4", value_count if element_type == ElementType.FLOAT32 else shape[0], start
             )
         maximum = np.maximum(maximum, np.abs(values).max())
-        offset += _get_layout(shape, item_size)[-1]
+        offset += _get_layout(shape, element_type)[-1]
     return float(maximum)
 
 
