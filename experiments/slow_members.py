@@ -25,7 +25,7 @@ from splittune.engine.interface import StepScore
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.protocol.messages import Ack
-from splittune.replication import step_counts
+from splittune.replication import demotion, step_counts
 from splittune.replication.peer_messages import Envelope, RoundMessage, Topic
 from splittune.replication.waiting import get_time
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
@@ -77,11 +77,15 @@ SCENARIOS = {
     "paused": Scenario(pause_seconds=0.3),
 }
 NO_TRUNCATION = (step_counts, "_MIN_COMPUTE_FRACTION", 1e3)
+NO_DEMOTION = (demotion, "_MAX_DELAY", 1e3)
 VARIANTS = {
     "default": [],
-    "neither": [NO_TRUNCATION],
+    "neither": [NO_TRUNCATION, NO_DEMOTION],
+    "truncation": [NO_DEMOTION],
+    "demotion": [NO_TRUNCATION],
+    "tiles only": [(demotion, "_MEMBERS_PER_DEMOTION", 100)],
     **{f"floor {x}": [(step_counts, "_MIN_COMPUTE_FRACTION", x)] for x in (0.0, 0.7, 0.8)},
-    **{f"quorum {x}": [(step_counts, "_QUORUM_FRACTION", x)] for x in (0.25, 0.75)},
+    **{f"pending {x}": [(step_counts, "_MAX_OTHER_PENDING_FRACTION", x)] for x in (0.1, 0.5)},
 }
 
 
@@ -104,6 +108,7 @@ class Machine:
 
 class ModelledTrainer:
     tile_sizes = (1 << 18,) * TILE_COUNT
+    arithmetic = ports.SimulatedTrainer.arithmetic
 
     def __init__(self, process):
         self._machine = process.simulation.machines[process.name]
@@ -287,7 +292,7 @@ class ModelledPool(harness.Simulation):
             max_staleness_versions=settings.get_max_staleness_versions(),
             snapshot_interval_versions=settings.snapshot_interval_versions,
         )
-        self.scenario = scenario
+        self.scenario, self.demotions = scenario, {}
         self.machines = {name: Machine(self.rng, scenario) for name in self.names}
         self.fleet = Fleet(self, seed)
 
@@ -302,6 +307,9 @@ class ModelledPool(harness.Simulation):
 
     def check_record_change(self):
         self.committed_version = max(self.committed_version, self.record.version)
+        for name, process in self.processes.items():
+            if process.demotion:
+                self.demotions.setdefault(f"{name}/{process.demotion}", round(get_time()))
 
     async def stall_process(self, name):
         machine, process = self.machines[name], self.processes[name]
@@ -354,6 +362,7 @@ class ModelledPool(harness.Simulation):
             f"acked/s {result.steps_per_second:5.0f}  on time {result.on_time_fraction:7.2%}  "
             f"p50 {np.median(result.latencies):4.2f}  p99 {np.quantile(result.latencies, 0.99):4.2f}  "
             f"period {MEASURED_SECONDS / (record.version - first_record.version):.2f}  "
+            f"demotions {self.demotions}  "
             f"epochs {record.epoch - first_record.epoch}  "
             f"late % by 4 s {' '.join(f'{25 * count / scenario.rate:.0f}' for count in late_counts)}"
         )

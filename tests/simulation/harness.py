@@ -43,6 +43,7 @@ class StepQueue:
         self.has_steps = asyncio.Event()
         self.scored_version = 0
         self.last_takes = deque(maxlen=2)
+        self.last_report = None
 
     async def wait_for_steps(self):
         await self.has_steps.wait()
@@ -59,7 +60,7 @@ class StepQueue:
         self.has_steps.set()
 
     def record_round(self, report):
-        pass
+        self.last_report = report
 
     def get_load_report(self):
         return b""
@@ -74,7 +75,8 @@ class Process:
         self.rng = simulation.rng
         self.is_alive = True
         self.is_paused = False
-        self.step_seconds = 0.0  # Extra compute time for each step after the first.
+        self.step_seconds = simulation.step_seconds  # Extra compute time for each step after the first.
+        self.send_delay_seconds = 0.0  # Of round messages.
         self.deferred_callbacks = []
         self.queue = StepQueue()
         self.trainer = SimulatedTrainer(self)
@@ -101,6 +103,11 @@ class Process:
     def replica_version(self):
         """The version of all parts. A member that is catching up can have a ledger ahead of its tiles."""
         return self.member._context.replica.version
+
+    @property
+    def demotion(self):
+        attempt = self.member._runner._attempt
+        return attempt and attempt.demotion
 
     def create_task(self, coroutine):
         return asyncio.create_task(coroutine, context=self.context.copy())
@@ -165,6 +172,7 @@ class Simulation:
         self.crash_triggers = {}  # Crash point -> function of the name of the server that reaches it.
         self.damaged_names = set()
         self.loss_rate = self.delay_rate = self.swap_delay_rate = self.non_finite_rate = 0.0
+        self.step_seconds = 0.0  # Of new processes.
         self.fault_counts = Counter()
         # What clients observed.
         self.acks = {device_key: [] for device_key in range(1, device_count + 1)}
@@ -266,6 +274,7 @@ class Simulation:
         self.live_members.setdefault(record.version, {p.info for p in self.processes.values() if p.is_alive})
         if record.commit_epoch == record.epoch:
             self.round_members[record.version] = record.members
+        self.fault_counts["swaps with a demotion"] += any(p.demotion for p in self.processes.values())
         self.peak_member_count = max(self.peak_member_count, len(record.members))
         if self.peak_member_count >= 5 and len(record.members) < 3:
             self.errors.append(AssertionError(f"a large pool formed an epoch of {len(record.members)}"))

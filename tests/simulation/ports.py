@@ -238,6 +238,7 @@ class SimulatedNetwork:
             receiver = simulation.processes[address]
             is_delayed = rng.random() < simulation.delay_rate
             delay_seconds = rng.random() * (3.0 if is_delayed else 0.01)
+            delay_seconds += self.process.send_delay_seconds * isinstance(message, RoundMessage)
             simulation.loop.call_later(
                 delay_seconds, receiver.network.receive, header, body, context=receiver.context
             )

@@ -123,7 +123,15 @@ def slow_down_disk(simulation):
 def slow_down_computation(simulation):
     for name in draw_servers(simulation):
         step_seconds = simulation.rng.choice([0.05, 0.3, 1.0])
-        set_temporarily(simulation, simulation.processes[name], "step_seconds", step_seconds, 0.0)
+        set_temporarily(
+            simulation, simulation.processes[name], "step_seconds", step_seconds, simulation.step_seconds
+        )
+
+
+def slow_down_member(simulation):
+    process = simulation.processes[simulation.rng.choice(simulation.names)]
+    process.send_delay_seconds = simulation.rng.choice([0.03, 0.4])
+    simulation.schedule_action(3 + draw_duration(simulation), setattr, process, "send_delay_seconds", 0.0)
 
 
 def stop_servers(simulation):
@@ -161,7 +169,7 @@ FAULTS = [
     *(kill_process_at_crash_point, refuse_connections),
     *(kill_processes, pause_processes, stop_servers, cut_random_links, cut_metadata_links, delay_commits),
     *(lose_messages, delay_messages, send_non_finite_steps, fill_disk, slow_down_disk, damage_disk),
-    *[slow_down_computation] * 2,
+    *[slow_down_computation, slow_down_member] * 2,
 ]
 
 
@@ -176,6 +184,8 @@ def run_schedule(seed):
         target_round_seconds=0.7 if seed % 13 < 6 else 0.05,  # With the latter, small delays count as slow.
         min_round_count=1 if seed % 7 else 2 * 10**8,  # Some schedules limit a round to five tokens.
     )
+
+    simulation.step_seconds = 0.02 if len(simulation.acks) > 4 else 0.0
 
     async def inject_faults():
         rng = simulation.rng

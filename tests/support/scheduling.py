@@ -76,6 +76,7 @@ class Server:
         self.drift_frequency, self.drift_phase = math.tau / rng.uniform(30, 90), rng.uniform(0, math.tau)
         self.report = scheduler.get_load_report()
         self.handshake_end_time = 0.0
+        self.is_demoted = False
         self.states = {}
 
     def get_state(self, device):
@@ -331,6 +332,7 @@ class SchedulingSimulation:
                 is_size_limited=False,
                 compute_seconds=compute_seconds[server],
                 phase_seconds={"commit": self._commit_time - self.now},
+                is_demoted=server.is_demoted,
             )
             for server, steps in batches.items()
         }

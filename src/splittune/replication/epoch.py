@@ -15,6 +15,7 @@ from splittune.protocol.step_records import StepRecords
 from splittune.replication.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.computation import Computation
 from splittune.replication.context import MemberContext
+from splittune.replication.demotion import Demotion, DemotionPolicy
 from splittune.replication.interface import PendingStep, RoundReport
 from splittune.replication.placement import place_tiles
 from splittune.replication.planning import RoundPlan, Verdict
@@ -88,7 +89,7 @@ class EpochRunner:
         placement = place_tiles(
             context.replica.trainer.tile_sizes, [member.zone for member in record.members]
         )
-        epoch = record.epoch
+        epoch, policy = record.epoch, DemotionPolicy([member.member_id for member in record.members])
         try:
             await self._load_state(record, placement)
             self._earliest_take_time = get_time()
@@ -98,7 +99,7 @@ class EpochRunner:
                 await self._wait_for_round(record)
                 self.is_between_rounds = False
                 context.activity.record_progress()
-                record = await self._run_round(record, placement)
+                record = await self._run_round(record, placement, policy)
         finally:
             self.is_between_rounds = True
             await self._discard_next_computation()
@@ -121,12 +122,14 @@ class EpochRunner:
             self.aborted_round_count += 1
             self._return_unanswered_steps(attempt.steps)
 
-    async def _run_round(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> PoolRecord:
+    async def _run_round(
+        self, record: PoolRecord, placement: Sequence[tuple[int, ...]], policy: DemotionPolicy
+    ) -> PoolRecord:
         """Run and apply the round after record, and return the latest record."""
         computation = self._next_computation or self._start_computation(record, record.version + 1, None)
         self._proposed_commands = self._get_pending_commands()
         commands = [command for future in self._proposed_commands for command in self._commands[future]]
-        attempt = RoundAttempt(self._context, record, placement, computation, commands)
+        attempt = RoundAttempt(self._context, record, placement, computation, commands, policy)
         self._attempt, self._next_computation = attempt, None
         overlap = asyncio.create_task(self._overlap_next_round(record, attempt))
         try:
@@ -251,6 +254,7 @@ class EpochRunner:
                 is_size_limited=attempt.is_size_limited and not replica.ledger.is_finished,
                 compute_seconds=attempt.computation.report.busy_seconds,
                 phase_seconds=attempt.phase_seconds,
+                is_demoted=attempt.demotion >= Demotion.NO_STEPS,
             )
         )
 

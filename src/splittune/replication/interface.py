@@ -86,6 +86,7 @@ class RoundReport:
     # Consecutive from `take_steps` to the acks: propose, compute, reduce, persist, commit, apply. Rounds
     # overlap, so the sum can exceed their period.
     phase_seconds: dict[str, float]
+    is_demoted: bool = False  # This member delays the pool, so its devices must use other members.
 
 
 class StepSource(Protocol):

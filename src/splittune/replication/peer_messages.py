@@ -48,11 +48,20 @@ class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
     value: bytes
 
 
+class RoundDelays(msgspec.Struct, frozen=True, array_like=True):
+    """One round as one member measured it, in multiples of target_round_seconds. Lists are by rank."""
+
+    duration: float
+    delays: list[float]  # Of the proposal, the gradients and the updates together, behind most other members.
+    durable_delays: list[float]  # Zeros unless the sender was the coordinator.
+
+
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
     state_digest: bytes
     commands: list[Command]
     reset_tiles: list[int]  # The sender's own tiles whose optimizer state is lost.
     arithmetic: Arithmetic
+    parent_delays: RoundDelays | None  # None in an epoch's first round.
 
 
 class FetchPart(msgspec.Struct, frozen=True, array_like=True, tag=0):

@@ -1,11 +1,18 @@
 """The messages of one round attempt, addressed by the members' ranks."""
 
+from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 
 from splittune.common.buffers import Buffer
 from splittune.replication.context import MemberContext
 from splittune.replication.peer_messages import RoundMessage, Topic
 from splittune.replication.records import PoolRecord
+from splittune.replication.waiting import get_time
+
+
+def _record_arrival(times: dict[int, float], rank: int, slot: object) -> None:
+    times[rank] = get_time()
 
 
 class RoundChannel:
@@ -15,6 +22,8 @@ class RoundChannel:
         self.rank = record.members.index(context.info)
         self.ranks = range(len(record.members))
         self.mailbox = context.peers.get_mailbox(record.epoch, version)
+        # Of the last watched message of each topic, by sender rank.
+        self.arrival_times: dict[Topic, dict[int, float]] = defaultdict(dict)
         self._peers = context.peers
         self._record = record
 
@@ -29,6 +38,12 @@ class RoundChannel:
     ) -> None:
         message = RoundMessage(self._record.epoch, self.version, topic, self.rank, tile_index, value)
         self._peers.send_message((self._record.members[rank].peer_address for rank in ranks), message, body)
+
+    def watch_arrivals(self, topic: Topic, ranks: Iterable[int], tile_index: int = 0) -> None:
+        """Add these messages to arrival_times. One that is already there counts as arriving now."""
+        times = self.arrival_times[topic]
+        for rank in ranks:
+            self.mailbox[topic, rank, tile_index].add_done_callback(partial(_record_arrival, times, rank))
 
     async def receive_values(self, topic: Topic, ranks: Iterable[int]) -> list[bytes]:
         return [(await self.mailbox[topic, rank, 0])[0] for rank in ranks]

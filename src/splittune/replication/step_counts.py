@@ -17,7 +17,8 @@ from splittune.replication.waiting import get_time
 # Of target_round_seconds: about when a full round's last backward pass starts. An earlier truncation would
 # limit the rate of a member that has more devices than the others.
 _MIN_COMPUTE_FRACTION = 0.6
-_QUORUM_FRACTION = 0.5  # Of the round's tokens.
+# Of the round's tokens, on members whose step count is not final: all of them, and those other than this one.
+_MAX_PENDING_FRACTION, _MAX_OTHER_PENDING_FRACTION = 0.5, 0.22
 
 
 async def announce_step_count(
@@ -49,7 +50,11 @@ async def _request_truncation(computation: Computation, plan: RoundPlan, target_
         computation.channel.mailbox[Topic.STEP_COUNT, rank, 0]: token_counts[rank]
         for rank in plan.get_ranks_with(Verdict.ADMITTED)
     }
-    while sum(pending_counts.values()) > (1 - _QUORUM_FRACTION) * plan.token_count:
+    max_pending_count = min(
+        _MAX_PENDING_FRACTION * plan.token_count,
+        _MAX_OTHER_PENDING_FRACTION * plan.token_count + token_counts[computation.channel.rank],
+    )
+    while sum(pending_counts.values()) > max_pending_count:
         await asyncio.wait(pending_counts, return_when=asyncio.FIRST_COMPLETED)
         pending_counts = {slot: count for slot, count in pending_counts.items() if not slot.done()}
     computation.report.truncation_flag[0] = 1

@@ -18,6 +18,7 @@ from splittune.protocol.control import Command
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.computation import Computation
 from splittune.replication.context import MemberContext
+from splittune.replication.demotion import Demotion, DemotionPolicy, compute_delays, select_owners
 from splittune.replication.interface import PendingStep
 from splittune.replication.ledger import LedgerUpdate
 from splittune.replication.observations import encode_observations
@@ -43,8 +44,6 @@ from splittune.replication.storage.blob_file import compute_checksum
 from splittune.replication.storage.round_log import EntryKind, LogEntry
 from splittune.replication.waiting import get_time, run_all, run_until_first
 
-_COORDINATOR_RANK = 0
-
 
 class RoundAbortedError(Exception):
     """The attempt cannot commit; the pool must raise the epoch."""
@@ -62,6 +61,7 @@ class RoundAttempt:
         placement: Sequence[tuple[int, ...]],
         computation: Computation,
         commands: list[Command],
+        policy: DemotionPolicy,
     ) -> None:
         self.epoch = record.epoch
         self.version = computation.channel.version
@@ -70,6 +70,7 @@ class RoundAttempt:
         self.verdicts: list[int] = []  # On computation.proposed_steps.
         self.admitted_steps: list[PendingStep] = []
         self.is_size_limited = False
+        self.demotion = Demotion.NONE  # Of this member.
         self.reset_tiles: list[int] = []  # Of all members.
         self.updates: dict[int, Buffer] = {}  # By part.
         self.optimizer_states = context.optimizer_states.get_states(self.epoch, self.version)
@@ -81,7 +82,10 @@ class RoundAttempt:
         self._commands = commands
         self._channel = computation.channel
         self._rank, self._ranks = self._channel.rank, self._channel.ranks
-        self._owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == self._rank]
+        self._policy = policy
+        self._owners: list[int] = []  # By tile. The proposals determine these three.
+        self._owned_tiles: list[int] = []
+        self._coordinator_rank = 0
         self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
         self._arithmetics: list[Arithmetic] = []
         self._tile_checksums: dict[int, bytes] = {}
@@ -107,6 +111,13 @@ class RoundAttempt:
         self.end_phase("persist")
         await self._commit_round(manifest)
         self.end_phase("commit")
+        self._policy.last_delays = compute_delays(
+            self._channel.arrival_times,
+            len(self._ranks),
+            self.computation.take_time,
+            get_time(),
+            self._context.settings.target_round_seconds,
+        )
 
     async def wait_until_draining(self) -> RoundPlan | None:
         """Return once the compute threads are about to be idle, and the next version has its first tile.
@@ -123,11 +134,30 @@ class RoundAttempt:
         self.phase_seconds[name] = end_time - self._phase_start_time
         self._phase_start_time = end_time
 
+    def _assign_duties(self, proposals: Sequence[Proposal]) -> None:
+        if reports := [proposal.parent_delays for proposal in proposals if proposal.parent_delays]:
+            self._policy.add_round(reports)
+        demotions = self._policy.demotions
+        self.demotion = demotions[self._rank]
+        self._coordinator_rank = demotions.index(Demotion.NONE)
+        self._owners = select_owners(
+            self._placement, demotions, [proposal.arithmetic for proposal in proposals]
+        )
+        self._owned_tiles = [index for index, owner in enumerate(self._owners) if owner == self._rank]
+
     async def _stage_round(self, optimizer_states: Mapping[int, Buffer]) -> Manifest:
         context = self._context
         digest = await context.activity.track_operation(context.replica.compute_digest())
-        reset_tiles = [index for index in self._owned_tiles if index not in optimizer_states]
-        proposal = Proposal(digest, self._commands, reset_tiles, context.replica.trainer.arithmetic)
+        # Only an epoch's first round can lack a state, and it has no demotion that changes the owners.
+        reset_tiles = [
+            index
+            for index, holders in enumerate(self._placement)
+            if holders[0] == self._rank and index not in optimizer_states
+        ]
+        proposal = Proposal(
+            digest, self._commands, reset_tiles, context.replica.trainer.arithmetic, self._policy.last_delays
+        )
+        self._channel.watch_arrivals(Topic.PROPOSAL, self._ranks)
         self._channel.send_message(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
         plan, commands = await self._receive_proposals(digest)
         self.computation.confirm_steps(self.admitted_steps)
@@ -182,6 +212,7 @@ class RoundAttempt:
             raise error_type(f"{agreeing_count} of {len(proposals)} members have this member's state digest")
         self.reset_tiles = sorted(index for proposal in proposals for index in proposal.reset_tiles)
         self._arithmetics = collapse_arithmetics([proposal.arithmetic for proposal in proposals])
+        self._assign_duties(proposals)
         identities = await self._channel.receive_values(Topic.IDENTITIES, self._ranks)
         plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
         self.verdicts = plan.verdicts[self._rank].tolist()
@@ -201,9 +232,7 @@ class RoundAttempt:
 
     async def _finish_computation(self) -> None:
         def send_gradient(tile_index: int, gradient: Buffer) -> None:
-            self._channel.send_message(
-                self._placement[tile_index][:1], Topic.GRADIENT, tile_index, body=gradient
-            )
+            self._channel.send_message([self._owners[tile_index]], Topic.GRADIENT, tile_index, body=gradient)
 
         if steps := self.admitted_steps:
             try:
@@ -224,6 +253,7 @@ class RoundAttempt:
     ) -> None:
         update: Buffer = b""
         if computing_ranks:
+            self._channel.watch_arrivals(Topic.GRADIENT, computing_ranks, tile_index)
             keys = [(Topic.GRADIENT, rank, tile_index) for rank in computing_ranks]
             gradients = [(await self._channel.mailbox[key])[1] for key in keys]
             for key in keys:
@@ -240,10 +270,12 @@ class RoundAttempt:
         # The next computation needs only the updates, so the states must not share the links with them.
         for index in self._owned_tiles:
             state = self.optimizer_states[index]
-            self._channel.send_message(self._placement[index][1:], Topic.OPTIMIZER_STATE, index, body=state)
+            ranks = [rank for rank in self._placement[index] if rank != self._rank]
+            self._channel.send_message(ranks, Topic.OPTIMIZER_STATE, index, body=state)
 
     async def _stage_tile(self, tile_index: int) -> None:
-        _, update = await self._channel.mailbox[Topic.UPDATE, self._placement[tile_index][0], tile_index]
+        self._channel.watch_arrivals(Topic.UPDATE, [self._owners[tile_index]], tile_index)
+        _, update = await self._channel.mailbox[Topic.UPDATE, self._owners[tile_index], tile_index]
         self._context.replica.trainer.stage_update(self.version, tile_index, update)
         self._has_update.set()
         self.updates[tile_index] = update
@@ -251,7 +283,7 @@ class RoundAttempt:
 
     async def _receive_optimizer_states(self) -> None:
         for index in self._held_tiles:
-            if (owner := self._placement[index][0]) != self._rank:
+            if (owner := self._owners[index]) != self._rank:
                 _, self.optimizer_states[index] = await self._channel.mailbox[
                     Topic.OPTIMIZER_STATE, owner, index
                 ]
@@ -313,8 +345,9 @@ class RoundAttempt:
         context = self._context
         committed_record = self._record.commit_round(manifest)
         manifest_hash = self.manifest_hash = committed_record.manifest_hash
-        self._channel.send_message([_COORDINATOR_RANK], Topic.DURABLE, value=manifest_hash)
-        if self._rank == _COORDINATOR_RANK:
+        self._channel.send_message([self._coordinator_rank], Topic.DURABLE, value=manifest_hash)
+        if self._rank == self._coordinator_rank:
+            self._channel.watch_arrivals(Topic.DURABLE, self._ranks)
             if set(await self._channel.receive_values(Topic.DURABLE, self._ranks)) != {manifest_hash}:
                 raise RoundAbortedError("members persisted different manifests; compare their job settings")
             swap = context.view.swap_record(self._record, committed_record)
@@ -324,7 +357,7 @@ class RoundAttempt:
         else:
             # Polling the store reveals the commit even if the coordinator's message is lost.
             await run_until_first(
-                self._channel.receive_values(Topic.COMMITTED, [_COORDINATOR_RANK]),
+                self._channel.receive_values(Topic.COMMITTED, [self._coordinator_rank]),
                 context.signal.wait_until(lambda: context.view.record.manifest_hash == manifest_hash),
             )
             context.view.observe_record(committed_record)

@@ -10,8 +10,9 @@ from splittune.protocol.messages import RefusalCause
 from splittune.replication.interface import MemberInfo
 from splittune.server.admission.device_states import DeviceState
 from splittune.server.admission.scheduler import StepScheduler
+from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.interface import RequestError
-from tests.support.scheduling import Conditions, SchedulingSimulation
+from tests.support.scheduling import PAYLOADS, Conditions, SchedulingSimulation
 
 SPEEDS = [200.0, 260.0, 320.0]
 # Full rounds compute for 0.49 s, and lose 0.03 s to the exchange and 0.015 s to the fixed cost.
@@ -143,6 +144,45 @@ def test_draining_server_redirects_without_refusing():
     result = simulation.run_for(4)
     assert result.refusal_counts.total() == result.refused_upload_count
     assert simulation.run_for(5).busy_seconds["0"] == 0
+
+
+def test_demoted_server_loses_its_devices_at_once_and_regains_them():
+    simulation = start_simulation(0.4, Conditions(pause_interval_seconds=1e9))
+    simulation.servers["0"].is_demoted = True
+    assert simulation.run_for(2).on_time_fraction > 0.99
+    result = simulation.run_for(10)
+    assert result.busy_seconds["0"] < 0.02 * result.busy_seconds["1"]
+    assert result.on_time_fraction > 0.99
+    simulation.servers["0"].is_demoted = False
+    simulation.run_for(10)
+    result = simulation.run_for(5)
+    assert result.busy_seconds["0"] > 0.5 * result.busy_seconds["1"]
+
+
+def test_demoted_server_accepts_a_repeated_upload():
+    simulation = SchedulingSimulation(SPEEDS)
+    simulation.servers["0"].is_demoted = True
+    scheduler = simulation.servers["0"].scheduler
+    simulation.add_devices(50)
+    simulation.run_for(5)
+    device = DeviceState(device_id="", device_key=0, site="")
+    step = QueuedStep(
+        device_key=0,
+        sequence=1,
+        chain_hash=b"",
+        ticket_version=0,
+        payload=PAYLOADS[1],
+        payload_hash=b"",
+        outcome=None,
+        times=StepTimes(granted=0, received=0),
+    )
+    queued_count = len(scheduler.queue)
+
+    with pytest.raises(RequestError):
+        scheduler.enqueue_step(device, step)
+    scheduler.enqueue_step(device, step)
+
+    assert len(scheduler.queue) == queued_count + 1
 
 
 def test_paced_devices_share_few_rounds():

@@ -106,6 +106,9 @@ class Router:
         }
         return self._redirect_step(free_counts, now)
 
+    def has_other_url(self) -> bool:
+        return any(info.url != self._own_url for info in self._peers)
+
     def _is_reachable(self, info: MemberInfo, now: float) -> bool:
         peer = self._peers[info]
         # Behind a load balancer, all servers have the same URL.

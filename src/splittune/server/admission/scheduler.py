@@ -59,6 +59,7 @@ class StepScheduler:
         self._max_staleness_versions = settings.get_max_staleness_versions()
         self._rng = rng
         self._get_time = get_time  # The event loop's clock.
+        self._is_demoted = False
         self._upload_count = 0
         self._scored_version = self._last_short_version = -1
         self._min_ticket_version = 0  # For the next round.
@@ -76,7 +77,7 @@ class StepScheduler:
         if not is_repeated and (delay_seconds := self.sites.get_delay_seconds(device.site, now)):
             retry_seconds = min(max(2 * delay_seconds, 1.0), 30.0) * self._rng.uniform(0.5, 1.5)
             raise self._defer_device(device, RefusalCause.RATE_LIMITED, retry_seconds)
-        if self.is_draining:
+        if self.is_draining or (self._is_shedding() and not is_repeated):
             if (url := self._router.select_successor(now)) is None:
                 raise build_default_refusal(RefusalCause.UNAVAILABLE)
         elif controller.is_queue_full(len(self.queue)):
@@ -103,7 +104,7 @@ class StepScheduler:
 
     def can_admit_next_step(self, device: DeviceState) -> bool:
         """Return whether an ack may carry the next grant. That step is counted when it is uploaded."""
-        is_restricted = self.is_draining or self.sites.has_limit(device.site)
+        is_restricted = self.is_draining or self._is_shedding() or self.sites.has_limit(device.site)
         return not is_restricted and not self._controller.is_saturated(self._get_time())
 
     def route_next_step(self) -> str | None:
@@ -113,6 +114,9 @@ class StepScheduler:
     def enqueue_step(self, device: DeviceState, step: QueuedStep) -> None:
         if step.ticket_version < self._min_ticket_version:
             raise build_default_refusal(RefusalCause.STALE)
+        if self._is_shedding() and device.counted_sequence != step.sequence:
+            device.counted_sequence = step.sequence  # If it returns, it cannot reach another server.
+            raise build_default_refusal(RefusalCause.UNAVAILABLE)
         if self.is_draining:
             raise build_default_refusal(RefusalCause.UNAVAILABLE)
         if self._controller.is_queue_full(len(self.queue)):
@@ -167,6 +171,7 @@ class StepScheduler:
         self.queue.prepend_steps(steps)
 
     def record_round(self, report: RoundReport) -> None:
+        self._is_demoted = report.is_demoted
         self.capacity.record_round(report)
         for observe_round in self.round_observers:
             observe_round(report)
@@ -174,6 +179,10 @@ class StepScheduler:
     def get_load_report(self) -> bytes:
         self._sent_load = self._build_load_report()
         return msgspec.msgpack.encode(self._sent_load)
+
+    def _is_shedding(self) -> bool:
+        """Return whether this server sends each step elsewhere once, because it delays the pool."""
+        return self._is_demoted and self._router.has_other_url()
 
     def _pop_steps(self, now: float, *, is_short: bool) -> list[QueuedStep]:
         capacity = self.capacity
@@ -187,11 +196,12 @@ class StepScheduler:
 
     def _build_load_report(self) -> LoadReport:
         controller, now = self._controller, self._get_time()
+        is_closed = self.is_draining or self._is_shedding()
         return LoadReport(
-            steps_per_second=0.0 if self.is_draining else self.capacity.steps_per_second,
+            steps_per_second=0.0 if is_closed else self.capacity.steps_per_second,
             demand=self._router.demand.get_count(now),
             waiting_step_count=controller.count_waiting_steps(now),
-            free_step_count=0.0 if self.is_draining else controller.count_spare_steps(now),
+            free_step_count=0.0 if is_closed else controller.count_spare_steps(now),
             has_reservations=controller.get_wait_seconds(now) > 0,
             upload_count=self._upload_count,
             site_grant_counts=self.sites.grant_counts,

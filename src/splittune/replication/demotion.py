@@ -1,0 +1,134 @@
+"""Takes duties from a member for which the pool waits round after round (journal/0201).
+
+Each member measures how much later than most others each member's messages arrive, and sends that with its
+next proposal. All members apply the same rule to the same proposals, so they agree on each round's duties.
+"""
+
+import logging
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from statistics import median_low
+
+from splittune.protocol.arithmetic import Arithmetic
+from splittune.replication.peer_messages import RoundDelays, Topic
+
+# Durations, as multiples of target_round_seconds.
+_SLOW_ROUND_DURATION = 1.4  # From taking the steps to the commit. A faster round demotes nobody.
+_MAX_DELAY = 0.25
+_FULL_COMPUTE_DURATION = 0.85  # From taking the steps to the last gradient, which is never late before.
+
+_MEMBERS_PER_DEMOTION = 8  # A smaller pool demotes one member, and never takes its steps.
+_MIN_HOLD_ROUND_COUNT, _MAX_HOLD_ROUND_COUNT = 64, 1024
+_logger = logging.getLogger(__name__)
+
+
+class Demotion(IntEnum):
+    NONE = 0
+    NO_TILES = 1  # It reduces no tile and does not coordinate, but keeps its copies.
+    NO_STEPS = 2  # It also sends its devices to other members.
+
+
+_LATE_ROUND_COUNTS = {Demotion.NONE: 2, Demotion.NO_TILES: 3}  # Until the next demotion.
+
+
+def compute_delays(
+    arrival_times: Mapping[Topic, Mapping[int, float]],
+    member_count: int,
+    take_time: float,
+    commit_time: float,
+    target_round_seconds: float,
+) -> RoundDelays:
+    """arrival_times holds the time of each rank's last message of each topic."""
+
+    def list_delays(topic: Topic, min_time: float = 0.0) -> list[float]:
+        times = arrival_times.get(topic, {})
+        ordered_times = sorted(times.values())[: -max(1, len(times) // 4)]
+        reference_time = max(ordered_times[-1], min_time) if ordered_times else commit_time
+        return [
+            max(0.0, times.get(rank, 0.0) - reference_time) / target_round_seconds
+            for rank in range(member_count)
+        ]
+
+    gradient_delays = list_delays(Topic.GRADIENT, take_time + _FULL_COMPUTE_DURATION * target_round_seconds)
+    delays = zip(list_delays(Topic.PROPOSAL), gradient_delays, list_delays(Topic.UPDATE), strict=True)
+    return RoundDelays(
+        duration=(commit_time - take_time) / target_round_seconds,
+        delays=[sum(terms) for terms in delays],
+        durable_delays=list_delays(Topic.DURABLE),
+    )
+
+
+@dataclass
+class _MemberState:
+    member_id: str
+    demotion: Demotion = Demotion.NONE
+    late_score: float = 0.0  # A late round adds 1, and any other subtracts 0.5.
+    timely_round_count: int = 0  # Since the last late round or change of demotion.
+    hold_round_count: int = _MIN_HOLD_ROUND_COUNT
+
+
+class DemotionPolicy:
+    """The demotions of one epoch. They are a pure function of its rounds' proposals."""
+
+    def __init__(self, member_ids: Sequence[str]) -> None:
+        self.last_delays: RoundDelays | None = None  # This member's own, for its next proposal.
+        self._states = [_MemberState(member_id) for member_id in member_ids]
+
+    @property
+    def demotions(self) -> list[Demotion]:
+        return [state.demotion for state in self._states]
+
+    def add_round(self, reports: Sequence[RoundDelays]) -> None:
+        """Update the demotions from every member's measurement of one round."""
+        is_slow = median_low(report.duration for report in reports) > _SLOW_ROUND_DURATION
+        # A slow observer cannot move the median. Only the coordinator receives DURABLE messages.
+        delays = [
+            median_low(report.delays[rank] for report in reports)
+            + max(report.durable_delays[rank] for report in reports)
+            for rank in range(len(self._states))
+        ]
+        for rank in sorted(range(len(delays)), key=lambda rank: -delays[rank]):
+            if is_slow and delays[rank] > _MAX_DELAY:
+                self._add_late_round(self._states[rank])
+            else:
+                self._add_timely_round(self._states[rank])
+
+    def _add_late_round(self, state: _MemberState) -> None:
+        state.timely_round_count = 0
+        state.late_score = min(state.late_score + 1, max(_LATE_ROUND_COUNTS.values()))
+        if self._can_demote(state) and state.late_score >= _LATE_ROUND_COUNTS[state.demotion]:
+            state.demotion, state.late_score = Demotion(state.demotion + 1), 0.0
+            _logger.warning("%s delays the rounds; demotion=%s", state.member_id, state.demotion.name)
+
+    def _add_timely_round(self, state: _MemberState) -> None:
+        state.late_score = max(0.0, state.late_score - 0.5)
+        state.timely_round_count += 1
+        if state.demotion and state.timely_round_count >= state.hold_round_count:
+            # Only its duties can show whether it has recovered, so each further trial comes later.
+            state.demotion, state.timely_round_count = Demotion(state.demotion - 1), 0
+            state.hold_round_count = min(2 * state.hold_round_count, _MAX_HOLD_ROUND_COUNT)
+            _logger.info("%s regains duties; demotion=%s", state.member_id, state.demotion.name)
+        elif state.timely_round_count >= _MAX_HOLD_ROUND_COUNT:
+            state.hold_round_count = _MIN_HOLD_ROUND_COUNT
+
+    def _can_demote(self, state: _MemberState) -> bool:
+        max_count = len(self._states) // _MEMBERS_PER_DEMOTION
+        if state.demotion is Demotion.NONE:
+            return sum(map(bool, self.demotions)) < max(1, max_count)
+        return state.demotion is Demotion.NO_TILES and max_count > 0
+
+
+def select_owners(
+    placement: Sequence[tuple[int, ...]], demotions: Sequence[Demotion], arithmetics: Sequence[Arithmetic]
+) -> list[int]:
+    """Return the rank that reduces each tile.
+
+    Only holders have its optimizer state, and deep verification assumes the first holder's arithmetic.
+    """
+    owners = [holders[0] for holders in placement]
+    for index, holders in enumerate(placement):
+        if demotions[holders[0]]:
+            ranks = [rank for rank in holders if arithmetics[rank] == arithmetics[holders[0]]]
+            owners[index] = min(ranks, key=lambda rank: (demotions[rank], owners.count(rank)))
+    return owners

@@ -1,0 +1,22 @@
+"""A server that delays every round, but never for the lag timeout."""
+
+import pytest
+
+
+@pytest.mark.parametrize("index", [0, 2])  # The first is the coordinator.
+def test_slow_owner_loses_its_tiles_without_a_new_epoch(create_deployment, index: int) -> None:
+    # A spurious eviction on a busy machine would raise the epoch.
+    deployment = create_deployment(pool_settings={"peer_timeout_seconds": 5.0, "lag_timeout_seconds": 60.0})
+    deployment.start_training()
+    epoch, faults = deployment.read_record().epoch, deployment.server_faults[index]
+
+    faults.set_faults(compute_delay_seconds=1.5)
+    log_path = deployment.pool.servers[index].log_path
+    deployment.wait_until(lambda: f"server-{index} delays the rounds" in log_path.read_text(), "the demotion")
+    reduction_count = len(faults.list_occurrences("slow_compute"))
+    deployment.wait_for_progress()
+
+    assert len(faults.list_occurrences("slow_compute")) == reduction_count
+    assert deployment.read_record().epoch == epoch
+    deployment.clear_faults()
+    deployment.assert_promises_hold()

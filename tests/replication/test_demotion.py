@@ -1,0 +1,99 @@
+import random
+from collections import Counter
+
+import pytest
+
+from splittune.protocol.arithmetic import Arithmetic
+from splittune.replication.demotion import Demotion, DemotionPolicy, compute_delays, select_owners
+from splittune.replication.peer_messages import RoundDelays, Topic
+from splittune.replication.placement import place_tiles
+
+MEMBER_COUNT = 24
+MEMBER_IDS = [f"s{rank}" for rank in range(MEMBER_COUNT)]
+
+
+def build_report(late_ranks, duration=2.0):
+    delays = [float(rank in late_ranks) for rank in range(MEMBER_COUNT)]
+    return RoundDelays(duration, delays, [0.0] * MEMBER_COUNT)
+
+
+def add_rounds(policy, round_count, late_ranks=(), duration=2.0):
+    for _ in range(round_count):
+        policy.add_round([build_report(late_ranks, duration)] * MEMBER_COUNT)
+
+
+def test_occasional_late_rounds_demote_nobody():
+    policy = DemotionPolicy(MEMBER_IDS)
+    for _ in range(100):
+        add_rounds(policy, 1, [3])
+        add_rounds(policy, 2)
+
+        assert not any(policy.demotions)
+
+
+def test_late_member_keeps_its_duties_while_rounds_are_fast():
+    policy = DemotionPolicy(MEMBER_IDS)
+    add_rounds(policy, 100, [3], duration=1.2)
+
+    assert not any(policy.demotions)
+
+
+def test_minority_of_observers_demotes_nobody():
+    policy = DemotionPolicy(MEMBER_IDS)
+    for _ in range(20):
+        policy.add_round([build_report([3])] * 11 + [build_report([])] * 13)
+
+    assert not any(policy.demotions)
+
+
+def test_at_most_one_member_in_eight_is_demoted():
+    policy, rng = DemotionPolicy(MEMBER_IDS), random.Random(0)
+    counts = set()
+    for _ in range(100):
+        add_rounds(policy, 10, rng.sample(range(MEMBER_COUNT), 6))
+        counts.add(sum(map(bool, policy.demotions)))
+
+    assert max(counts) == 3
+
+
+def test_trials_of_a_member_that_stays_slow_become_rare():
+    policy, late_round_numbers = DemotionPolicy(MEMBER_IDS), []
+    for round_number in range(4000):
+        is_late = policy.demotions[3] is not Demotion.NO_STEPS
+        add_rounds(policy, 1, [3] if is_late else [])
+        late_round_numbers += [round_number] * is_late
+
+    assert 0 < sum(number >= 2000 for number in late_round_numbers) <= 6
+
+
+def test_delays_are_relative_to_the_upper_quartile_and_to_a_full_computation():
+    times = {
+        Topic.PROPOSAL: {0: 10.1, 1: 10.1, 2: 10.2, 3: 10.4},
+        Topic.GRADIENT: {0: 10.3, 1: 10.8, 2: 10.3},  # Only this member has a full round.
+        Topic.DURABLE: {0: 11.0, 1: 11.0, 2: 11.5, 3: 11.0},
+    }
+
+    report = compute_delays(times, 4, take_time=10.0, commit_time=11.6, target_round_seconds=1.0)
+
+    assert report.duration == pytest.approx(1.6)
+    assert report.delays == pytest.approx([0, 0, 0, 0.2])
+    assert report.durable_delays == pytest.approx([0, 0, 0.5, 0])
+
+
+def test_tiles_of_a_demoted_member_are_spread_over_their_other_holders():
+    placement = place_tiles([1] * 57, [""] * MEMBER_COUNT)
+    demotions = [Demotion(rank == 2) for rank in range(MEMBER_COUNT)]
+
+    owners = select_owners(placement, demotions, [Arithmetic()] * MEMBER_COUNT)
+
+    assert 2 not in owners
+    assert max(Counter(owners).values()) == 4
+    for owner, holders in zip(owners, placement, strict=True):
+        assert owner in holders[1:] if holders[0] == 2 else owner == holders[0]
+
+
+def test_tile_stays_with_a_demoted_member_whose_arithmetic_no_other_holder_has():
+    demotions = [Demotion.NO_TILES, Demotion.NONE, Demotion.NONE]
+    arithmetics = [Arithmetic(machine="aarch64"), Arithmetic(), Arithmetic()]
+
+    assert select_owners([(0, 1, 2)], demotions, arithmetics) == [0]
