@@ -165,8 +165,13 @@ class Member:
         """Return this member's version once it includes every step acked before the call."""
         context = self._context
         # A server that can prove a restore of the metadata store gets time to fence it.
-        may_trust_store = context.info in context.view.record.members or context.view.is_settled
-        if not (self._lifecycle.state.is_caught_up and may_trust_store):
+        while self._lifecycle.state.is_caught_up and not (
+            context.info in context.view.record.members or context.view.is_settled
+        ):
+            if not context.view.is_connected:
+                raise PoolUnavailableError(self._supervisor.unavailable_reason)
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS / 4)
+        if not self._lifecycle.state.is_caught_up:
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
         try:
             version = (await context.view.read_record()).version
