@@ -4,7 +4,11 @@ import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.engine.interface import RoundProgress
-from splittune.engine.schedule import compute_average_weight, compute_learning_rate_factor
+from splittune.engine.schedule import (
+    compute_average_weight,
+    compute_decay_fraction,
+    compute_learning_rate_factor,
+)
 from splittune.job.training_settings import Schedule, TrainingSettings
 
 LINEAR_SETTINGS = TrainingSettings(
@@ -92,6 +96,22 @@ def test_average_window_stops_growing_at_the_horizon():
     settings = TrainingSettings(average_power=0, horizon_tokens=1000)
 
     assert compute_average_weight(build_progress(10, 10**9), settings) == pytest.approx(0.01)
+
+
+@pytest.mark.parametrize("round_token_count", [10, 1280, 102_400])
+def test_decay_has_the_horizon_as_its_time_constant_at_any_round_size(round_token_count):
+    settings = TrainingSettings(horizon_tokens=102_400)
+    fractions = [
+        compute_decay_fraction(build_progress(round_token_count, token_count), settings)
+        for token_count in range(round_token_count, 204_801, round_token_count)
+    ]
+
+    assert math.prod(1 - fraction for fraction in fractions) == pytest.approx(math.exp(-2))
+    assert min(filter(None, fractions)) > 9e-4
+
+
+def test_linear_schedule_has_no_decay():
+    assert compute_decay_fraction(build_progress(10**8, 10**8, 10**9), LINEAR_SETTINGS) == 0
 
 
 def test_linear_schedule_requires_a_budget():

@@ -15,6 +15,7 @@ from splittune.engine.interface import ComputeReport, NonFiniteStepsError
 from splittune.engine.kernels import tracing
 from splittune.engine.kernels.task_graph import GRADIENTS, STAGES
 from splittune.engine.optimizer import TileKind
+from splittune.engine.schedule import compute_decay_fraction
 from splittune.engine.trainer import EngineTrainer
 from tests.support.engines import ARCHITECTURES, PROGRESS, build_settings, generate_payloads, generate_weights
 
@@ -54,10 +55,13 @@ def rounds(use_small_stages):
     results = []
     with open_trainer(thread_count=1) as trainer:
         engine = trainer.engine
-        for _ in range(VERSION_COUNT):
+        for version in range(VERSION_COUNT):
+            # Every second round crosses a multiple of the decay's interval.
+            progress = msgspec.structs.replace(PROGRESS, trained_token_count=10**10 - version % 2)
+            assert bool(compute_decay_fraction(progress, engine.settings.training)) == version % 2
             gradients = {}
             scores = engine.compute_steps(PAYLOADS, gradients.__setitem__)
-            updates = [engine.reduce_tile(i, [gradients[i]], b"", PROGRESS)[0] for i in sorted(gradients)]
+            updates = [engine.reduce_tile(i, [gradients[i]], b"", progress)[0] for i in sorted(gradients)]
             results.append(Round(engine.compute_digest(), (scores, gradients), updates))
             engine.apply_updates(dict(enumerate(updates)))
     assert results[0].result[0] != results[1].result[0]

@@ -5,7 +5,7 @@ import pytest
 import xxhash
 
 from splittune.common.errors import InvalidInputError
-from splittune.engine.codecs import attach_average_weight
+from splittune.engine.codecs import build_update
 from splittune.engine.engine import Engine
 from splittune.job.training_settings import TensorEncoding
 from tests.support.engines import ARCHITECTURES, build_settings, encode_values, generate_weights
@@ -26,9 +26,9 @@ def read_tile(engine, index):
     return np.frombuffer(engine.export_tile(index), "<f4").reshape(-1, *engine.tiles[index].shape)
 
 
-def add_random_values(engine, index, average_weight, seed=0):
+def add_random_values(engine, index, average_weight, seed=0, decay_fraction=0.0):
     values = np.random.default_rng(seed).normal(size=engine.tiles[index].shape).astype(np.float32)
-    update = attach_average_weight(encode_values(values, TensorEncoding.FLOAT32), average_weight)
+    update = build_update(encode_values(values, TensorEncoding.FLOAT32), average_weight, decay_fraction)
     engine.apply_updates({index: update})
     return values
 
@@ -42,6 +42,18 @@ def test_average_has_the_bits_of_three_float32_operations(engine, index):
         average = average + (weights - average) * np.float32(average_weight)
         engine.apply_updates({index: b""})
         assert read_tile(engine, index).tobytes() == weights.tobytes() + average.tobytes()
+
+
+@pytest.mark.parametrize("index", [0, -1], ids=["head", "vectors"])
+def test_decay_has_the_bits_of_three_float32_operations_toward_the_base(engine, index):
+    index %= len(engine.tiles)
+    [base] = read_tile(engine, index)
+    weights = base + 1
+    engine.import_tile(index, weights.tobytes())  # As a restart does.
+    for seed, decay_fraction in enumerate([0.3, 0.0, 1e-3]):
+        weights = weights + (base - weights) * np.float32(decay_fraction)
+        weights = weights + add_random_values(engine, index, 1, seed, decay_fraction)
+        assert read_tile(engine, index).tobytes() == weights.tobytes()
 
 
 def test_copy_selects_the_weights_or_their_average(engine):
@@ -84,9 +96,10 @@ def test_digest_without_an_average_is_that_of_stored_manifests(engine):
     assert engine.compute_digest() == xxhash.xxh3_128_digest(np.concatenate(column_hashes).tobytes())
 
 
-@pytest.mark.parametrize("average_weight", [-0.5, 1.5, float("nan")])
-def test_invalid_average_weight_changes_nothing(engine, average_weight):
+@pytest.mark.parametrize("value", [-0.5, 1.5, float("nan")])
+@pytest.mark.parametrize("name", ["average_weight", "decay_fraction"])
+def test_invalid_fraction_changes_nothing(engine, name, value):
     digest = engine.compute_digest()
-    with pytest.raises(InvalidInputError, match="average_weight"):
-        add_random_values(engine, 0, average_weight)
+    with pytest.raises(InvalidInputError, match=f"{name}={value}"):
+        add_random_values(engine, 0, **{"average_weight": 0.5, name: value})
     assert engine.compute_digest() == digest

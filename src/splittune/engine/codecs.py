@@ -3,8 +3,8 @@
 A buffer is a sequence of matrices of known shapes. Each has a 4-byte header (format version, encoding),
 for int8 and int4 one float32 scale per row, then the row-major values, padded to a multiple of 4 bytes.
 
-An update is one matrix. If it also moves the weights' average, 8 bytes precede it: format version 2, two
-zero bytes, and the float32 average weight. Without them that weight is 1, so the average equals the weights.
+An update is one matrix. 12 bytes may precede it: format version 2, two zero bytes, and the float32 average
+weight and decay fraction. Without them those are 1 and 0: the average equals the weights, which do not decay.
 """
 
 import struct
@@ -24,8 +24,8 @@ FORMAT_VERSION = 1
 MatrixShape = tuple[int, int]
 
 _HEADER = struct.Struct("<HH")
-_AVERAGED_UPDATE_PREFIX = _HEADER.pack(2, 0)
-_AVERAGED_UPDATE_HEADER = struct.Struct("<4sf")
+_UPDATE_PREFIX = _HEADER.pack(2, 0)
+_UPDATE_HEADER = struct.Struct("<4sff")
 _ELEMENT_TYPES = {
     TensorEncoding.INT8: ElementType.INT8,
     TensorEncoding.BFLOAT16: ElementType.BFLOAT16,
@@ -82,27 +82,28 @@ def compute_max_magnitude(buffer: Buffer, shape: MatrixShape) -> float:
 class UpdateView(NamedTuple):
     matrix: Matrix  # Absent if the update is empty.
     average_weight: float
+    decay_fraction: float
     buffer: Buffer  # Keeps the matrix's memory alive.
 
 
-def attach_average_weight(matrix: Buffer, average_weight: float) -> Buffer:
-    """Return the update that adds matrix to the weights, then moves their average by average_weight."""
-    if average_weight == 1:
+def build_update(matrix: Buffer, average_weight: float, decay_fraction: float = 0.0) -> Buffer:
+    """Return the update that decays the weights toward the base, adds matrix, then moves their average."""
+    if average_weight == 1 and decay_fraction == 0:
         return matrix
-    return _AVERAGED_UPDATE_HEADER.pack(_AVERAGED_UPDATE_PREFIX, average_weight) + matrix
+    return _UPDATE_HEADER.pack(_UPDATE_PREFIX, average_weight, decay_fraction) + matrix
 
 
 def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     """Validate an update, which may be empty."""
     if not update:
-        return UpdateView(ABSENT_MATRIX, 1.0, update)
-    average_weight, header_bytes = 1.0, _AVERAGED_UPDATE_HEADER.size
-    if len(update) > header_bytes and update[: _HEADER.size] == _AVERAGED_UPDATE_PREFIX:
-        _, average_weight = _AVERAGED_UPDATE_HEADER.unpack_from(update)
+        return UpdateView(ABSENT_MATRIX, 1.0, 0.0, update)
+    average_weight, decay_fraction, header_bytes = 1.0, 0.0, _UPDATE_HEADER.size
+    if len(update) > header_bytes and update[: _HEADER.size] == _UPDATE_PREFIX:
+        _, average_weight, decay_fraction = _UPDATE_HEADER.unpack_from(update)
         update = memoryview(update)[header_bytes:]
-    if not 0 <= average_weight <= 1:
-        raise InvalidInputError(f"{average_weight=} must be from 0 to 1")
-    return UpdateView(view_matrices(update, shape, 1)[0], average_weight, update)
+    if not (0 <= average_weight <= 1 and 0 <= decay_fraction <= 1):
+        raise InvalidInputError(f"{average_weight=} and {decay_fraction=} must be from 0 to 1")
+    return UpdateView(view_matrices(update, shape, 1)[0], average_weight, decay_fraction, update)
 
 
 def _get_layout(shape: MatrixShape, element_type: ElementType) -> tuple[int, int, int]:

@@ -10,7 +10,7 @@ import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.engine.codecs import attach_average_weight
+from splittune.engine.codecs import build_update
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
@@ -18,7 +18,7 @@ from splittune.engine.kernels.interpreter import IS_CORRECT, MINUS_LOSS, PLUS_LO
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.optimizer import compute_update
 from splittune.engine.outliers import compute_outlier_loss
-from splittune.engine.schedule import compute_average_weight
+from splittune.engine.schedule import compute_average_weight, compute_decay_fraction
 from splittune.engine.scheduler import RoundControl, RoundScheduler
 from splittune.engine.tiles import build_tiles
 from splittune.engine.weight_store import WeightStore
@@ -109,7 +109,10 @@ class Engine:
             settings.product_types.float_type,
             tile.key_rows,
         )
-        return attach_average_weight(update, compute_average_weight(progress, settings.training)), state
+        average_weight = compute_average_weight(progress, settings.training)
+        return build_update(
+            update, average_weight, compute_decay_fraction(progress, settings.training)
+        ), state
 
     def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
         self.store.apply_updates(updates)

@@ -1,4 +1,4 @@
-"""The learning rate and the weight average, as functions of the tokens so far and of the round's size."""
+"""The learning rate, weight decay and average, as functions of the tokens so far and of the round's size."""
 
 import math
 from collections.abc import Sequence
@@ -10,6 +10,7 @@ from splittune.job.training_settings import Schedule, TrainingSettings
 from splittune.protocol.optimizer_resets import OptimizerReset
 
 _WARMUP_ROUND_COUNT = 4
+_DECAYS_PER_HORIZON = 1024
 
 
 def compute_round_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:
@@ -44,6 +45,19 @@ def compute_average_weight(progress: RoundProgress, settings: TrainingSettings) 
         return 1.0
     earlier_fraction = max(1 - progress.round_token_count / _count_effective_tokens(progress, settings), 0)
     return 1 - math.pow(earlier_fraction, settings.average_power + 1)
+
+
+def compute_decay_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:
+    """Return the fraction by which the weights move toward the base weights before the round's update.
+
+    The time constant is horizon_tokens, which bounds the weights' random walk (journal/0224). The decay comes
+    at intervals, because a small round's share would be lost in float32 rounding.
+    """
+    if settings.schedule is Schedule.LINEAR:
+        return 0.0
+    interval_tokens = math.ceil(settings.horizon_tokens / _DECAYS_PER_HORIZON)
+    token_count = progress.trained_token_count % interval_tokens + progress.round_token_count
+    return -math.expm1(-(token_count - token_count % interval_tokens) / settings.horizon_tokens)
 
 
 def _count_effective_tokens(progress: RoundProgress, settings: TrainingSettings) -> int:

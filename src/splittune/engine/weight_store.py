@@ -43,6 +43,8 @@ class WeightStore:
             TiledTensors(packed_weights.shapes),
             TiledTensors(packed_weights.shapes),
         )
+        self._base_weights = TiledTensors(packed_weights.shapes)
+        self._base_weights.load_tensors(weights)
         self._weights.load_tensors(weights)
         self._staged_updates: dict[int, dict[int, UpdateView]] = {}  # By version and tile index.
         hash_stops = np.cumsum([tile.shape[1] for tile in tiles])
@@ -56,6 +58,7 @@ class WeightStore:
             packed_versions=np.full(len(tiles), NO_VERSION, np.int64),
             has_average=np.zeros(len(tiles), np.bool_),
             staged_updates=np.zeros((staging_row_count, len(Matrix._fields)), np.int64),
+            staged_decay_fractions=np.zeros(staging_row_count, np.float32),
             staged_versions=np.full(staging_row_count, NO_VERSION, np.int64),
         )
         weight_tiles.initialize_mutexes(self.table.mutexes)
@@ -83,6 +86,7 @@ class WeightStore:
             raise AssertionError(f"{tile_index=} of {version=} is already staged")
         row = weight_tiles.get_staging_row(self.table, version, tile_index)
         self.table.staged_updates[row] = view.matrix
+        self.table.staged_decay_fractions[row] = view.decay_fraction
         self.events.publish_value(get_element_address(self.table.staged_versions, row), version)
 
     def commit_version(self, version: int) -> None:
@@ -134,7 +138,8 @@ class WeightStore:
             addresses = self._packed_weights.locate_vectors(tile.columns)
         else:
             addresses = self._packed_weights.locate_block(tile.matrix_name, tile.rows, tile.columns)
-        arrays = self._weights.get_tile(tile), self._average.get_tile(tile), *column_hashes[:, None]
+        sources = self._weights, self._average, self._base_weights
+        arrays = *(source.get_tile(tile) for source in sources), *column_hashes[:, None]
         return [*(field for array in arrays for field in view_array(array)), *addresses]
 
     def _update_tiles(self, updates: Mapping[int, UpdateView], version: int) -> None:
@@ -144,6 +149,7 @@ class WeightStore:
                 np.array(indexes, np.int64),
                 build_table([updates[index].matrix for index in indexes]),
                 np.array([updates[index].average_weight for index in indexes], np.float32),
+                np.array([updates[index].decay_fraction for index in indexes], np.float32),
                 version,
             )
 

@@ -38,6 +38,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     # A token's weight in the average grows with this power of its position in the job.
     average_power: float = 3.0
     # After this many tokens, the rate and the average's window stay constant, so the job keeps adapting.
+    # It is also the time constant of the weights' decay toward the base (journal/0224).
     horizon_tokens: int = 10_000_000_000
 
     # While sites are absent, the most generated tokens for each token of a device (journal/0166).

@@ -46,11 +46,12 @@ class Deployment:
         device_count: int = 6,
         etcd_member_count: int = 1,
         pool_settings: Mapping[str, Any] | None = None,
+        training_settings: Mapping[str, Any] | None = None,
     ) -> None:
         self.directory = directory
         self.job = copy_tiny_job(
             directory / "job",
-            training={"token_budget": 5_000_000, "warmup_fraction": 0.001},
+            training={"token_budget": 5_000_000, "warmup_fraction": 0.001, **(training_settings or {})},
             device={"max_passes_per_note": 1_000_000},
             pool={"snapshot_interval_versions": SNAPSHOT_INTERVAL_VERSIONS, **(pool_settings or {})},
         )

@@ -34,21 +34,24 @@ NO_VERSION = -1
 MUTEX_DTYPE = np.dtype([("bytes", np.uint8, MUTEX_BYTES)])
 REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPACE_BYTES
 
-# The offsets of four matrices within a row of `WeightTiles.locations`. A `BlockLocation` follows them.
-_WEIGHTS, _AVERAGE, _HASHES, _AVERAGE_HASHES, _ADDRESSES = (index * len(Matrix._fields) for index in range(5))
+# The offsets of five matrices within a row of `WeightTiles.locations`. A `BlockLocation` follows them.
+_WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, _ADDRESSES = (
+    index * len(Matrix._fields) for index in range(6)
+)
 
 
 class WeightTiles(NamedTuple):
     """Arrays by tile index. Those of staged updates have one block of tiles for each stageable version."""
 
-    # The float32 weights, their average, the hashes of the columns of each, and the location of the copies.
+    # The float32 weights, their average, the base, the column hashes of the first two, and the copies.
     locations: Int64Array
     mutexes: npt.NDArray[np.void]  # Each guards a tile's weights and its committed version.
     committed_versions: Int64Array
     packed_versions: Int64Array
     has_average: npt.NDArray[np.bool_]  # If not, the average equals the weights and is not stored.
     staged_updates: Int64Array  # Rows for `read_matrix`.
-    staged_versions: Int64Array  # Each is published after its row of staged_updates.
+    staged_decay_fractions: npt.NDArray[np.float32]
+    staged_versions: Int64Array  # Each is published after its row of the two arrays above.
 
 
 @compile_entry_point
@@ -76,6 +79,23 @@ def is_tile_available(tiles: WeightTiles, version: int, index: int) -> bool:
 
 
 @compile_kernel
+def _interpolate_matrix(values: Matrix, target: Matrix, fraction: float) -> None:
+    """Three exactly rounded float32 operations, without fused multiply-add, give each CPU the same bits."""
+    for row in range(values.row_count):
+        for column in range(0, values.column_count, LANE_COUNT):
+            value = load_vector(values, row, column)
+            difference = load_vector(target, row, column) - value
+            store_vector(values, row, column, value + difference * fraction)
+
+
+@compile_inline
+def _apply_update(weights: Matrix, base_weights: Matrix, update: Matrix, decay_fraction: float) -> None:
+    if decay_fraction > 0:
+        _interpolate_matrix(weights, base_weights, decay_fraction)
+    add_encoded(update, weights)
+
+
+@compile_kernel
 def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> bool:
     """Make the packed copies hold an available version. Return False if a later one is already committed."""
     if tiles.packed_versions[index] == version:
@@ -93,9 +113,9 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
     committed_version = tiles.committed_versions[index]
     copy_matrix(weights, staged)
     for staged_version in range(committed_version + 1, version + 1):
-        add_encoded(
-            read_matrix(tiles.staged_updates, get_staging_row(tiles, staged_version, index), 0), staged
-        )
+        row = get_staging_row(tiles, staged_version, index)
+        update, decay_fraction = read_matrix(tiles.staged_updates, row, 0), tiles.staged_decay_fractions[row]
+        _apply_update(staged, read_matrix(tiles.locations, index, _BASE), update, decay_fraction)
     unlock_mutex(mutex)
     if committed_version > version:
         return False
@@ -122,22 +142,13 @@ def _hash_columns(values: Matrix, hashes: Matrix) -> None:
             store_vector(hashes, 0, column, extended)
 
 
-@compile_kernel
-def _update_average(weights: Matrix, average: Matrix, average_weight: float) -> None:
-    """Three exactly rounded float32 operations, without fused multiply-add, give each CPU the same bits."""
-    for row in range(weights.row_count):
-        for column in range(0, weights.column_count, LANE_COUNT):
-            value = load_vector(average, row, column)
-            difference = load_vector(weights, row, column) - value
-            store_vector(average, row, column, value + difference * average_weight)
-
-
 @compile_entry_point
 def update_tiles(
     tiles: WeightTiles,
     indexes: Int64Array,
     updates: Int64Array,
     average_weights: npt.NDArray[np.float32],
+    decay_fractions: npt.NDArray[np.float32],
     version: int,
 ) -> None:
     """Add each update that is present to its tile and the tile's average, and renew the tile's hashes."""
@@ -150,14 +161,14 @@ def update_tiles(
         if update.address and is_averaged and not tiles.has_average[index]:
             copy_matrix(weights, average)
         lock_mutex(get_element_address(tiles.mutexes, index))
-        add_encoded(update, weights)
+        _apply_update(weights, read_matrix(tiles.locations, index, _BASE), update, decay_fractions[position])
         tiles.committed_versions[index] = version
         unlock_mutex(get_element_address(tiles.mutexes, index))
         _hash_columns(weights, read_matrix(tiles.locations, index, _HASHES))
         if update.address:
             tiles.has_average[index] = is_averaged
             if is_averaged:
-                _update_average(weights, average, average_weights[position])
+                _interpolate_matrix(average, weights, average_weights[position])
         if tiles.has_average[index]:
             _hash_columns(average, read_matrix(tiles.locations, index, _AVERAGE_HASHES))
         else:
