@@ -18,7 +18,6 @@ from aiohttp.http import HttpProcessingError
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
-from splittune.engine.workers import WorkerPool
 from splittune.replication.waiting import run_until_first
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
@@ -29,7 +28,7 @@ from splittune.server.config import ServerConfig
 from splittune.server.frontend.link import Start
 from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
-from splittune.server.monitoring.curves import HeldoutEvaluator
+from splittune.server.monitoring.heldout import HeldoutEvaluator
 from splittune.server.monitoring.metrics import build_metrics_route
 from splittune.server.rehearsal import RehearsalService
 from splittune.server.services import Services, open_services
@@ -91,9 +90,8 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             _drain_server(services, stop),
         ]
         if evaluator is not None:
-            executor = stack.enter_context(WorkerPool(1, "heldout"))
             coroutines.append(
-                evaluator.extend_curve(services.heldout_curve, services.member, services.reader, executor)
+                evaluator.extend_curve(services.heldout_curve, services.member, services.reader)
             )
         # A full collection over Numba's objects would pause heartbeats.
         gc.collect()

@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 
 from splittune.common.machine import get_memory_headroom_bytes
+from splittune.engine.background_process import PROCESS_ERRORS
 from splittune.engine.rehearsal import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
@@ -61,7 +62,7 @@ class RehearsalService:
             rehearsal = Rehearsal(self._job, self._settings.training, random.Random())
             try:
                 await self._run_rehearsal(rehearsal)
-            except (EOFError, OSError, MemoryError) as error:
+            except (*PROCESS_ERRORS, MemoryError) as error:
                 _logger.warning("rehearsal failed, and restarts in %g seconds: %r", _RETRY_SECONDS, error)
             except Exception:  # All members see the same counts, so a defect would stop them all at once.
                 _logger.exception("rehearsal failed, and restarts in %g seconds", _RETRY_SECONDS)
@@ -103,7 +104,7 @@ class RehearsalService:
         except PoolUnavailableError:
             return
         version = back.pool_version.version
-        await asyncio.to_thread(rehearsal.add_teacher, version, back.weights)
+        rehearsal.add_teacher(version, back.weights)
         _logger.info("rehearsing absent sites on notes that version %d generates", version)
 
     async def _submit_step(self, rehearsal: Rehearsal, device_key: int) -> None:

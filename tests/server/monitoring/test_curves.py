@@ -3,28 +3,26 @@ import time
 from types import SimpleNamespace
 
 import msgspec
-import pytest
 
 from splittune.protocol.status import HeldoutPoint
 from splittune.replication.metadata.sqlite import SqliteMetadataStore
 from splittune.server.monitoring.curves import HeldoutCurve
 
 
-@pytest.mark.parametrize(("member_count", "expected_count"), [(3, 30), (24, 4)])
-def test_servers_share_one_budget_for_heldout_evaluations(tmp_path, member_count, expected_count):
+def test_servers_share_one_budget_for_heldout_evaluations(tmp_path):
     clock = SimpleNamespace(now=0)
 
     async def run_evaluations():
         async with SqliteMetadataStore(tmp_path / "db") as store:
-            curves = [HeldoutCurve(store, lambda: clock.now) for _ in range(member_count)]
+            curves = [HeldoutCurve(store, lambda: clock.now) for _ in range(24)]
             for clock.now in range(0, 1500, 10):
                 for curve in curves:
                     if await curve.claim_evaluation(clock.now):
                         point = HeldoutPoint(step_number=clock.now, version=0, loss=1.0)
-                        await curve.append_point(point, 4.9, member_count)
+                        await curve.append_point(point, 50.0)
             return len(curves[-1].points)
 
-    assert asyncio.run(run_evaluations()) == expected_count
+    assert asyncio.run(run_evaluations()) == 30
 
 
 def test_claim_of_a_released_server_with_a_wrong_clock_does_not_stop_evaluations(tmp_path):

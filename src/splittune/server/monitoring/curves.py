@@ -2,11 +2,8 @@
 
 import asyncio
 import contextlib
-import logging
-import random
 import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import Executor
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
@@ -14,27 +11,18 @@ import msgspec
 import numpy as np
 
 from splittune.common.credentials import write_private_file
-from splittune.job.settings import JobDirectory
-from splittune.model.scoring import NoteScorer
-from splittune.model.weight_arrays import WeightSource, load_front_arrays
 from splittune.protocol.status import HeldoutPoint, LossPoint
 from splittune.protocol.step_records import StepRecords, is_uploaded
-from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
-from splittune.server.reads import PoolReader
 
-_logger = logging.getLogger(__name__)
 _MAX_POINT_COUNT = 128
 _MIN_STRIDE_STEPS = 32
 _MAX_STEPS_PER_POINT = 512
 _HELDOUT_KEY = "heldout_curve"
 _HELDOUT_FILE_NAME = "heldout_curve"
-_MAX_HELDOUT_NOTE_COUNT = 256
-_MIN_HELDOUT_INTERVAL_SECONDS = 10.0
+_MIRROR_INTERVAL_SECONDS = 2.5
 _FIRST_HELDOUT_TIMEOUT_SECONDS = 60.0
-# Every member waits for the one that evaluates, so the fraction of time shrinks as the pool grows.
-_MAX_HELDOUT_TIME_FRACTION, _MAX_HELDOUT_MEMBER_FRACTION = 0.1, 0.3
 
 
 def compute_mean_loss(records: StepRecords) -> float:
@@ -120,10 +108,9 @@ class HeldoutCurve:
         state.interval_seconds = state.interval_seconds or _FIRST_HELDOUT_TIMEOUT_SECONDS
         return await self._metadata.compare_and_swap(_HELDOUT_KEY, value, msgspec.msgpack.encode(state))
 
-    async def append_point(self, point: HeldoutPoint, busy_seconds: float, member_count: int) -> None:
-        """busy_seconds is the duration of point's evaluation, which determines the next interval."""
-        time_fraction = min(_MAX_HELDOUT_TIME_FRACTION, _MAX_HELDOUT_MEMBER_FRACTION / max(member_count, 1))
-        await self._merge_points([point], max(_MIN_HELDOUT_INTERVAL_SECONDS, busy_seconds / time_fraction))
+    async def append_point(self, point: HeldoutPoint, interval_seconds: float) -> None:
+        """interval_seconds is the time from the last claim to the next."""
+        await self._merge_points([point], interval_seconds)
 
     async def mirror_points(self, member: Member, data_directory: Path) -> None:
         """Add data_directory's points to the store, then forever copy the store's points there."""
@@ -141,7 +128,7 @@ class HeldoutCurve:
                     if points != saved_points:
                         await asyncio.to_thread(save_heldout_points, data_directory, points)
                         saved_points = points
-            await asyncio.sleep(_MIN_HELDOUT_INTERVAL_SECONDS / 4)
+            await asyncio.sleep(_MIRROR_INTERVAL_SECONDS)
 
     async def _merge_points(self, new_points: list[HeldoutPoint], interval_seconds: float | None) -> None:
         """Add new_points to the store, and set the interval unless it is None."""
@@ -165,43 +152,3 @@ class HeldoutCurve:
         if state.claim_count != self._claim_count:
             self._claim_count, self._claim_time = state.claim_count, self._get_time()
         return value, state
-
-
-class HeldoutEvaluator:
-    """Scores the base front and the latest back on a fixed sample of the operator's text."""
-
-    def __init__(self, job: JobDirectory, texts: Sequence[str]) -> None:
-        sample = random.Random(0).sample(texts, min(len(texts), _MAX_HELDOUT_NOTE_COUNT))
-        self._scorer = NoteScorer.from_job(job, sample)
-        self._front_weights = load_front_arrays(job)
-
-    async def extend_curve(
-        self, curve: HeldoutCurve, member: Member, reader: PoolReader, executor: Executor
-    ) -> None:
-        """Forever: add a point whenever one is due."""
-        while True:
-            while not member.is_serving:
-                await asyncio.sleep(0.1)
-            try:
-                if await curve.claim_evaluation(member.ledger.step_count):
-                    start_time = time.monotonic()
-                    point = await self._evaluate_latest(reader, executor)
-                    busy_seconds = time.monotonic() - start_time
-                    await curve.append_point(point, busy_seconds, len(member.get_status().members))
-            except (PoolUnavailableError, MetadataUnavailableError) as error:
-                _logger.info("skipped a held-out evaluation: %s", error)
-            await asyncio.sleep(random.uniform(1, 3))
-
-    async def _evaluate_latest(self, reader: PoolReader, executor: Executor) -> HeldoutPoint:
-        unix_time = time.time()
-        back = await reader.read_weights()
-        weights: WeightSource = {**self._front_weights, **back.weights}
-        score = await asyncio.wrap_future(executor.submit(self._scorer.compute_score, weights))
-        version = back.pool_version
-        return HeldoutPoint(
-            step_number=version.step_count,
-            version=version.version,
-            loss=score.loss,
-            accuracy=score.accuracy,
-            unix_time=unix_time,
-        )
