@@ -3,6 +3,7 @@
     python -m benchmarks.upload_weight --job-directory job --training-steps 0 1000
 
 Each figure is the largest ratio, over the sampled steps, to the gradient norm of the unaltered step.
+median_tile is the largest, over all uploads, of the median of the tiles' ratios.
 """
 
 import argparse
@@ -10,7 +11,7 @@ import dataclasses
 import json
 import math
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -44,18 +45,16 @@ def generate_uploads(step: StepPayload, max_activation: float) -> Iterator[tuple
             yield f"{name}_one_label", msgspec.structs.replace(upload, labels=step.labels[:4] * len(honest))
 
 
-def compute_gradient_norm(engine: Engine, step: StepPayload) -> float:
-    squared_norms = []
+def compute_tile_norms(engine: Engine, step: StepPayload) -> np.ndarray:
+    norms = np.full(len(engine.tiles), math.inf)
 
     def add_tile(tile_index: int, gradient: Buffer) -> None:
         values = np.frombuffer(gradient, "<f4", engine.tiles[tile_index].size, offset=4)
-        squared_norms.append(np.einsum("i,i", values, values, dtype=np.float64))
+        norms[tile_index] = math.sqrt(np.einsum("i,i", values, values, dtype=np.float64))
 
-    try:
+    with suppress(NonFiniteStepsError):
         engine.compute_steps([step], add_tile)
-    except NonFiniteStepsError:
-        return math.inf
-    return math.sqrt(sum(squared_norms))
+    return norms
 
 
 def train_engine(engine: Engine, payloads: list[StepPayload]) -> float:
@@ -97,10 +96,14 @@ def main() -> None:
             if step_count:
                 result["loss"] = train_engine(engine, StepSample(job, texts[1::2], step_count).payloads)
             for step in steps:
-                honest_norm = compute_gradient_norm(engine, step)
+                honest_norms = compute_tile_norms(engine, step)
                 for name, upload in generate_uploads(step, job_settings.max_activation):
-                    ratio = round(compute_gradient_norm(engine, upload) / honest_norm, 1)
-                    result[name] = max(result.get(name, 0), ratio)
+                    norms = compute_tile_norms(engine, upload)
+                    for key, ratio in (
+                        (name, np.linalg.norm(norms) / np.linalg.norm(honest_norms)),
+                        ("median_tile", np.median(norms / honest_norms)),
+                    ):
+                        result[key] = max(result.get(key, 0), round(float(ratio), 1))
         print(json.dumps(result), flush=True)
 
 
