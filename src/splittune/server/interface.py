@@ -34,7 +34,7 @@ def build_refusal(cause: RefusalCause, mean_retry_seconds: float) -> RequestErro
     return RequestError(Refusal(cause=cause, retry_after_seconds=retry_after_seconds))
 
 
-class Caller(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
+class Caller(msgspec.Struct, frozen=True, kw_only=True, array_like=True, gc=False):
     """An authenticated device."""
 
     device_id: str

@@ -37,8 +37,9 @@ from splittune.server.shared_settings import check_shared_settings
 _logger = logging.getLogger(__name__)
 # Bounds the time for which the event loop can keep the GIL from a compute thread between two kernels.
 _SWITCH_INTERVAL_SECONDS = 0.0005
-# A full collection pauses heartbeats; this makes it ten times rarer.
-_GC_THRESHOLDS = (700, 10, 100)
+# A collection on one member delays the whole pool. A round has fewer objects than the first threshold and
+# frees them by reference counting, so only garbage or growth starts one (journal/0205).
+_GC_THRESHOLDS = (30_000, 1, 1)
 _API_BACKLOG = 4_096
 _API_SHUTDOWN_TIMEOUT_SECONDS = 0.5
 

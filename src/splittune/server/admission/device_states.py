@@ -1,16 +1,15 @@
 """The volatile admission state that this server keeps for each recently seen device."""
 
 import math
-from collections import OrderedDict
-from dataclasses import dataclass
+
+import msgspec
 
 from splittune.server.interface import Caller
 
 _MAX_DEVICE_COUNT = 100_000
 
 
-@dataclass(kw_only=True, slots=True)
-class DeviceState:
+class DeviceState(msgspec.Struct, kw_only=True, gc=False):
     """Losing it affects only scheduling and rate limits, never a step's outcome."""
 
     device_id: str
@@ -25,15 +24,13 @@ class DeviceState:
 
 class DeviceStates:
     def __init__(self) -> None:
-        self._states: OrderedDict[Caller, DeviceState] = OrderedDict()
+        # Least recently used first. Unlike an OrderedDict, the garbage collector never traverses it.
+        self._states: dict[Caller, DeviceState] = {}
 
     def get_state(self, caller: Caller) -> DeviceState:
-        if state := self._states.get(caller):
-            self._states.move_to_end(caller)
-            return state
-        if len(self._states) >= _MAX_DEVICE_COUNT:
-            self._states.popitem(last=False)
-        state = self._states[caller] = DeviceState(
-            device_id=caller.device_id, device_key=caller.device_key, site=caller.site
-        )
+        if (state := self._states.pop(caller, None)) is None:
+            state = DeviceState(device_id=caller.device_id, device_key=caller.device_key, site=caller.site)
+        self._states[caller] = state
+        if len(self._states) > _MAX_DEVICE_COUNT:
+            del self._states[next(iter(self._states))]
         return state
