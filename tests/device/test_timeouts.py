@@ -1,5 +1,7 @@
 import contextlib
+import select
 import socket
+import ssl
 import threading
 import time
 
@@ -54,6 +56,30 @@ def test_slow_server_that_sends_heartbeats_gets_one_upload(pool, open_device):
     with pool.run_server(), open_device() as device:
         assert device.run_step().ack == pool.acks[0]
 
+    assert list_upload_urls(pool) == pool.urls[:1]
+
+
+def test_device_that_was_not_scheduled_in_time_reads_the_waiting_response(pool, open_device, monkeypatch):
+    def time_out_once(tls_socket, *arguments):
+        if not tls_socket.server_side and list_upload_urls(pool) and not timed_out_sockets:
+            timed_out_sockets.append(tls_socket)
+            select.select([tls_socket], [], [], 30)
+            raise TimeoutError
+        return read(tls_socket, *arguments)
+
+    def answer_after_heartbeat(execute):
+        pool.send_heartbeat()
+        time.sleep(0.2)
+        return execute()
+
+    read, timed_out_sockets = ssl.SSLSocket.read, []
+    monkeypatch.setattr(ssl.SSLSocket, "read", time_out_once)
+    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.faults["submit"].append(answer_after_heartbeat)
+    with pool.run_server(), open_device() as device:
+        assert device.run_step().ack == pool.acks[0]
+
+    assert timed_out_sockets
     assert list_upload_urls(pool) == pool.urls[:1]
 
 

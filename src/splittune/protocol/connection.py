@@ -85,6 +85,19 @@ class _FinalResponse(http.client.HTTPResponse):
                 raise TimeoutError("timed out while the server was processing the request")
 
 
+class _TlsSocket(ssl.SSLSocket):
+    def recv_into(self, *arguments: Any, **options: Any) -> int:
+        """`ssl` also times out if this thread was not scheduled in time, even though data has arrived."""
+        while True:
+            try:
+                return super().recv_into(*arguments, **options)
+            except TimeoutError:
+                with selectors.PollSelector() as selector:
+                    selector.register(self, selectors.EVENT_READ)
+                    if not selector.select(0):
+                        raise
+
+
 class _TlsConnection(http.client.HTTPConnection):
     """An HTTPS connection that can set TCP_MAXSEG before `connect`, and resume a TLS session."""
 
@@ -176,6 +189,7 @@ class PoolConnection:
         self.url = self.urls[0]
         self._headers = {"Authorization": credential.authorization, "Content-Type": CONTENT_TYPE}
         self._context = create_client_context(credential.ca_certificate)
+        self._context.sslsocket_class = _TlsSocket
         self._tcp_segment_bytes = tcp_segment_bytes
         self._connection: _TlsConnection | None = None
         self._failed_urls: set[str] = set()
