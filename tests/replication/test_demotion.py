@@ -14,7 +14,7 @@ MEMBER_IDS = [f"s{rank}" for rank in range(MEMBER_COUNT)]
 
 def build_report(late_ranks, duration=2.0):
     delays = [float(rank in late_ranks) for rank in range(MEMBER_COUNT)]
-    return RoundDelays(duration, delays, [0.0] * MEMBER_COUNT)
+    return RoundDelays(duration, {Topic.UPDATE: delays})
 
 
 def add_rounds(policy, round_count, late_ranks=(), duration=2.0):
@@ -23,7 +23,7 @@ def add_rounds(policy, round_count, late_ranks=(), duration=2.0):
 
 
 def test_occasional_late_rounds_demote_nobody():
-    policy = DemotionPolicy(MEMBER_IDS)
+    policy = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT)
     for _ in range(100):
         add_rounds(policy, 1, [3])
         add_rounds(policy, 2)
@@ -32,14 +32,14 @@ def test_occasional_late_rounds_demote_nobody():
 
 
 def test_late_member_keeps_its_duties_while_rounds_are_fast():
-    policy = DemotionPolicy(MEMBER_IDS)
+    policy = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT)
     add_rounds(policy, 100, [3], duration=1.2)
 
     assert not any(policy.demotions)
 
 
 def test_minority_of_observers_demotes_nobody():
-    policy = DemotionPolicy(MEMBER_IDS)
+    policy = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT)
     for _ in range(20):
         policy.add_round([build_report([3])] * 11 + [build_report([])] * 13)
 
@@ -47,7 +47,7 @@ def test_minority_of_observers_demotes_nobody():
 
 
 def test_at_most_one_member_in_eight_is_demoted():
-    policy, rng = DemotionPolicy(MEMBER_IDS), random.Random(0)
+    policy, rng = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT), random.Random(0)
     counts = set()
     for _ in range(100):
         add_rounds(policy, 10, rng.sample(range(MEMBER_COUNT), 6))
@@ -56,14 +56,46 @@ def test_at_most_one_member_in_eight_is_demoted():
     assert max(counts) == 3
 
 
+def test_much_slower_member_takes_over_the_demotion_of_another():
+    policy = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT)
+    add_rounds(policy, 2, [3, 4, 5])
+    for _ in range(2):
+        policy.add_round(
+            [RoundDelays(5.0, {Topic.UPDATE: [3.0 * (rank == 9) for rank in range(MEMBER_COUNT)]})]
+            * MEMBER_COUNT
+        )
+
+    assert policy.demotions[9] is Demotion.NO_TILES
+    assert sum(map(bool, policy.demotions)) == 3
+
+
+def test_member_that_waited_for_an_optimizer_state_is_not_late():
+    policy = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT)
+    delays = {Topic.DURABLE: [float(rank in (3, 4)) for rank in range(MEMBER_COUNT)]}
+    for _ in range(2):
+        policy.add_round(
+            [RoundDelays(2.0, delays, state_wait=0.9 * (rank == 3)) for rank in range(MEMBER_COUNT)]
+        )
+
+    assert policy.demotions[3:5] == [Demotion.NONE, Demotion.NO_TILES]
+
+
 def test_trials_of_a_member_that_stays_slow_become_rare():
-    policy, late_round_numbers = DemotionPolicy(MEMBER_IDS), []
+    policy, late_round_numbers = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT), []
     for round_number in range(4000):
         is_late = policy.demotions[3] is not Demotion.NO_STEPS
         add_rounds(policy, 1, [3] if is_late else [])
         late_round_numbers += [round_number] * is_late
 
     assert 0 < sum(number >= 2000 for number in late_round_numbers) <= 6
+
+
+@pytest.mark.parametrize(("peak_member_count", "evicted_count"), [(24, 1), (26, 1), (27, 0)])
+def test_an_epoch_evicts_one_member_unless_the_pool_lacks_an_eighth(peak_member_count, evicted_count):
+    policy = DemotionPolicy(MEMBER_IDS, peak_member_count)
+    add_rounds(policy, 30, [3, 4, 5])
+
+    assert policy.demotions.count(Demotion.EVICTED) == evicted_count
 
 
 def test_delays_are_relative_to_the_upper_quartile_and_to_a_full_computation():
@@ -73,11 +105,16 @@ def test_delays_are_relative_to_the_upper_quartile_and_to_a_full_computation():
         Topic.DURABLE: {0: 11.0, 1: 11.0, 2: 11.5, 3: 11.0},
     }
 
-    report = compute_delays(times, 4, take_time=10.0, commit_time=11.6, target_round_seconds=1.0)
+    report = compute_delays(
+        times, 4, take_time=10.0, commit_time=11.6, state_wait_seconds=0.0, target_round_seconds=1.0
+    )
 
     assert report.duration == pytest.approx(1.6)
-    assert report.delays == pytest.approx([0, 0, 0, 0.2])
-    assert report.durable_delays == pytest.approx([0, 0, 0.5, 0])
+    assert report.delays == {
+        Topic.PROPOSAL: pytest.approx([0, 0, 0, 0.2]),
+        Topic.GRADIENT: [0, 0, 0, 0],
+        Topic.DURABLE: pytest.approx([0, 0, 0.5, 0]),
+    }
 
 
 def test_tiles_of_a_demoted_member_are_spread_over_their_other_holders():

@@ -4,9 +4,16 @@ import asyncio
 
 import pytest
 
+from splittune.replication import demotion, lifecycle
 from splittune.replication.demotion import Demotion
 from tests.simulation.harness import Simulation
-from tests.simulation.test_scenarios import run_after_warm_up
+from tests.simulation.test_scenarios import get_member_ids, run_after_warm_up
+
+
+@pytest.fixture(autouse=True)
+def shorten_demotions(monkeypatch):
+    monkeypatch.setattr(demotion, "_MIN_HOLD_ROUND_COUNT", 32)
+    monkeypatch.setattr(lifecycle, "_SLOW_JOIN_BACKOFF_ROUNDS", 40)
 
 
 def create_busy_pool(seed, server_count, device_count=24):
@@ -75,7 +82,7 @@ def test_late_member_loses_its_tiles_and_regains_them_within_one_epoch(name):
         assert not process.queue.last_report.is_demoted  # So small a pool needs its steps.
         assert process.member.get_status().copy_count == 3
         process.send_delay_seconds = 0.0
-        await asyncio.sleep(20)
+        await simulation.wait_until(lambda: process.demotion is Demotion.NONE, 10)
         assert not await collect_demoted_names(simulation, 2)
         assert simulation.record.epoch == epoch
 
@@ -89,6 +96,52 @@ def test_late_member_of_a_large_pool_also_loses_its_steps():
         await simulation.wait_until(lambda: simulation.processes["s5"].queue.last_report.is_demoted, 6)
         assert sum(process.queue.last_report.is_demoted for process in simulation.processes.values()) == 1
         simulation.processes["s5"].send_delay_seconds = 0.0
+
+
+@pytest.mark.parametrize("name", ["s0", "s5"])
+def test_member_that_is_late_without_duties_leaves_and_joins_again_later(name):
+    simulation = create_busy_pool(6, 8, device_count=4)
+
+    @run_after_warm_up(simulation)
+    async def delay_member():
+        epoch, process = simulation.record.epoch, simulation.processes[name]
+        process.send_delay_seconds = 0.3
+        await simulation.wait_until(lambda: name not in get_member_ids(simulation), 15)
+        process.send_delay_seconds = 0.0
+        await simulation.wait_for_acks(1)
+        assert simulation.processes["s1"].member.get_status().copy_count == 3
+        await asyncio.sleep(6)
+        assert simulation.record.epoch == epoch + 1
+
+
+def test_second_slow_member_of_eight_stays():
+    simulation = create_busy_pool(7, 8, device_count=4)
+
+    @run_after_warm_up(simulation)
+    async def delay_members():
+        for name in ("s2", "s5"):
+            simulation.processes[name].send_delay_seconds = 0.3
+        await asyncio.sleep(30)
+        assert len(simulation.record.members) == 7
+        for name in ("s2", "s5"):
+            simulation.processes[name].send_delay_seconds = 0.0
+
+
+def test_evicted_member_stays_if_the_others_cannot_continue_without_it():
+    simulation = create_busy_pool(8, 8, device_count=4)
+
+    async def kill_others():
+        await simulation.wait_for_full_pool()
+        process = simulation.processes["s0"]
+        process.send_delay_seconds = 0.3
+        await simulation.wait_until(lambda: process.member._runner.is_evicted_as_slow)
+        process.send_delay_seconds = 0.0
+        for name in simulation.names[3:]:
+            simulation.kill_process(name)
+        await simulation.wait_until(lambda: get_member_ids(simulation) == ["s0", "s1", "s2"], 20)
+        await simulation.check_promises()
+
+    simulation.run(kill_others)
 
 
 def test_pool_in_which_every_member_is_slow_demotes_none():

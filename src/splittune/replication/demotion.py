@@ -27,9 +27,10 @@ class Demotion(IntEnum):
     NONE = 0
     NO_TILES = 1  # It reduces no tile and does not coordinate, but keeps its copies.
     NO_STEPS = 2  # It also sends its devices to other members.
+    EVICTED = 3  # It leaves at a round boundary, as in a planned stop, and joins again later.
 
 
-_LATE_ROUND_COUNTS = {Demotion.NONE: 2, Demotion.NO_TILES: 3}  # Until the next demotion.
+_MAX_LATE_SCORES = {Demotion.NONE: 2, Demotion.NO_TILES: 3, Demotion.NO_STEPS: 6}  # Until the next demotion.
 
 
 def compute_delays(
@@ -37,33 +38,29 @@ def compute_delays(
     member_count: int,
     take_time: float,
     commit_time: float,
+    state_wait_seconds: float,
     target_round_seconds: float,
 ) -> RoundDelays:
     """arrival_times holds the time of each rank's last message of each topic."""
-
-    def list_delays(topic: Topic, min_time: float = 0.0) -> list[float]:
-        times = arrival_times.get(topic, {})
-        ordered_times = sorted(times.values())[: -max(1, len(times) // 4)]
-        reference_time = max(ordered_times[-1], min_time) if ordered_times else commit_time
-        return [
-            max(0.0, times.get(rank, 0.0) - reference_time) / target_round_seconds
-            for rank in range(member_count)
-        ]
-
-    gradient_delays = list_delays(Topic.GRADIENT, take_time + _FULL_COMPUTE_DURATION * target_round_seconds)
-    delays = zip(list_delays(Topic.PROPOSAL), gradient_delays, list_delays(Topic.UPDATE), strict=True)
-    return RoundDelays(
-        duration=(commit_time - take_time) / target_round_seconds,
-        delays=[sum(terms) for terms in delays],
-        durable_delays=list_delays(Topic.DURABLE),
-    )
+    delays = {}
+    for topic, times in arrival_times.items():
+        if ordered_times := sorted(times.values())[: -max(1, len(times) // 4)]:
+            min_duration = _FULL_COMPUTE_DURATION if topic is Topic.GRADIENT else 0.0
+            reference_time = max(ordered_times[-1], take_time + min_duration * target_round_seconds)
+            delays[topic] = [
+                max(0.0, times.get(rank, 0.0) - reference_time) / target_round_seconds
+                for rank in range(member_count)
+            ]
+    duration = (commit_time - take_time) / target_round_seconds
+    return RoundDelays(duration, delays, state_wait_seconds / target_round_seconds)
 
 
 @dataclass
 class _MemberState:
     member_id: str
     demotion: Demotion = Demotion.NONE
-    late_score: float = 0.0  # A late round adds 1, and any other subtracts 0.5.
+    late_score: float = 0.0  # A late round adds 1 or 2, and any other subtracts 0.5.
+    delay: float = 0.0  # In its last late round.
     timely_round_count: int = 0  # Since the last late round or change of demotion.
     hold_round_count: int = _MIN_HOLD_ROUND_COUNT
 
@@ -71,8 +68,9 @@ class _MemberState:
 class DemotionPolicy:
     """The demotions of one epoch. They are a pure function of its rounds' proposals."""
 
-    def __init__(self, member_ids: Sequence[str]) -> None:
+    def __init__(self, member_ids: Sequence[str], peak_member_count: int) -> None:
         self.last_delays: RoundDelays | None = None  # This member's own, for its next proposal.
+        self._can_shrink = peak_member_count - len(member_ids) < peak_member_count // _MEMBERS_PER_DEMOTION
         self._states = [_MemberState(member_id) for member_id in member_ids]
 
     @property
@@ -82,22 +80,28 @@ class DemotionPolicy:
     def add_round(self, reports: Sequence[RoundDelays]) -> None:
         """Update the demotions from every member's measurement of one round."""
         is_slow = median_low(report.duration for report in reports) > _SLOW_ROUND_DURATION
-        # A slow observer cannot move the median. Only the coordinator receives DURABLE messages.
-        delays = [
-            median_low(report.delays[rank] for report in reports)
-            + max(report.durable_delays[rank] for report in reports)
-            for rank in range(len(self._states))
-        ]
+        delays = [0.0] * len(self._states)
+        for topic in Topic:
+            rows = [report.delays[topic] for report in reports if topic in report.delays]
+            for rank, column in enumerate(zip(*rows, strict=True)):
+                # One slow receiver cannot move the median. A slow owner delays its tiles' other holders.
+                state_wait = reports[rank].state_wait if topic is Topic.DURABLE else 0.0
+                delays[rank] += max(0.0, median_low(column) - state_wait)
         for rank in sorted(range(len(delays)), key=lambda rank: -delays[rank]):
             if is_slow and delays[rank] > _MAX_DELAY:
-                self._add_late_round(self._states[rank])
+                self._add_late_round(self._states[rank], delays[rank])
             else:
                 self._add_timely_round(self._states[rank])
 
-    def _add_late_round(self, state: _MemberState) -> None:
-        state.timely_round_count = 0
-        state.late_score = min(state.late_score + 1, max(_LATE_ROUND_COUNTS.values()))
-        if self._can_demote(state) and state.late_score >= _LATE_ROUND_COUNTS[state.demotion]:
+    def _add_late_round(self, state: _MemberState, delay: float) -> None:
+        state.timely_round_count, state.delay = 0, delay
+        weight = 2 if state.demotion and delay > 2 * _MAX_DELAY else 1
+        state.late_score = min(state.late_score + weight, _MAX_LATE_SCORES.get(state.demotion, 0))
+        if state.demotion is Demotion.EVICTED or state.late_score < _MAX_LATE_SCORES[state.demotion]:
+            return
+        if state.demotion is Demotion.NONE and not self._can_demote(state):
+            self._promote_less_late_member(delay)
+        if self._can_demote(state):
             state.demotion, state.late_score = Demotion(state.demotion + 1), 0.0
             _logger.warning("%s delays the rounds; demotion=%s", state.member_id, state.demotion.name)
 
@@ -112,11 +116,19 @@ class DemotionPolicy:
         elif state.timely_round_count >= _MAX_HOLD_ROUND_COUNT:
             state.hold_round_count = _MIN_HOLD_ROUND_COUNT
 
+    def _promote_less_late_member(self, delay: float) -> None:
+        state = min((state for state in self._states if state.demotion), key=lambda state: state.delay)
+        if 2 * state.delay < delay and state.demotion is not Demotion.EVICTED:
+            state.demotion = Demotion.NONE
+            _logger.info("%s regains its duties, because another member is slower", state.member_id)
+
     def _can_demote(self, state: _MemberState) -> bool:
         max_count = len(self._states) // _MEMBERS_PER_DEMOTION
         if state.demotion is Demotion.NONE:
             return sum(map(bool, self.demotions)) < max(1, max_count)
-        return state.demotion is Demotion.NO_TILES and max_count > 0
+        if state.demotion is Demotion.NO_TILES:
+            return max_count > 0
+        return self._can_shrink and Demotion.EVICTED not in self.demotions
 
 
 def select_owners(

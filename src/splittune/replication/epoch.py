@@ -38,6 +38,7 @@ class EpochRunner:
         self.aborted_round_count = 0
         self.is_between_rounds = True
         self.logged_epoch = 0  # See `Heartbeat.logged_epoch`.
+        self._eviction_deadline = 0.0
         self._context = context
         self._transfer = transfer
         self._is_suspended = False
@@ -48,6 +49,11 @@ class EpochRunner:
         # A command's future receives the version that contains it, or None if the outcome is unknown.
         self._commands: dict[asyncio.Future[int | None], list[Command]] = {}
         self._proposed_commands: list[asyncio.Future[int | None]] = []
+
+    @property
+    def is_evicted_as_slow(self) -> bool:
+        """Whether this member asks to leave. That expires, in case the others cannot continue without it."""
+        return get_time() < self._eviction_deadline
 
     def set_suspended(self, is_suspended: bool) -> None:
         """While suspended, this member joins no new round, so no member starts computing one."""
@@ -89,7 +95,10 @@ class EpochRunner:
         placement = place_tiles(
             context.replica.trainer.tile_sizes, [member.zone for member in record.members]
         )
-        epoch, policy = record.epoch, DemotionPolicy([member.member_id for member in record.members])
+        epoch, policy = (
+            record.epoch,
+            DemotionPolicy([member.member_id for member in record.members], record.get_peak_member_count()),
+        )
         try:
             await self._load_state(record, placement)
             self._earliest_take_time = get_time()
@@ -225,6 +234,8 @@ class EpochRunner:
         self._attempt = None
         self._optimizer_wait_seconds = 0.0
         self.logged_epoch = attempt.epoch
+        if attempt.demotion is Demotion.EVICTED:
+            self._eviction_deadline = get_time() + self._context.settings.lag_timeout_seconds
         if attempt.reset_tiles:
             _logger.warning(
                 "no server had the optimizer state of version=%d for tiles %s; they continue with a fresh "

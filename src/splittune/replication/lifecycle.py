@@ -18,6 +18,7 @@ from splittune.replication.transaction import RoundAbortedError, StateDigestErro
 from splittune.replication.waiting import cancel_tasks, get_time
 
 _MAX_JOIN_BACKOFF_SECONDS = 60.0
+_SLOW_JOIN_BACKOFF_ROUNDS = 256  # Of target_round_seconds. A failed trial slows the pool for about 10 rounds.
 _logger = logging.getLogger(__name__)
 
 
@@ -136,6 +137,8 @@ class Lifecycle:
         backoff_seconds = max(2 * self._join_backoff_seconds, 2 * stall_seconds, 0.5)
         self._join_backoff_seconds = min(backoff_seconds, _MAX_JOIN_BACKOFF_SECONDS)
         join_time = get_time() + self._join_backoff_seconds * self._rng.uniform(0.75, 1.0)
+        if self._runner.is_evicted_as_slow:
+            join_time += _SLOW_JOIN_BACKOFF_ROUNDS * self._context.settings.target_round_seconds
         self._set_state(replace(self._state, phase=Phase.CATCHING_UP, join_time=join_time))
 
     def _set_state(self, state: LifecycleState) -> None:

@@ -49,11 +49,11 @@ class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 
 class RoundDelays(msgspec.Struct, frozen=True, array_like=True):
-    """One round as one member measured it, in multiples of target_round_seconds. Lists are by rank."""
+    """One round as one member measured it, in multiples of target_round_seconds."""
 
     duration: float
-    delays: list[float]  # Of the proposal, the gradients and the updates together, behind most other members.
-    durable_delays: list[float]  # Zeros unless the sender was the coordinator.
+    delays: dict[Topic, list[float]]  # Of each rank's last message, after those of most other ranks.
+    state_wait: float = 0.0  # For other owners' optimizer states, after the sender had synced its log.
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

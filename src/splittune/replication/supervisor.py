@@ -134,7 +134,7 @@ class Supervisor:
             heard_member_ids=frozenset(context.peers.get_heartbeats()),
             is_eligible=state.is_caught_up and not state.disk_error and context.view.is_connected,
             is_backing_off=get_time() < state.join_time,
-            is_leaving=state.is_leaving,
+            is_leaving=state.is_leaving or self._runner.is_evicted_as_slow,
             failed_epoch=state.failed_epoch,
             busy_seconds=context.activity.busy_seconds,
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,

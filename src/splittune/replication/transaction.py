@@ -107,7 +107,10 @@ class RoundAttempt:
         finally:
             await self.computation.cancel()
         self.end_phase("reduce")
-        await run_all([self._persist_round(manifest), self._receive_optimizer_states()])
+        await self._persist_round(manifest)
+        sync_time = get_time()
+        await self._receive_optimizer_states()
+        state_wait_seconds = get_time() - sync_time
         self.end_phase("persist")
         await self._commit_round(manifest)
         self.end_phase("commit")
@@ -116,6 +119,7 @@ class RoundAttempt:
             len(self._ranks),
             self.computation.take_time,
             get_time(),
+            state_wait_seconds,
             self._context.settings.target_round_seconds,
         )
 
