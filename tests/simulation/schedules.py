@@ -177,9 +177,7 @@ def run_schedule(seed):
     """Inject overlapping faults, let them end, and check every promise and that training continues."""
     simulation = Simulation(
         seed,
-        server_count=8
-        if seed % 50 == 49
-        else (3, 4, 3, 5, 2, 3, 6, 4, 1, 7)[seed % 10],  # 8 can evict a slow one.
+        server_count=(3, 4, 3, 5, 2, 3, 6, 4, 1, 7 + (seed % 30 == 29))[seed % 10],  # 8 can evict a slow one.
         device_count=16 if seed % 13 > 9 else 4,  # A member needs several steps to drop any.
         zone_count=1 + seed % 3,
         min_round_seconds=0.2 if seed % 11 < 5 else 0.02,  # With the shorter period, most rounds overlap.

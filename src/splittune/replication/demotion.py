@@ -14,8 +14,8 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.peer_messages import RoundDelays, Topic
 
 # Durations, as multiples of target_round_seconds.
-_SLOW_ROUND_DURATION = 1.4  # From taking the steps to the commit. A faster round demotes nobody.
-_MAX_DELAY = 0.25
+_SLOW_ROUND_DURATION = 1.3  # From taking the steps to the commit. A faster round demotes nobody.
+_MAX_DELAY = 0.2
 _FULL_COMPUTE_DURATION = 0.85  # From taking the steps to the last gradient, which is never late before.
 
 _MEMBERS_PER_DEMOTION = 8  # A smaller pool demotes one member, and never takes its steps.
