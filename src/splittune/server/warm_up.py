@@ -33,6 +33,8 @@ async def warm_up_trainer(trainer: Trainer, settings: JobSettings, capacity: Cap
         overlapping_rounds = [compute_round(step_count // 4 + 1)] if pass_index == 1 else []
         busy_seconds, *_ = await asyncio.gather(compute_round(step_count), *overlapping_rounds)
         capacity.set_initial_speed(step_count * payload.token_count, busy_seconds)
+        if step_count == _MAX_STEP_COUNT:
+            return
         full_step_count = _SIZE_MARGIN * capacity.round_token_budget / payload.token_count
         step_count = min(round(full_step_count), _MAX_STEP_COUNT)
 

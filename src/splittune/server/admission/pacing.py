@@ -17,7 +17,6 @@ _PACED_SAMPLE_COUNT = 16
 # Durations, as multiples of target_round_seconds.
 _PACED_ACK_ROUNDS = 1.75  # From the upload of a round's oldest step to its ack, if the round is repeated.
 _PACED_TURNAROUND_ROUNDS = 1.0
-_FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 
 
 class RoundPacer:
@@ -26,14 +25,6 @@ class RoundPacer:
         self._queue = queue
         self._paced_fraction = 0.0  # Of recent steps.
         self._sample_count = 0
-        self._peer_count = 0
-        self._resume_time = -math.inf
-
-    def record_peer_count(self, peer_count: int, now: float) -> None:
-        """Suspend pacing once a peer is lost: its devices have spent their latency slack on the failover."""
-        if peer_count < self._peer_count:
-            self._resume_time = now + _FAILOVER_ROUNDS * self._capacity.target_round_seconds
-        self._peer_count = peer_count
 
     def record_turnaround(self, turnaround_seconds: float) -> None:
         """Observe the time from a device's ack to its next upload; infinite for its first upload here."""
@@ -47,8 +38,6 @@ class RoundPacer:
         capacity, queue = self._capacity, self._queue
         if not queue:
             return math.inf
-        if queue.get_oldest_time() < self._resume_time:
-            return 0.0
         ack_seconds = capacity.predict_ack_seconds(queue.token_count)
         hold_seconds = _PACED_ACK_ROUNDS * capacity.target_round_seconds - 2 * ack_seconds
         expects_more_steps = pool_steps_per_second * hold_seconds > 2

@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import math
 import random
 from collections.abc import Callable, Sequence
 
@@ -32,10 +33,11 @@ _RETRY_SECONDS = {
 _SHORT_ROUND_COUNT = 3
 _SHORT_ROUND_FRACTION = 0.35
 # After a stall, a first-in, first-out queue makes every step late until the backlog has drained. So steps
-# that would be late anyway get only the spare capacity, for a limited time (journal/0206). Both durations
+# that would be late anyway get only the spare capacity, for a limited time (journal/0206). These durations
 # are multiples of target_round_seconds.
 _LATE_ACK_ROUNDS = 2.6
 _MAX_POSTPONEMENT_ROUNDS = 4.0
+_FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -60,7 +62,8 @@ class StepScheduler:
         self._rng = rng
         self._get_time = get_time  # The event loop's clock.
         self._is_demoted = False
-        self._upload_count = 0
+        self._upload_count = self._peer_count = 0
+        self._failover_end_time = -math.inf
         self._scored_version = self._last_short_version = -1
         self._min_ticket_version = 0  # For the next round.
         self._sent_load = self._build_load_report()
@@ -135,14 +138,17 @@ class StepScheduler:
             with contextlib.suppress(msgspec.DecodeError):
                 loads[info] = _LOAD_DECODER.decode(report)
         self._router.update_loads(self._sent_load, loads)
-        self._pacer.record_peer_count(len(loads), now)
+        if len(loads) < self._peer_count:
+            self._failover_end_time = now + _FAILOVER_ROUNDS * self.capacity.target_round_seconds
+        self._peer_count = len(loads)
         self.sites.record_peer_grants(
             {info.member_id: load.site_grant_counts for info, load in loads.items()}, now
         )
 
     def get_start_time(self) -> float:
         """Return the time at which the queue justifies a round, unless more steps arrive."""
-        if self.is_draining and self.queue:
+        # The devices of a lost server have spent their latency slack on the failover.
+        if self.queue and (self.is_draining or self._get_time() < self._failover_end_time):
             return 0.0
         return self._pacer.get_start_time(self._router.pool_steps_per_second)
 
@@ -188,8 +194,10 @@ class StepScheduler:
         capacity = self.capacity
         max_wait_seconds = _MAX_POSTPONEMENT_ROUNDS * capacity.target_round_seconds
         late_wait_seconds = _LATE_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
+        # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
+        is_fifo = is_short or now < self._failover_end_time or self._controller.get_wait_seconds(now) > 0
         self.queue.sort_steps(
-            lambda step: not is_short and late_wait_seconds < now - step.times.received < max_wait_seconds
+            lambda step: not is_fifo and late_wait_seconds < now - step.times.received < max_wait_seconds
         )
         fraction = _SHORT_ROUND_FRACTION if is_short else 1
         return self.queue.pop_steps(round(fraction * capacity.round_token_budget))
