@@ -47,6 +47,6 @@ with closing(
 ) as training:
     training.train_until(token_count)
     print(sys.argv[4], "among 100", scorer.compute_score(training.weights), flush=True)
-    for step_count in (24, 100, 500):
+    for step_count in (100, 500):
         training.train_until(token_count + 32 * step_count, "faulty")
         print(sys.argv[4], f"alone for {step_count=}", scorer.compute_score(training.weights), flush=True)
