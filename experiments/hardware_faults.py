@@ -63,7 +63,7 @@ def main():
     with closing(load_engine(job, thread_count=1)) as engine:
         settings, gradients = engine.settings, {}
         steps = build_calibration_steps(settings.architecture, settings.cut_layer, load_base_arrays(job))
-        batch = [steps[index % len(steps)] for index in range(ROUND_TOKEN_COUNT // steps[0].token_count)]
+        batch = steps[:1] * (ROUND_TOKEN_COUNT // steps[0].token_count)
         for payloads in (batch[:1], batch[:2], batch):
             seconds = measure_cpu_seconds(lambda p=payloads: engine.compute_steps(p, gradients.__setitem__))
             print(f"{sum(step.token_count for step in payloads)} tokens: {1000 * seconds:.0f} ms")

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from splittune.protocol.status import JobState, PoolStatus
 from splittune.replication.interface import MemberState
-from splittune.replication.placement import COPY_COUNT
+from splittune.replication.placement import COPY_COUNT, can_lose_any_zone
 
 
 def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> list[str]:
@@ -18,18 +18,20 @@ def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> li
     ]
     others = [server for server in status.servers if server.member_id not in member_ids and server.figures]
     expected_count = max(1, min(COPY_COUNT, len(others)))
-    figures = [server.figures for server in others if server.figures and server.state == MemberState.SERVING]
-    missing_counts = [entry.missing_step_count for entry in figures if entry.missing_step_count is not None]
-    missing_count = min(missing_counts, default=0)
-    copy_counts = {
-        "last round": status.copy_count,
-        "step history": missing_counts.count(missing_count),
-    }
+    members = [(s.zone, s.figures) for s in others if s.figures and s.state == MemberState.SERVING]
+    missing_count = min(
+        (f.missing_step_count for _, f in members if f.missing_step_count is not None), default=0
+    )
+    holder_zones = {"step history": [zone for zone, f in members if f.missing_step_count == missing_count]}
     if status.pinned_checkpoint:
-        copy_counts["pinned checkpoint"] = sum(entry.has_pinned_checkpoint for entry in figures)
-    for name, count in copy_counts.items():
-        if count < expected_count:
-            blockers.append(f"the {name} has copy_count={count}; expected {expected_count}")
+        holder_zones["pinned checkpoint"] = [zone for zone, f in members if f.has_pinned_checkpoint]
+    if status.copy_count < expected_count:
+        blockers.append(f"the last round has copy_count={status.copy_count}; expected {expected_count}")
+    for name, zones in holder_zones.items():
+        if len(zones) < expected_count:
+            blockers.append(f"the {name} has copy_count={len(zones)}; expected {expected_count}")
+        elif not can_lose_any_zone(zones, (server.zone for server in others)):
+            blockers.append(f"the {name} is only in zone={zones[0]!r}")
     if missing_count:
         blockers += [
             f"{member_id} may hold some of the {missing_count} steps that the pool's history lacks, so start "

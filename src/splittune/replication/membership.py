@@ -10,7 +10,7 @@ from statistics import median_low
 
 from splittune.replication.interface import MemberInfo
 from splittune.replication.peer_messages import Heartbeat
-from splittune.replication.placement import COPY_COUNT
+from splittune.replication.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.records import PoolRecord
 
 
@@ -50,7 +50,7 @@ class Observation:
             return False
         holder_zones = [self.heartbeats[key].info.zone for key in member_ids if self.has_history(key)]
         zones = {self.heartbeats[key].info.zone for key in (joiner_id, *member_ids)}
-        return len(holder_zones) < COPY_COUNT or len(set(holder_zones)) < min(2, len(zones))
+        return len(holder_zones) < COPY_COUNT or not can_lose_any_zone(holder_zones, zones)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,6 +1,6 @@
 """Which member reduces each tile, and which members store it."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 COPY_COUNT = 3
 
@@ -15,6 +15,11 @@ def place_tiles(tile_sizes: Sequence[int], zones: Sequence[str]) -> list[tuple[i
         loads[owner] += size
         placement.append(holders_by_owner[owner])
     return placement
+
+
+def can_lose_any_zone(holder_zones: Iterable[str], server_zones: Iterable[str]) -> bool:
+    """Return whether the holders are in 2 zones, or all servers are in their one zone."""
+    return len(set(holder_zones)) >= min(2, len(set(server_zones)))
 
 
 def _select_holders(owner: int, zones: Sequence[str]) -> tuple[int, ...]:

@@ -6,7 +6,7 @@ import time
 
 from splittune.protocol.status import ServerFigures
 from splittune.replication.interface import MemberState
-from splittune.replication.placement import COPY_COUNT
+from splittune.replication.placement import COPY_COUNT, can_lose_any_zone
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)
@@ -15,7 +15,7 @@ _LOG_INTERVAL_SECONDS = 30.0
 
 
 async def wait_for_history_copies(services: Services) -> None:
-    """Return once 3 other servers, or all of them, hold what this one holds, or it cannot help."""
+    """Return once enough other servers hold what this one holds, or it cannot help."""
     next_log_time = 0.0
     while services.member.get_status().state not in (MemberState.CATCHING_UP, MemberState.COPYING_HISTORY):
         own_figures = services.status.reporter.build_report().figures
@@ -32,7 +32,11 @@ async def wait_for_history_copies(services: Services) -> None:
             and server.member_id != services.info.member_id
             and server.state in (MemberState.SERVING, MemberState.REGROUPING)
         }
-        if sum(has_copy_by_id.values()) >= min(COPY_COUNT, len(has_copy_by_id)):
+        zones = {server.member_id: server.zone for server in servers if server.member_id in has_copy_by_id}
+        holder_zones = [zone for member_id, zone in zones.items() if has_copy_by_id[member_id]]
+        if len(holder_zones) >= min(COPY_COUNT, len(zones)) and can_lose_any_zone(
+            holder_zones, zones.values()
+        ):
             if has_copy_by_id:
                 return
             break
