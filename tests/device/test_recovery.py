@@ -182,3 +182,17 @@ def test_corrupt_download_is_not_used(pool, open_device):
             device.run_step()
         assert device.train(1) == 1
         assert device.compute_digest() == pool.compute_expected_digest()
+
+
+def test_update_interrupted_outside_a_commit_is_rebuilt_from_log(pool, open_device, monkeypatch):
+    def interrupt_update(matrix, *arguments):
+        matrix += np.float32(1)
+        raise KeyboardInterrupt
+
+    with open_device(snapshot_interval_steps=2) as device:
+        device.warm_up()
+        device.train(3)  # The snapshot allocated the weights, and the third update is deferred.
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr("splittune.device.replay.front.add_updates", interrupt_update)
+            device.compute_digest()
+        assert device.compute_digest() == pool.compute_expected_digest()

@@ -190,6 +190,12 @@ class Device:
         self._retry_operation(JobSession.restore_acks, _get_deadline(timeout_seconds))
         return self.step_count
 
+    def warm_up(self) -> None:
+        """Index the notes and allocate buffers, which the first step would otherwise do. Uses no network."""
+        with self._lock:
+            if self._session is not None:
+                self._session.get_state().warm_up()
+
     def complete(self, text: str, max_token_count: int = 32, timeout_seconds: float | None = 60.0) -> str:
         """Return the greedy continuation of an unfinished note, using the device's own front.
 

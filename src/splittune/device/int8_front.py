@@ -41,7 +41,7 @@ ROW_FACTORS_SUFFIX = ".row_factors"
 COLUMN_FACTORS_SUFFIX = ".column_factors"
 MAX_WEIGHT_CODE = 127
 # Each update in the low-rank term slows later steps, and quantizing again reads the front (journal/0211).
-MAX_UPDATE_COUNT = 63
+MIN_UPDATE_COUNT, MAX_UPDATE_COUNT = 32, 95
 
 
 _MAX_ROTATION_SIZE = 64
@@ -60,10 +60,10 @@ def build_rotation(input_size: int) -> Float32Array:
 
 
 class QuantizedWeights:
-    """A front's matrices in int8, and a copy of its vectors. Immutable."""
+    """A front's matrices in int8, and a copy of its vectors."""
 
     def __init__(self, front: Front, thread_count: int) -> None:
-        self.step_count = front.step_count
+        self._thread_count = thread_count
         self.vectors: dict[str, Float32Array] = {}
         self.inputs: GraphInputs = {}
         tensors = front.manifest.tensors
@@ -77,7 +77,12 @@ class QuantizedWeights:
             codes, buffer = np.split(buffer, [math.prod(tensor.shape)])
             self.inputs[layer_name + CODES_SUFFIX] = codes.reshape(tensor.shape[::-1])
             self.inputs[layer_name + SCALES_SUFFIX] = np.empty(tensor.shape[0], np.float32)
-        with limit_blas_threads(thread_count):
+        self.quantize_front(front)
+
+    def quantize_front(self, front: Front) -> None:
+        """Overwrite every array with the current weights of front."""
+        self.step_count = front.step_count
+        with limit_blas_threads(self._thread_count):
             for name, rows, values in front.iterate_blocks():
                 if values.ndim == 1:
                     self.vectors[name][rows] = values
@@ -91,15 +96,13 @@ class Int8Front:
     """weights, plus up to max_update_count later updates. Not thread-safe."""
 
     def __init__(self, manifest: BundleManifest, weights: QuantizedWeights, max_update_count: int) -> None:
-        self._update_count = 0
-        self._direction_seed: int | None = None
-        self._weights = weights
         self._sign_count = manifest.sign_count
         self._coefficients = np.empty((2, max_update_count + 1), np.float32)
         self._norms: GraphInputs = {}
         # By input name: (array, the index of the first direction's row, its range in the sign stream).
         self._factors: dict[str, tuple[Float32Array, int, slice]] = {}
-        self._vectors: list[tuple[Float32Array, Float32Array, slice]] = []  # (value, direction, range)
+        # By tensor name: (value, direction, range in the sign stream).
+        self._vectors: dict[str, tuple[Float32Array, Float32Array, slice]] = {}
         offset = 0
         for tensor in manifest.tensors:
             layer_name, size = tensor.name.rpartition(".")[0], tensor.shape[0]
@@ -119,21 +122,28 @@ class Int8Front:
                 rows = factors[0]
             else:
                 rows = self._norms[tensor.name] = np.empty((2, size), np.float32)
-            rows[0] = weights.vectors[tensor.name]
-            self._vectors.append((rows[0], rows[1], row_range))
+            self._vectors[tensor.name] = (rows[0], rows[1], row_range)
+        self.set_weights(weights, max_update_count)
 
     @property
     def step_count(self) -> int:
-        return self._weights.step_count + self._update_count
+        return self.weights.step_count + self._update_count
 
     @property
     def free_update_count(self) -> int:
-        return self._coefficients.shape[1] - 1 - self._update_count
+        return self._max_update_count - self._update_count
+
+    def set_weights(self, weights: QuantizedWeights, max_update_count: int) -> None:
+        """Start again from weights, in the same buffers. max_update_count is at most the constructor's."""
+        self.weights, self._max_update_count, self._update_count = weights, max_update_count, 0
+        self._direction_seed: int | None = None
+        for name, (value, _, _) in self._vectors.items():
+            value[:] = weights.vectors[name]
 
     def add_update(self, update: Update) -> None:
         self._store_direction(update.seed)
         coefficient = np.float32(update.coefficient)
-        for value, direction, _ in self._vectors:
+        for value, direction, _ in self._vectors.values():
             value += coefficient * direction
         self._coefficients[:, self._update_count] = coefficient
         self._update_count, self._direction_seed = self._update_count + 1, None
@@ -148,7 +158,7 @@ class Int8Front:
             VECTOR_COEFFICIENTS_INPUT_NAME: np.array([[1, epsilon], [1, -epsilon]], np.float32),
             **{name: rows[: start + rank] for name, (rows, start, _) in self._factors.items()},
             **self._norms,
-            **self._weights.inputs,
+            **self.weights.inputs,
         }
 
     def _store_direction(self, seed: int) -> None:
@@ -159,7 +169,7 @@ class Int8Front:
         signs = generate_signs(seed, self._sign_count)
         for rows, start, sign_range in self._factors.values():
             rows[start + self._update_count] = signs[sign_range]
-        for _, direction, sign_range in self._vectors:
+        for _, direction, sign_range in self._vectors.values():
             direction[:] = signs[sign_range]
         self._direction_seed = seed
 

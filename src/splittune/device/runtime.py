@@ -1,16 +1,24 @@
 """The read-only part of a device: a bundle's graph, embedding and tokenizer."""
 
 import functools
+import itertools
 import json
 import mmap
 import os
 import weakref
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
 
-from splittune.device.int8_front import MAX_UPDATE_COUNT, GraphInputs, Int8Front, QuantizedWeights
+from splittune.device.int8_front import (
+    MAX_UPDATE_COUNT,
+    MIN_UPDATE_COUNT,
+    GraphInputs,
+    Int8Front,
+    QuantizedWeights,
+)
 from splittune.device.notes.packer import NoteTokenizer, PackedStep
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.front import Front
@@ -84,7 +92,8 @@ class FrontRuntime:
             else:
                 int8_front = self._update_int8_front(front)
             inputs |= int8_front.build_inputs(seed, settings.epsilon)
-            passes = self._int8_graph.compute_passes(inputs).transpose(1, 0, 2)
+            parts = [self._int8_graph.compute_passes(part) for part in _split_notes(inputs)]
+            passes = np.concatenate(parts).transpose(1, 0, 2)
         else:
             weights = self._base_weights if uses_base_front else front.weights
             passes = self._run_float_graph(inputs | weights, seed, settings.epsilon)
@@ -113,25 +122,35 @@ class FrontRuntime:
         else:
             self._update_int8_front(front)
 
+    def warm_up(self, front: Front) -> None:
+        """Take the page faults of a first step now."""
+        token_count = min(_MAX_RETAINED_TOKEN_COUNT, self.manifest.device.max_step_tokens)
+        token_ids, note_lengths = np.zeros(token_count, np.int32), np.array([token_count], np.uint16)
+        self.compute_payload(front, PackedStep(token_ids, token_ids, note_lengths, ()), 0, Encoding.INT8)
+
     @functools.cached_property
     def _base_weights(self) -> dict[str, Float32Array]:
         return _map_weights(self.base_weights_path)
 
     def _update_int8_front(self, front: Front) -> Int8Front:
         """Return the int8 copy of front, with all of its updates."""
-        # An exception below discards the copy.
-        copy = self._int8_fronts.pop(front, None) or self._create_int8_front(self._base_codes)
+        # Seeds are random, so devices that start together do not quantize together.
+        max_update_count = MIN_UPDATE_COUNT + front.last_seed % (MAX_UPDATE_COUNT - MIN_UPDATE_COUNT + 1)
+        if (copy := self._int8_fronts.pop(front, None)) is None:  # An exception below discards it.
+            copy = Int8Front(self.manifest, self._base_codes, MAX_UPDATE_COUNT)
+            copy.set_weights(self._base_codes, max_update_count)
         updates = front.get_updates(copy.step_count)
         if updates is None or len(updates) > copy.free_update_count:
-            del copy  # Frees it before the next is allocated.
-            copy, updates = self._create_int8_front(QuantizedWeights(front, self.thread_count)), []
-        for update in updates:
-            copy.add_update(update)
+            if (weights := copy.weights) is self._base_codes:
+                weights = QuantizedWeights(front, self.thread_count)
+            else:
+                weights.quantize_front(front)
+            copy.set_weights(weights, max_update_count)
+        else:
+            for update in updates:
+                copy.add_update(update)
         self._int8_fronts[front] = copy
         return copy
-
-    def _create_int8_front(self, weights: QuantizedWeights) -> Int8Front:
-        return Int8Front(self.manifest, weights, MAX_UPDATE_COUNT)
 
     def _build_token_inputs(self, input_ids: npt.NDArray[np.integer], note_lengths: list[int]) -> GraphInputs:
         positions = [position for length in note_lengths for position in range(length)]
@@ -146,6 +165,18 @@ class FrontRuntime:
             bundle.EPSILON_INPUT_NAME: np.array([epsilon], np.float32),
         }
         return self._float_graph.compute_passes(inputs | direction)  # [2, token_count, hidden_size]
+
+
+def _split_notes(inputs: GraphInputs) -> Iterator[GraphInputs]:
+    """Yield inputs for consecutive groups of notes. Only a single note exceeds _MAX_RETAINED_TOKEN_COUNT."""
+    positions = inputs[bundle.POSITIONS_INPUT_NAME]
+    offsets = [0]
+    for start, end in itertools.pairwise([*np.flatnonzero(positions == 0).tolist(), len(positions)]):
+        if start > offsets[-1] and end - offsets[-1] > _MAX_RETAINED_TOKEN_COUNT:
+            offsets.append(start)
+    for start, end in itertools.pairwise([*offsets, len(positions)]):
+        names = (bundle.EMBEDDED_INPUT_NAME, bundle.POSITIONS_INPUT_NAME)
+        yield inputs | {name: inputs[name][start:end] for name in names}
 
 
 def _map_weights(path: Path) -> dict[str, Float32Array]:

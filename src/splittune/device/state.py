@@ -62,6 +62,9 @@ class DeviceState(ABC):
         """Return the notes that `compute_step` uses for seed, if they are known."""
         return None
 
+    def warm_up(self) -> None:  # noqa: B027
+        """Do the work that only a first step needs."""
+
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:  # noqa: B027
         """Stop using the notes of a step that the pool rejected."""
 
@@ -139,6 +142,10 @@ class JobState(DeviceState):
 
     def pack_step(self, seed: int) -> PackedStep | None:
         return self.packer.pack_step(seed) if self.has_notes() else None
+
+    def warm_up(self) -> None:
+        self.pack_step(seed=0)
+        self._runtime.warm_up(self.front)
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:
         self.packer.exclude_segments(segment_keys)

@@ -57,6 +57,7 @@ class Front:
         """
         self.manifest = manifest
         self.is_intact = True  # False after an exception during an update. Reading the weights then raises.
+        self.last_seed = 0  # Of the latest `apply_steps`.
         self._base_weights_path = base_weights_path.absolute()
         self._thread_count = thread_count
         self._weights: dict[str, Float32Array] = {}
@@ -91,6 +92,7 @@ class Front:
         """Apply (seed, scalar) pairs in order. The result does not depend on when the weights are read."""
         rule = self._step_rule
         for seed, scalar in steps:
+            self.last_seed = seed
             self._updates.append(Update(seed, rule.compute_next_coefficient(float(scalar))))
             # A batch ends at the next weight decay. Its signs take 50 MB for a front of 100M weights.
             if rule.step_count % DECAY_INTERVAL_STEPS == 0:

@@ -36,9 +36,13 @@ class Slot:
         self.device = self._open_device(visits[0])
 
     def connect_early(self) -> None:
-        """Connect and restore the first device's acks, unless it is to connect at its first step."""
+        """Connect and restore the first device's acks, unless it is to connect at its first step.
+
+        It warms up in either case: a handheld has its own CPU for that, and emulated ones would queue.
+        """
         if self._visits[0].is_connected_early:
             self.device.synchronize()
+        self.device.warm_up()
 
     def follow_schedule(self, start_time: float, record_ack: Callable[[], None]) -> None:
         for visit in self._visits:
