@@ -84,7 +84,7 @@ def build_reporter(server: Server) -> ServerReporter:
         registered_members=INFOS,
         has_full_history=True,
     )
-    history = SimpleNamespace(read_steps=read_steps, missing_step_count=0)
+    history = SimpleNamespace(read_steps=read_steps, missing_step_count=0, gaps=[])
     capacity = SimpleNamespace(round_token_budget=1, tokens_per_second=1.0)
     settings = SimpleNamespace(thread_count=8, product_types=SimpleNamespace(name="int8"))
     return ServerReporter(

@@ -24,7 +24,12 @@ def test_roster_stays_bounded_as_servers_are_replaced_and_keeps_their_refusals(t
                 clock.now += 2 * 24 * 3600
                 # The first server crashed, so it is still registered.
                 status = SimpleNamespace(pool_id="pool", epoch=epoch, registered_members=[infos[0], info])
-                roster, member = Roster(store), SimpleNamespace(get_status=lambda status=status: status)
+                roster, member = (
+                    Roster(store),
+                    SimpleNamespace(
+                        get_status=lambda status=status: status, history=SimpleNamespace(gaps=[])
+                    ),
+                )
                 roster.expected_server_count = 2
                 task = asyncio.create_task(roster.publish_forever(member, info, Counter(dock=5)))
                 while info.member_id not in reader.entries:
