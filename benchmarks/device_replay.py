@@ -23,6 +23,7 @@ def time_replay(bundle_directory: Path, step_count: int, batch_size: int) -> tup
     start_time = time.perf_counter()
     for start in range(0, step_count, batch_size):
         front.apply_steps(steps[start : start + batch_size])
+        front.add_pending_updates()
     return (time.perf_counter() - start_time) / step_count, front.compute_digest()
 
 

@@ -70,7 +70,7 @@ def main() -> None:
     parser.add_argument("--url", required=True)
     parser.add_argument("--notes", type=Path, required=True)
     parser.add_argument("--devices", type=int, default=60)
-    parser.add_argument("--steps", type=int, default=25, help="steps per device")
+    parser.add_argument("--steps", type=int, default=128, help="steps per device")
     parser.add_argument("--interval-seconds", type=float, default=2.6)
     arguments = parser.parse_args()
 

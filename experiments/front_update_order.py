@@ -25,7 +25,9 @@ if __name__ == "__main__":
         for seed, order in itertools.product(range(STEP_COUNT), seconds):
             step, index = packer.pack_step(seed), next(front_indexes)
             start_time = time.thread_time()
-            fronts[index if order == "adjacent" else index - FRONT_COUNT // 2].apply_step(seed, 1.0)
+            updated_front = fronts[index if order == "adjacent" else index - FRONT_COUNT // 2]
+            updated_front.apply_step(seed, 1.0)
+            updated_front.add_pending_updates()
             runtime.compute_payload(fronts[index], step, seed)
             seconds[order] += time.thread_time() - start_time
         print({order: round(1000 * total / STEP_COUNT, 2) for order, total in seconds.items()})
