@@ -18,6 +18,7 @@ from aiohttp.http import HttpProcessingError
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
+from splittune.replication.member import Member
 from splittune.replication.waiting import run_until_first
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
@@ -40,6 +41,7 @@ _SWITCH_INTERVAL_SECONDS = 0.0005
 # A collection on one member delays the whole pool. A round has fewer objects than the first threshold and
 # frees them by reference counting, so only garbage or growth starts one (journal/0205).
 _GC_THRESHOLDS = (30_000, 1, 1)
+_GC_CHECK_INTERVAL_SECONDS = 10.0
 _API_BACKLOG = 4_096
 _API_SHUTDOWN_TIMEOUT_SECONDS = 0.5
 
@@ -88,6 +90,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             ).submit_steps(),
             services.status.publish_roster_entry(),
             services.heldout_curve.mirror_points(services.member, config.data_directory),
+            _collect_garbage_after_aborts(services.member),
             _drain_server(services, stop),
         ]
         if evaluator is not None:
@@ -150,6 +153,15 @@ def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:
 async def _run_member(services: Services) -> None:
     await check_shared_settings(services.settings, services.metadata)
     await services.member.run()
+
+
+async def _collect_garbage_after_aborts(member: Member) -> None:
+    """Forever. The exception of an aborted round is in a reference cycle with its uploads and tiles."""
+    while True:
+        aborted_round_count = member.get_status().aborted_round_count
+        await asyncio.sleep(_GC_CHECK_INTERVAL_SECONDS)
+        if member.get_status().aborted_round_count > aborted_round_count:
+            gc.collect()
 
 
 async def _drain_server(services: Services, stop: asyncio.Event) -> None:
