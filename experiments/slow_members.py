@@ -77,14 +77,14 @@ SCENARIOS = {
     "paused": Scenario(pause_seconds=0.3),
 }
 NO_TRUNCATION = (step_counts, "_MIN_COMPUTE_FRACTION", 1e3)
-NO_DEMOTION = (demotion, "_MAX_DELAY", 1e3)
+NO_DEMOTION = (demotion, "_MAX_DELAY_FRACTION", 1e3)
 VARIANTS = {
     "default": [],
     "neither": [NO_TRUNCATION, NO_DEMOTION],
     "truncation": [NO_DEMOTION],
     "demotion": [NO_TRUNCATION],
     "tiles only": [(demotion, "_MEMBERS_PER_DEMOTION", 100)],
-    **{f"floor {x}": [(step_counts, "_MIN_COMPUTE_FRACTION", x)] for x in (0.0, 0.7, 0.8)},
+    **{f"floor {x}": [(step_counts, "_MIN_COMPUTE_FRACTION", x)] for x in (0.0, 0.7)},
     **{f"pending {x}": [(step_counts, "_MAX_OTHER_PENDING_FRACTION", x)] for x in (0.1, 0.5)},
 }
 

@@ -15,9 +15,9 @@ from splittune.replication.peer_messages import RoundDelays, Topic
 
 # Durations, as multiples of target_round_seconds.
 _SLOW_ROUND_DURATION = 1.3  # From taking the steps to the commit. A faster round demotes nobody.
-_MAX_DELAY = 0.2
 _FULL_COMPUTE_DURATION = 0.85  # From taking the steps to the last gradient, which is never late before.
 
+_MAX_DELAY_FRACTION = 0.15  # Of a slow round's duration, so that a demotion gains more than it costs.
 _MEMBERS_PER_DEMOTION = 8  # A smaller pool demotes one member, and never takes its steps.
 _MIN_HOLD_ROUND_COUNT, _MAX_HOLD_ROUND_COUNT = 64, 1024
 _logger = logging.getLogger(__name__)
@@ -79,7 +79,7 @@ class DemotionPolicy:
 
     def add_round(self, reports: Sequence[RoundDelays]) -> None:
         """Update the demotions from every member's measurement of one round."""
-        is_slow = median_low(report.duration for report in reports) > _SLOW_ROUND_DURATION
+        duration = median_low(report.duration for report in reports)
         delays = [0.0] * len(self._states)
         for topic in Topic:
             rows = [report.delays[topic] for report in reports if topic in report.delays]
@@ -88,14 +88,14 @@ class DemotionPolicy:
                 state_wait = reports[rank].state_wait if topic is Topic.DURABLE else 0.0
                 delays[rank] += max(0.0, median_low(column) - state_wait)
         for rank in sorted(range(len(delays)), key=lambda rank: -delays[rank]):
-            if is_slow and delays[rank] > _MAX_DELAY:
-                self._add_late_round(self._states[rank], delays[rank])
+            if duration > _SLOW_ROUND_DURATION and delays[rank] > _MAX_DELAY_FRACTION * duration:
+                self._add_late_round(self._states[rank], delays[rank], duration)
             else:
                 self._add_timely_round(self._states[rank])
 
-    def _add_late_round(self, state: _MemberState, delay: float) -> None:
+    def _add_late_round(self, state: _MemberState, delay: float, duration: float) -> None:
         state.timely_round_count, state.delay = 0, delay
-        weight = 2 if state.demotion and delay > 2 * _MAX_DELAY else 1
+        weight = 2 if state.demotion and delay > 2 * _MAX_DELAY_FRACTION * duration else 1
         state.late_score = min(state.late_score + weight, _MAX_LATE_SCORES.get(state.demotion, 0))
         if state.demotion is Demotion.EVICTED or state.late_score < _MAX_LATE_SCORES[state.demotion]:
             return
