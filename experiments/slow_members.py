@@ -1,4 +1,4 @@
-"""Runs 24 production members and schedulers in virtual time, on modelled machines (journal/0200 to 0202).
+"""Runs 24 production members and schedulers in virtual time, on modelled machines (journal/0200, 0201).
 
 Run from the repository root: python -m experiments.slow_members SCENARIO_PATTERN VARIANT_PATTERN [SEED_COUNT]
 

@@ -84,7 +84,10 @@ def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(caplog, 
         is_serving=True, ledger=Ledger("job", 100), get_status=lambda: None if has_defect else status
     )
     scheduler = SimpleNamespace(
-        round_observers=[], is_draining=False, capacity=SimpleNamespace(round_token_budget=100)
+        round_observers=[],
+        is_draining=False,
+        is_demoted=False,
+        capacity=SimpleNamespace(round_token_budget=100),
     )
     settings = SimpleNamespace(training=TrainingSettings(rehearsal_ratio=1))
 

@@ -137,7 +137,7 @@ class RehearsalService:
         return self._spare_token_count > 0 and not delay_seconds
 
     def _can_submit(self) -> bool:
-        return self._member.is_serving and not self._scheduler.is_draining
+        return self._member.is_serving and not (self._scheduler.is_draining or self._scheduler.is_demoted)
 
     def _record_round(self, report: RoundReport) -> None:
         max_token_count = _MAX_ROUND_FILL * self._scheduler.capacity.round_token_budget

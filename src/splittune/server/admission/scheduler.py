@@ -61,7 +61,7 @@ class StepScheduler:
         self._max_staleness_versions = settings.get_max_staleness_versions()
         self._rng = rng
         self._get_time = get_time  # The event loop's clock.
-        self._is_demoted = False
+        self.is_demoted = False
         self._upload_count = self._peer_count = 0
         self._failover_end_time = -math.inf
         self._scored_version = self._last_short_version = -1
@@ -177,7 +177,7 @@ class StepScheduler:
         self.queue.prepend_steps(steps)
 
     def record_round(self, report: RoundReport) -> None:
-        self._is_demoted = report.is_demoted
+        self.is_demoted = report.is_demoted
         self.capacity.record_round(report)
         for observe_round in self.round_observers:
             observe_round(report)
@@ -188,7 +188,7 @@ class StepScheduler:
 
     def _is_shedding(self) -> bool:
         """Return whether this server sends each step elsewhere once, because it delays the pool."""
-        return self._is_demoted and self._router.has_other_url()
+        return self.is_demoted and self._router.has_other_url()
 
     def _pop_steps(self, now: float, *, is_short: bool) -> list[QueuedStep]:
         capacity = self.capacity
