@@ -36,6 +36,15 @@ def test_invalid_id_enrolls_no_device(secrets, tmp_path, device_id):
     assert read_enrolled_device_ids(secrets) == []
 
 
+@pytest.mark.parametrize("site", ["(rehearsal)", "(other)"])
+def test_reserved_site_enrolls_no_device(secrets, tmp_path, site):
+    with pytest.raises(InvalidInputError, match=r"device_id='second' has site=.* reserved"):
+        enroll_devices(secrets, {"first": "(dock)", "second": site}, tmp_path / "credentials")
+
+    assert not (tmp_path / "credentials").exists()
+    assert read_enrolled_device_ids(secrets) == []
+
+
 def test_device_key_collision_with_an_earlier_enrolment_is_refused(secrets, tmp_path, monkeypatch):
     monkeypatch.setattr(enrollment, "derive_device_key", len)
     for _ in range(2):

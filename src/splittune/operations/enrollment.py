@@ -13,6 +13,8 @@ from splittune.common.credentials import read_credential, write_credential, writ
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.protocol.identifiers import derive_device_key
+from splittune.protocol.step_records import REHEARSAL_SITE
+from splittune.replication.training_statistics import OTHER_SITES
 
 
 class _EnrolledDevices(msgspec.Struct, frozen=True):
@@ -34,6 +36,9 @@ def enroll_devices(
     Invalid input raises InvalidInputError before anything is written. Repeating a call rewrites the same
     content, so an interrupted enrolment can simply be run again.
     """
+    for device_id, site in device_sites.items():
+        if site in (REHEARSAL_SITE, OTHER_SITES):
+            raise InvalidInputError(f"{device_id=} has {site=}, which is reserved; choose another site name")
     credentials = [secrets.issue_credential(device_id, site) for device_id, site in device_sites.items()]
     paths = {device_id: get_credential_path(output_directory, device_id) for device_id in device_sites}
     for credential in credentials:
