@@ -14,6 +14,8 @@ FORMAT_VERSION = 2
 POOL_KEY = "pool/record"
 REGISTRY_PREFIX = "pool/members/"
 PROBE_PREFIX = "pool/probes/"  # A change of a member's key asks it to publish its registration.
+VOTE_PREFIX = "pool/votes/1/"  # See `roll_forward`. Includes the format version of a vote.
+MEMBER_KEY_PREFIXES = REGISTRY_PREFIX, PROBE_PREFIX, VOTE_PREFIX  # Each is followed by a member id.
 
 # The replicated state is split into parts: the tiles, numbered from 0, and the ledger.
 LEDGER_PART = -1

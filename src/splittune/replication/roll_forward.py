@@ -21,6 +21,7 @@ from splittune.replication.records import (
     MANIFEST_BLOB,
     POOL_KEY,
     REGISTRY_PREFIX,
+    VOTE_PREFIX,
     Manifest,
     PoolRecord,
     decode_record,
@@ -30,7 +31,6 @@ from splittune.replication.storage.history_files import HistoryFiles
 from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.waiting import get_time
 
-_VOTE_PREFIX = "pool/votes/1/"  # Includes the format version of _Vote.
 _VOTE_TIMEOUT_SECONDS = 20.0  # Restarts with each new vote.
 _logger = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ async def roll_record_forward(
     if pool_id is None and any(member.member_id == member_id for member in record.members):
         # Without this vote, its registration would look like proof that the round was never complete.
         vote = _Vote(_hash_empty_disk(record), is_store_behind=False)
-        await metadata.put(_VOTE_PREFIX + member_id, msgspec.json.encode(vote))
+        await metadata.put(VOTE_PREFIX + member_id, msgspec.json.encode(vote))
     if record.pool_id != pool_id or not (manifest := await _sync_open_round(record, log)):
         return
     has_later_entry = any(
@@ -68,7 +68,7 @@ async def roll_record_forward(
     )
     has_later_step = await history_files.get_last_step_number() > record.step_count
     vote = _Vote(manifest.compute_hash(), is_store_behind=has_later_entry or has_later_step)
-    await metadata.put(_VOTE_PREFIX + member_id, msgspec.json.encode(vote))
+    await metadata.put(VOTE_PREFIX + member_id, msgspec.json.encode(vote))
     if not has_later_entry:  # Otherwise the store may lack several commits, and `open_pool` refuses it.
         _logger.info("waiting for the other members of the uncommitted version %d", manifest.version)
         await _collect_votes(metadata, value, manifest, tile_sizes)
@@ -103,7 +103,7 @@ async def _collect_votes(
         for member_id in [member_id for member_id in member_ids if member_id not in votes]:
             # Read in this order, a registration is never newer than the vote or the record.
             registration = await metadata.get(REGISTRY_PREFIX + member_id)
-            value = await metadata.get(_VOTE_PREFIX + member_id)
+            value = await metadata.get(VOTE_PREFIX + member_id)
             vote = msgspec.json.decode(value, type=_Vote) if value else None
             if vote and vote.manifest_hash in (manifest_hash, _hash_empty_disk(record)):
                 votes[member_id] = vote

@@ -2,13 +2,21 @@ import asyncio
 from collections import Counter
 from types import SimpleNamespace
 
+import pytest
+
 from splittune.replication.interface import MemberInfo
 from splittune.replication.metadata.sqlite import SqliteMetadataStore
+from splittune.replication.records import MEMBER_KEY_PREFIXES
 from splittune.server.monitoring import roster as roster_module
 from splittune.server.monitoring.roster import Roster
 
 
-def test_roster_stays_bounded_as_servers_are_replaced_and_keeps_their_refusals(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("interval_hours", "expected_indexes"), [(48, {0, 17, 18, 19}), (5, {0, 15, 16, 17, 18, 19})]
+)
+def test_keys_of_crashed_servers_stay_bounded_and_their_refusals_are_kept(
+    tmp_path, monkeypatch, interval_hours, expected_indexes
+):
     clock = SimpleNamespace(now=0.0)
     monkeypatch.setattr(roster_module, "_POLL_SECONDS", 0.001)
     monkeypatch.setattr(roster_module, "time", SimpleNamespace(time=lambda: clock.now, monotonic=float))
@@ -16,29 +24,34 @@ def test_roster_stays_bounded_as_servers_are_replaced_and_keeps_their_refusals(t
         MemberInfo(member_id=f"server-{index}", incarnation="", peer_address="", url="", zone="")
         for index in range(20)
     ]
+    expected_ids = {infos[index].member_id for index in expected_indexes}
 
     async def replace_servers():
         async with SqliteMetadataStore(tmp_path / "metadata") as store:
             reader = Roster(store)
             for epoch, info in enumerate(infos):
-                clock.now += 2 * 24 * 3600
-                # The first server crashed, so it is still registered.
-                status = SimpleNamespace(pool_id="pool", epoch=epoch, registered_members=[infos[0], info])
-                roster, member = (
-                    Roster(store),
-                    SimpleNamespace(
-                        get_status=lambda status=status: status, history=SimpleNamespace(gaps=[])
-                    ),
+                clock.now += interval_hours * 3600
+                for prefix in MEMBER_KEY_PREFIXES:
+                    await store.put(prefix + info.member_id, b"value")
+                # The first server is still a member, so the pool may be waiting for its disk.
+                status = SimpleNamespace(
+                    pool_id="pool", epoch=epoch, members=infos[:1], registered_members=infos[: epoch + 1]
                 )
+                member = SimpleNamespace(
+                    get_status=lambda status=status: status, history=SimpleNamespace(gaps=[])
+                )
+                roster = Roster(store)
                 roster.expected_server_count = 2
                 task = asyncio.create_task(roster.publish_forever(member, info, Counter(dock=5)))
                 while info.member_id not in reader.entries:
                     assert not task.done(), task.exception()
                     await reader.refresh_entries()
                 task.cancel()
+            for prefix in MEMBER_KEY_PREFIXES:
+                assert {key.removeprefix(prefix) for key in await store.get_prefix(prefix)} == expected_ids
             return reader.entries
 
     entries = asyncio.run(replace_servers())
 
-    assert set(entries) == {"server-0", "server-17", "server-18", "server-19"}
+    assert set(entries) == expected_ids
     assert sum(entry.site_refusal_counts["dock"] for entry in entries.values()) == 5 * len(infos)

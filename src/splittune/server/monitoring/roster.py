@@ -13,7 +13,7 @@ import msgspec
 from splittune.replication.interface import MemberInfo
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
-from splittune.replication.records import POOL_KEY, decode_record
+from splittune.replication.records import MEMBER_KEY_PREFIXES, POOL_KEY, decode_record
 from splittune.replication.storage.blob_file import compute_checksum
 
 MAX_WRITE_INTERVAL_SECONDS = 60.0
@@ -72,8 +72,8 @@ class Roster:
                     if previous := self.entries.get(info.member_id):
                         refusal_counts.update(previous.site_refusal_counts)
                     is_loaded = True
-                    registered_ids = {other.member_id for other in [*status.registered_members, info]}
-                    await self._remove_old_entries(registered_ids, refusal_counts)
+                    member_ids = {other.member_id for other in [*status.members, info]}
+                    await self._remove_old_entries(member_ids, refusal_counts)
                 gaps_checksum = _hash_history_gaps(member)
                 if entry and (entry.epoch, entry.history_gaps_checksum) == (status.epoch, gaps_checksum):
                     is_current = entry.site_refusal_counts == refusal_counts
@@ -96,9 +96,12 @@ class Roster:
                 await self._metadata.put(_PREFIX + info.member_id, msgspec.msgpack.encode(new_entry))
                 entry, write_time = new_entry, time.monotonic()
 
-    async def _remove_old_entries(self, registered_ids: set[str], refusal_counts: Counter[str]) -> None:
-        """Delete the entries of stopped servers that the status cannot list, and take over their refusals."""
-        entries = [entry for entry in self.entries.values() if entry.member_id not in registered_ids]
+    async def _remove_old_entries(self, member_ids: set[str], refusal_counts: Counter[str]) -> None:
+        """Delete the keys of long-absent servers that the status cannot list, and take over their refusals.
+
+        A running server writes its keys again, so a wrong clock loses nothing.
+        """
+        entries = [entry for entry in self.entries.values() if entry.member_id not in member_ids]
         entries.sort(key=lambda entry: (entry.epoch, entry.unix_time), reverse=True)
         for entry in entries[self.expected_server_count :]:
             if time.time() - entry.unix_time > _MIN_REMOVED_AGE_SECONDS:
@@ -109,7 +112,9 @@ class Roster:
                 # Of servers that start together, only one takes the counts.
                 if await self._metadata.compare_and_swap(key, *map(msgspec.msgpack.encode, (entry, emptied))):
                     refusal_counts.update(entry.site_refusal_counts)
-                    await self._metadata.delete(key)
+                    # The entry is last, so that the next server resumes an interrupted removal.
+                    for prefix in (*MEMBER_KEY_PREFIXES, _PREFIX):
+                        await self._metadata.delete(prefix + entry.member_id)
 
 
 def _hash_history_gaps(member: Member) -> bytes:
