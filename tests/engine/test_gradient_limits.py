@@ -14,7 +14,7 @@ from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
 from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.messages import Encoding, StepPayload
 from tests.support.engines import (
     ARCHITECTURES,
     build_settings,
@@ -129,6 +129,18 @@ def test_score_gradients_of_large_queries_are_clipped(family, monkeypatch):
     for name, expected in compute_reference(settings, weights, steps)[1].items():
         assert (gradients[name] - expected).norm() <= 1e-3 * expected.norm(), name
     assert compute_norm(gradients) < 0.7 * compute_norm(unclipped_gradients)
+
+
+def test_midpoint_scalar_is_the_unclipped_derivative_with_large_queries():
+    architecture = ARCHITECTURES["neox"]
+    settings = build_settings("neox", precision="float32", uses_midpoint_gradient=True)
+    weights = generate_weights(architecture)
+    weights["blocks.2.attention_input.weight"][: architecture.head_count * architecture.head_size] *= 100
+    steps = generate_payloads(architecture, 10, encoding=Encoding.INT8, perturbation=1e-4)
+    with closing(Engine(settings, weights)) as engine:
+        scores, _ = compute_round(engine, steps)
+    expected_scalars = [score.scalar for score in compute_reference(settings, weights, steps)[0]]
+    assert [score.scalar for score in scores] == pytest.approx(expected_scalars, rel=0.02)
 
 
 def test_midpoint_scalar_of_a_clipped_step_is_the_unclipped_derivative():

@@ -98,13 +98,14 @@ def generate_payloads(
     seed: int = 0,
     max_note_length: int = 24,
     encoding: Encoding = Encoding.FLOAT16,
+    perturbation: float = 0.05,
 ) -> list[StepPayload]:
     rng, payloads = np.random.default_rng(seed), []
     for _ in range(step_count):
         note_lengths = rng.integers(1, max_note_length + 1, rng.integers(1, 4))
         center, direction = rng.normal(size=(2, note_lengths.sum(), architecture.hidden_size))
         plus, minus = encode_passes(
-            np.stack([center + 0.05 * direction, center - 0.05 * direction]), encoding
+            np.stack([center + perturbation * direction, center - perturbation * direction]), encoding
         )
         payloads.append(
             StepPayload(

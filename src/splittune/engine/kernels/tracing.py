@@ -86,7 +86,8 @@ class Trace:
             samples_address=weights.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
             head_size=self.architecture.head_size,
-            max_score_sensitivity=MAX_SCORE_SENSITIVITY,
+            # The midpoint's scalar comes from the gradient, and no factor can undo the clipping of scores.
+            max_score_sensitivity=np.inf if uses_midpoint_gradient else MAX_SCORE_SENSITIVITY,
             activation_code=ACTIVATION_CODES[self.architecture.activation_kind],
             norm_epsilon=float(self.architecture.norm_epsilon),
         )
