@@ -2,7 +2,7 @@
 
     python -m experiments.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
 
-The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0190.
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0231.
 """
 
 import argparse
@@ -18,7 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from experiments.promise_audit import faults, operations
+from experiments.promise_audit import faults, operations, slow_servers
 from experiments.promise_audit.deployment import Deployment
 from experiments.promise_audit.recorder import Record
 from experiments.promise_audit.workload import Workload
@@ -70,6 +70,15 @@ _SUITES = {
         *[faults.inject_overlapping_faults] * 2,
         faults.kill_all_and_delete_two_disks,
     ],
+    "slow": [slow_servers.starve_server, slow_servers.stall_server_until_evicted],
+    "history": [
+        operations.revoke_device,
+        operations.pin_and_back_up,
+        faults.replace_zones_during_slow_history_copies,
+        operations.restore_etcd_with_stale_zone,
+        operations.check_pin_and_revocation,
+        operations.export_model,
+    ],
     "reference": [
         faults.kill_coordinator,
         faults.pause_coordinator,
@@ -77,6 +86,15 @@ _SUITES = {
         faults.kill_all_and_delete_two_disks,
         operations.overload_pool,
     ],
+}
+# An eviction needs 8 servers. With 7, one zone has enough servers to form a pool by itself.
+_SERVER_COUNTS = {"slow": 8, "history": 7, "reference": 3}
+_ADDITIONAL_COVERAGE = {
+    "slow": [
+        "recomputed rounds with dropped steps",
+        *(f"recomputed rounds with demotion={level}" for level in ("NO_TILES", "NO_STEPS", "EVICTED")),
+    ],
+    "history": ["replays of a weight decay past the horizon"],
 }
 
 
@@ -97,10 +115,13 @@ async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) 
 async def record_suite(suite: str, directory: Path, seed: int) -> None:
     is_reference = suite == "reference"
     sample_interval = 12 if is_reference else 1
-    deployment = Deployment(directory, *((3, 2) if is_reference else (5, 1)), sample_interval)
+    deployment = Deployment(
+        directory, _SERVER_COUNTS.get(suite, 5), 2 if is_reference else 1, sample_interval
+    )
     workload = Workload(deployment, seed)
     record = workload.recorder.record
     record.sample_interval = sample_interval
+    record.required_coverage += _ADDITIONAL_COVERAGE.get(suite, [])
 
     async def start_pool(workload: Workload) -> None:
         deployment.start_etcd()

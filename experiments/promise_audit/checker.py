@@ -21,6 +21,7 @@ from experiments.promise_audit.front import Bundle, Front, derive_device_key, de
 from experiments.promise_audit.leaks import check_server_files
 from experiments.promise_audit.recomputation import RoundChecker, check_scalar_correlation
 from experiments.promise_audit.recorder import Exchange, Record
+from experiments.promise_audit.uploads import check_uploads
 
 _STEP_DTYPE = np.dtype(
     [(name, "<u8") for name in ("step_number", "previous_step_number")]
@@ -132,6 +133,16 @@ class RecordChecker:
             self._add_result("P1 a device's step is one that it uploaded", is_valid, step)
         is_valid = 0 < token_counts[True] <= self._job["training"]["rehearsal_ratio"] * token_counts[False]
         self._add_result("Rehearsal runs, within its ratio", is_valid, token_counts)
+
+    def check_device_uploads(self, directory: Path, payloads: dict, findings: Findings) -> None:
+        bundle = Bundle(directory / "job/bundle")
+        findings.add_result(
+            "Devices have the int8 graph", (directory / "job/bundle/front-int8.onnx").exists()
+        )
+        for path in directory.glob("history/*.jsonl"):
+            steps = self._steps_by_device[derive_device_key(path.stem)]
+            uploads = [payloads[step["payload_hash"]] for step in steps]
+            check_uploads(bundle, self._get_acked_list(path.stem), uploads, findings)
 
     def check_device_processes(self, directory: Path) -> None:
         bundle = Bundle(directory / "job/bundle")
@@ -269,10 +280,11 @@ def main() -> int:
             check_shard, [(directory, job, record, index) for index in range(_SHARD_COUNT)]
         )
         checker.check_device_processes(directory)
+        checker.check_device_uploads(directory, record.payloads, findings)
         for shard_findings in shards.get():
             findings.merge_findings(shard_findings)
     check_scalar_correlation(findings)
-    for name in ("recomputed rounds that overlapped their parent", "recomputed rehearsal steps"):
+    for name in record.required_coverage:
         findings.add_result("Coverage is not empty", findings.counts[f"Coverage: {name}"] > 0, name)
     steps = np.frombuffer(record.step_records, _STEP_DTYPE)
     final_version = responses["/v1/operator/checkpoint"]

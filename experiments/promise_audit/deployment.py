@@ -47,6 +47,12 @@ class Deployment:
     def get_data_directory(self, index: int) -> Path:
         return self.directory / f"server-{index}"
 
+    def get_zone_indexes(self, zone_index: int) -> list[int]:
+        return self.indexes[zone_index::3]
+
+    def read_server_log(self, index: int) -> str:
+        return (self.directory / f"server-{index}.log").read_text()
+
     def get_member_options(self, index: int) -> list[str]:
         return [f"--member-id=server-{index}", f"--data-directory={self.get_data_directory(index)}"]
 
@@ -63,6 +69,13 @@ class Deployment:
         while any(process.poll() is None for process in processes.values()):
             await asyncio.sleep(0.02)
         assert not exit_codes, f"unexpected exit_codes={exit_codes}"
+
+    async def wait_for_server_exits(self, indexes: Iterable[int]) -> list[int]:
+        """Return the exit codes of servers that are expected to exit by themselves."""
+        processes = [self.processes[f"server-{index}"] for index in indexes]
+        while any(process.poll() is None for process in processes):
+            await asyncio.sleep(0.1)
+        return [self.processes.pop(f"server-{index}").returncode for index in indexes]
 
     async def create_pool(self) -> None:
         """Wait until etcd has a leader, and create the job's pool."""

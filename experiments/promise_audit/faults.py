@@ -125,6 +125,18 @@ async def replace_every_server(workload: Workload) -> None:
         await workload.wait_for_all_servers()
 
 
+async def replace_zones_during_slow_history_copies(workload: Workload) -> None:
+    """Destroy each zone as soon as the replacements of the previous one report `serving`."""
+    deployment = workload.deployment
+    (trigger_path := deployment.observed_directory / "delay-history").touch()
+    for indexes in map(deployment.get_zone_indexes, range(3)):
+        await deployment.stop_servers(indexes)
+        deployment.delete_disks(indexes)
+        deployment.start_servers(indexes)
+        await workload.wait_until_serving(indexes)
+    trigger_path.unlink()
+
+
 async def isolate_coordinator(workload: Workload) -> None:
     """Clients still reach the coordinator, so it can return an old read."""
     deployment = workload.deployment

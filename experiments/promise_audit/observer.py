@@ -1,12 +1,16 @@
-"""Runs `splittune serve` unchanged, and saves what each round attempt is about to persist.
+"""Runs `splittune serve`, and saves what each round attempt is about to persist.
 
     python -m experiments.promise_audit.observer OUTPUT_DIRECTORY SAMPLE_INTERVAL serve OPTIONS...
 
 Clients see only averaged weights, in which one step's int4 update cannot be told from rounding. The saved
 updates give the checker the live weights of every version, and it must reproduce what clients read from them.
 Gradients and optimizer states are saved for one version in SAMPLE_INTERVAL.
+
+The server's behavior is unchanged, except that its requests for step history are slow while
+OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow.
 """
 
+import asyncio
 import sys
 from pathlib import Path
 
@@ -15,7 +19,11 @@ import msgspec
 from splittune.cli.main import main
 from splittune.engine.trainer import EngineTrainer
 from splittune.replication.computation import Computation
+from splittune.replication.peer_messages import FetchHistory
+from splittune.replication.peers import Peers
 from splittune.replication.transaction import RoundAttempt
+
+_HISTORY_DELAY_SECONDS = 15
 
 
 def install_observer(directory: Path, sample_interval: int) -> None:
@@ -39,17 +47,39 @@ def install_observer(directory: Path, sample_interval: int) -> None:
                 tile["gradients"] = gradients
             if attempt.version % sample_interval in (0, sample_interval - 1):
                 tile["state"] = attempt.optimizer_states[index]
-        is_overlapping = attempt.computation.is_overlapping and bool(attempt.admitted_steps)
+        features = []
+        if attempt.computation.is_overlapping and attempt.admitted_steps:
+            features.append("that overlapped their parent")
+        if attempt.demotion:
+            features.append(f"with demotion={attempt.demotion.name}")
+        if attempt.computation.report.dropped_step_count:
+            features.append("with dropped steps")
+        part = {"tiles": tiles, "features": features, "is_demoted": bool(attempt.demotion)}
         path = directory / str(attempt.version) / f"{attempt.epoch}-{attempt._rank}.tmp"
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(msgspec.msgpack.encode({"tiles": tiles, "is_overlapping": is_overlapping}))
+        path.write_bytes(msgspec.msgpack.encode(part))
         path.rename(path.with_suffix(".msgpack"))
+        if attempt.computation.report.dropped_step_count:
+            path.with_suffix(".truncated").touch()
         await persist_round(attempt, manifest)
 
     Computation.__init__, EngineTrainer.reduce_tile = observe_computation, observe_reduction
     RoundAttempt._persist_round = observe_attempt
 
 
+def install_history_delay(trigger_path: Path) -> None:
+    send_request = Peers.send_request
+
+    async def send_delayed_request(peers, peer, query):
+        if isinstance(query, FetchHistory) and trigger_path.exists():
+            await asyncio.sleep(_HISTORY_DELAY_SECONDS)
+        return await send_request(peers, peer, query)
+
+    Peers.send_request = send_delayed_request
+
+
 if __name__ == "__main__":
-    install_observer(Path(sys.argv.pop(1)), int(sys.argv.pop(1)))
+    output_directory = Path(sys.argv.pop(1))
+    install_observer(output_directory, int(sys.argv.pop(1)))
+    install_history_delay(output_directory / "delay-history")
     sys.exit(main())

@@ -155,6 +155,39 @@ async def recover_deleted_etcd(workload: Workload) -> None:
         shutil.rmtree(workload.directory / f"etcd-{index}")
     deployment.start_etcd()
     deployment.delete_disks([0])
+    await _recover_metadata(workload, deployment.indexes[1:], "--lost-member=server-0")
+
+
+async def restore_etcd_with_stale_zone(workload: Workload) -> None:
+    """The disks of one zone match a backup of etcd. Its servers must not continue from that backup."""
+    deployment, etcd_names = workload.deployment, [f"etcd-{index}" for index in range(3)]
+    stale_indexes = deployment.get_zone_indexes(0)
+    current_indexes = [index for index in deployment.indexes if index not in stale_indexes]
+    await deployment.stop_processes([*etcd_names, *(f"server-{index}" for index in stale_indexes)])
+    for name in etcd_names:
+        shutil.copytree(workload.directory / name, workload.directory / "etcd-backup" / name)
+    deployment.start_etcd()
+    await workload.wait_for_steps(200)
+    await deployment.kill_servers_and_etcd()
+    deployment.retain_files()
+    for name in etcd_names:
+        shutil.rmtree(workload.directory / name)
+        (workload.directory / "etcd-backup" / name).rename(workload.directory / name)
+    deployment.start_etcd()
+    start_time = time.monotonic()
+    for indexes in (current_indexes, stale_indexes):
+        deployment.start_servers(indexes)
+        assert all(await deployment.wait_for_server_exits(indexes))
+        for index in indexes:
+            assert "recover-metadata" in deployment.read_server_log(index)[-1000:], f"{index=}"
+    acks = [item for item in _select_exchanges(workload, start_time) if item.response.get("type") == "ack"]
+    assert not acks, f"{acks[0]=}"
+    await _recover_metadata(workload, deployment.indexes)
+
+
+async def _recover_metadata(workload: Workload, indexes: list[int], *extra_options: str) -> None:
+    """Rebuild the pool's record from the logs of the stopped servers at indexes, and start every server."""
+    deployment = workload.deployment
 
     async def inspect_log(index: int) -> str:
         path = f"{workload.directory}/report-{index}.json"
@@ -162,8 +195,8 @@ async def recover_deleted_etcd(workload: Workload) -> None:
         await deployment.run_command("inspect-log", *options)
         return path
 
-    paths = await asyncio.gather(*map(inspect_log, deployment.indexes[1:]))
-    options = [deployment.job_option, *deployment.etcd_options, "--lost-member=server-0"]
+    paths = await asyncio.gather(*map(inspect_log, indexes))
+    options = [deployment.job_option, *deployment.etcd_options, *extra_options]
     await deployment.run_command("recover-metadata", *paths, *options)
     deployment.start_servers(deployment.indexes)
 

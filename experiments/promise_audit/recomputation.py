@@ -9,6 +9,7 @@ again, because int8's rounding hides a scalar's version from any other implement
 import math
 import struct
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -34,6 +35,8 @@ _STATE_TOLERANCE = 1 / 126  # Relative to the row's largest value: one int8 step
 _FLOAT32_TOLERANCES = {"loss": 1e-5, "scalar": 2e-3}
 _INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead.
 _MIN_SCALAR_CORRELATION = 0.98  # docs/guarantees.md reports 0.983 to 0.994.
+_CONTROL_INTERVAL_VERSIONS = 12
+_DECAYS_PER_HORIZON = 1024
 
 
 def decode_matrices(buffer: bytes, shape: tuple[int, int]) -> list[Tensor]:
@@ -82,12 +85,12 @@ class RoundChecker:
         for index, tile in enumerate(self._tiles):
             if "attention_input" not in tile.matrix_name or tile.rows.stop > 2 * architecture.hidden_size:
                 self._matrix_tiles[tile.matrix_name].append(index)
-        self._live, self._average = (
-            TiledTensors(architecture.get_back_shapes(job["cut_layer"])) for _ in range(2)
+        self._base, self._live, self._average = (
+            TiledTensors(architecture.get_back_shapes(job["cut_layer"])) for _ in range(3)
         )
         base_weights = load_file(directory / "job/back.safetensors")
-        self._live.load_tensors(base_weights)
-        self._average.load_tensors(base_weights)
+        for tensors in (self._base, self._live, self._average):
+            tensors.load_tensors(base_weights)
         self._weights = {name: torch.from_numpy(array) for name, array in self._live.by_name.items()}
         self._back = Back(job, Bundle(directory / "job/bundle"), self._weights)
         self._teachers: dict[int, dict] = {}  # Averaged weights by version.
@@ -121,41 +124,58 @@ class RoundChecker:
             if version == final_version["version"]:
                 break
             round_steps = steps[steps["scored_version"] == version]
-            tiles, is_overlapping = self._load_round(version + 1)
+            parts = self._load_round(version + 1)
+            tiles = {index: tile for part in parts for index, tile in part["tiles"].items()}
             for index in resets.get(version, []):
                 states[index], self._update_counts[index] = b"", 0
             if len(round_steps):
                 self._token_count += int(round_steps["token_count"].sum())
                 self._update_counts = [count + 1 for count in self._update_counts]
                 if (version + 1) % interval == 0 and (version + 1) // interval % shard_count == shard_index:
-                    self._findings.counts["Coverage: recomputed rounds that overlapped their parent"] += (
-                        is_overlapping
-                    )
+                    self._check_duties(parts, round_steps)
                     self._check_round(round_steps, tiles, states)
             states = {index: tile.get("state") for index, tile in tiles.items()}
             self._apply_updates(tiles, int(round_steps["token_count"].sum()))
         self._engine.close()
 
-    def _load_round(self, version: int) -> tuple[dict, bool]:
-        """The committed attempt is the last one: no later epoch attempts a committed version."""
+    def _load_round(self, version: int) -> list[dict]:
+        """Return each member's part of the last attempt: no later epoch attempts a committed version."""
         paths = list(self._directory.glob(f"observed/{version}/*.msgpack"))
         epoch = max(int(path.name.partition("-")[0]) for path in paths)
         parts = [
             msgspec.msgpack.decode(path.read_bytes()) for path in paths if path.name.startswith(f"{epoch}-")
         ]
-        tiles = {index: tile for part in parts for index, tile in part["tiles"].items()}
-        assert len(tiles) == len(self._tiles), f"{version=}, {epoch=} committed without all of its tiles"
-        return tiles, any(part["is_overlapping"] for part in parts)
+        indexes = sorted(index for part in parts for index in part["tiles"])
+        assert indexes == list(range(len(self._tiles))), f"{version=}, {epoch=} reduced the tile {indexes=}"
+        return parts
+
+    def _check_duties(self, parts: list[dict], steps: np.ndarray) -> None:
+        findings, version = self._findings, int(steps["scored_version"][0])
+        for feature in {feature for part in parts for feature in part["features"]}:
+            findings.counts[f"Coverage: recomputed rounds {feature}"] += 1
+        if demoted_parts := [part for part in parts if part["is_demoted"]]:
+            is_valid = len(demoted_parts) <= max(1, len(parts) // 8)
+            is_valid &= not any(part["tiles"] for part in demoted_parts)
+            findings.add_result("One member in 8 is demoted at most, and reduces no tile", is_valid, version)
 
     def _decode_update(self, index: int, update: bytes) -> Tensor:
-        return decode_matrices(update[8:] if update[0] == 2 else update, self._tiles[index].shape)[0]
+        return decode_matrices(update[12:] if update[0] == 2 else update, self._tiles[index].shape)[0]
 
     def _apply_updates(self, tiles: dict, token_count: int) -> None:
         if not token_count:
             return
-        fraction = 1 - (1 - token_count / self._token_count) ** (self._settings["average_power"] + 1)
+        horizon = self._settings["horizon_tokens"]
+        earlier_fraction = 1 - token_count / min(self._token_count, horizon)
+        fraction = 1 - earlier_fraction ** (self._settings["average_power"] + 1)
+        interval = math.ceil(horizon / _DECAYS_PER_HORIZON)
+        decay_count = self._token_count // interval - (self._token_count - token_count) // interval
+        decay_fraction = np.float32(1 - math.exp(-decay_count * interval / horizon))
+        if decay_count and self._token_count > horizon:
+            self._findings.counts["Coverage: replays of a weight decay past the horizon"] += 1
         for index, tile in enumerate(self._tiles):
             live, average = self._live.get_tile(tile), self._average.get_tile(tile)
+            if decay_count:
+                live += (self._base.get_tile(tile) - live) * decay_fraction
             live += self._decode_update(index, tiles[index]["update"]).numpy()
             average[:] = live if fraction == 1 else average + (live - average) * np.float32(fraction)
 
@@ -195,8 +215,8 @@ class RoundChecker:
             if self._is_float32 or tile.matrix_name == "head.weight"
         ]
         totals, terms, counts = [0] * len(self._tiles), {}, Counter()
-        for step in steps:
-            payload = self._get_payload(step)
+        payloads = list(map(self._get_payload, steps))
+        for step, payload in zip(steps, payloads, strict=True):
             self._check_scalar(step, payload)
             gradients = self._back.compute_gradients(self._weights, payload)
             gradients[VECTORS_NAME] = torch.cat([value for value in gradients.values() if value.ndim == 1])[
@@ -208,19 +228,37 @@ class RoundChecker:
             key = payload["labels"]
             terms[key] = terms.get(key, 0) + torch.cat([parts[index] for index in indexes])
             counts[key] += 1
-        target = torch.cat([observed[index].flatten() for index in indexes])
-        for key, value in zip(
-            terms, estimate_multiplicities(torch.stack([*terms.values()]), target), strict=True
-        ):
+
+        def estimate_step_errors(gradients: Sequence[Tensor]) -> list[float]:
+            target = torch.cat([gradients[index].flatten() for index in indexes])
+            values = estimate_multiplicities(torch.stack([*terms.values()]), target)
+            return [abs(value - 1) * counts[key] for key, value in zip(terms, values, strict=True)]
+
+        for error in estimate_step_errors(observed):
             name = "P1 a member's gradient has each step once"
-            self._findings.add_error(name, abs(value - 1) * counts[key], _MULTIPLICITY_TOLERANCE, version)
-        for matrix_name, indexes in self._matrix_tiles.items():
+            self._findings.add_error(name, error, _MULTIPLICITY_TOLERANCE, version)
+        if (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0:
+            shortest, *others = sorted(payloads, key=lambda payload: len(payload["labels"]))
+            for altered in filter(None, (others, [shortest, shortest, *others])):
+                error = max(estimate_step_errors(self._compute_engine_gradients(altered)))
+                name = "Control: a lost or doubled gradient is found"
+                self._findings.samples[name].append(error)
+                self._findings.add_result(name, error > _MULTIPLICITY_TOLERANCE, (error, version))
+        for matrix_name, matrix_indexes in self._matrix_tiles.items():
             expected, actual = (
-                torch.cat([parts[index].flatten() for index in indexes]) for parts in (totals, observed)
+                torch.cat([parts[index].flatten() for index in matrix_indexes])
+                for parts in (totals, observed)
             )
             [value] = estimate_multiplicities(expected[None], actual)
             name = "P1 each matrix has each member's gradient once"
             self._findings.add_error(name, abs(value - 1), _MULTIPLICITY_TOLERANCE, (version, matrix_name))
+
+    def _compute_engine_gradients(self, payloads: list[dict]) -> list[Tensor]:
+        buffers = {}
+        self._engine.compute_steps(msgspec.convert(payloads, list[StepPayload]), buffers.__setitem__)
+        return [
+            decode_matrices(bytes(buffers[index]), tile.shape)[0] for index, tile in enumerate(self._tiles)
+        ]
 
     def _check_scalar(self, step: np.void, payload: dict) -> None:
         plus, minus = (
@@ -252,8 +290,9 @@ class RoundChecker:
             )
         update[tile.key_rows.start : tile.key_rows.stop] *= settings["key_learning_rate_fraction"]
         whole_token_count = max(token_count, settings["linear_round_tokens"])
-        reference_token_count = settings["reference_round_tokens"] * math.sqrt(self._token_count / 1e6)
-        update *= min(self._token_count / (4 * whole_token_count), 1) * token_count / whole_token_count
+        job_token_count = min(self._token_count, settings["horizon_tokens"])
+        reference_token_count = settings["reference_round_tokens"] * math.sqrt(job_token_count / 1e6)
+        update *= min(job_token_count / (4 * whole_token_count), 1) * token_count / whole_token_count
         update *= math.sqrt(min(whole_token_count / reference_token_count, 1))
         evidence = int(steps["scored_version"][0]), index, token_count
         error = float((self._decode_update(index, observed["update"]) - update).norm() / update.norm())

@@ -35,6 +35,13 @@ class Record:
     step_records: bytes = b""  # The pool's final step history.
     scenarios: list[dict] = field(default_factory=list)
     sample_interval: int = 1  # See `observer.py`.
+    # The checker fails unless each of its counts "Coverage: NAME" is positive.
+    required_coverage: list[str] = field(
+        default_factory=lambda: [
+            "recomputed rounds that overlapped their parent",
+            "recomputed rehearsal steps",
+        ]
+    )
 
 
 class Recorder:

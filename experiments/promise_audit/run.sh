@@ -1,33 +1,39 @@
 #!/bin/bash
 # Usage, from the repository root: experiments/promise_audit/run.sh NEW_DIRECTORY SEED [REFERENCE_JOB]
 # REFERENCE_JOB is a GPT-NeoX job that `splittune prepare` wrote with default settings.
-# Runs the suites concurrently. Each writes NEW_DIRECTORY/SUITE.txt.
+# Runs the suites in concurrent groups, for about 14 cores. Each writes NEW_DIRECTORY/SUITE.txt.
 # Do not update the checkout meanwhile: restarted servers would load the new code.
 set -eu
 output_directory=$1 seed=$2 reference_job=${3:-}
 mkdir "$output_directory"
 
 splittune compile-kernels
-# Float32 identifies each scalar's version, which int8's rounding cannot. Nothing else differs from the defaults.
 python - "$output_directory" <<'PYTHON'
 import sys
 from pathlib import Path
 from tests.support.jobs import copy_tiny_job
 
 copy_tiny_job(Path(sys.argv[1], "tiny-job"))
+# Float32 identifies each scalar's version, which int8's rounding cannot.
 copy_tiny_job(Path(sys.argv[1], "float32-job"), pool={"precision": "float32"})
+# An evicted server returns after 256 times this duration.
+copy_tiny_job(Path(sys.argv[1], "slow-job"), pool={"target_round_seconds": 0.3})
+# With the default, the first weight decay follows 10M tokens.
+copy_tiny_job(Path(sys.argv[1], "history-job"), training={"horizon_tokens": 100_000})
 PYTHON
 
-pids=()
-for suite in disks old-disks links random operations replacement float32 ${reference_job:+reference}; do
-    job_directory=$output_directory/tiny-job
-    [ "$suite" != float32 ] || job_directory=$output_directory/float32-job
-    [ "$suite" != reference ] || job_directory=$reference_job
-    python -m experiments.promise_audit "$suite" --seed "$seed" --job-directory "$job_directory" \
-        --output-directory "$output_directory/$suite" > "$output_directory/$suite.txt" 2>&1 &
-    pids+=($!)
-done
 exit_code=0
-for pid in "${pids[@]}"; do wait "$pid" || exit_code=1; done
+for suites in "disks old-disks links random operations replacement" "float32 slow history ${reference_job:+reference}"; do
+    pids=()
+    for suite in $suites; do
+        job_directory=$output_directory/$suite-job
+        [ -d "$job_directory" ] || job_directory=$output_directory/tiny-job
+        [ "$suite" != reference ] || job_directory=$reference_job
+        python -m experiments.promise_audit "$suite" --seed "$seed" --job-directory "$job_directory" \
+            --output-directory "$output_directory/$suite" > "$output_directory/$suite.txt" 2>&1 &
+        pids+=($!)
+    done
+    for pid in "${pids[@]}"; do wait "$pid" || exit_code=1; done
+done
 tail -n 1 "$output_directory"/*.txt
 exit $exit_code

@@ -87,6 +87,15 @@ class Workload:
         for url in self.deployment.urls:
             await self.call_operator("version", url=url)
 
+    async def wait_until_serving(self, indexes: list[int]) -> None:
+        """Return once each of the servers reports that state for itself."""
+        for url in (self.deployment.urls[index] for index in indexes):
+            while not any(
+                server["url"] == url and server["state"] == "serving"
+                for server in (await self.call_operator("status", url=url))["servers"]
+            ):
+                await asyncio.sleep(0.1)
+
     async def _train_absent_site(self) -> None:
         """Give one site enough tokens that the pool rehearses it after its devices stop."""
         stop = asyncio.Event()
