@@ -48,7 +48,9 @@ Four slow rounds lowered every server's estimate by a third. All 24 then refused
 
 ## The missed events
 
-- **Twice capacity, 76%.** It did not recur: 93, 102 and 101% on a server of 4 cores. Capacity itself varied from 225 to 386 steps/s.
+- **Twice capacity, 76%.** Six runs on a server of 4 cores gave 84, 86, 93, 101, 102 and 106%, while capacity varied from 225 to 386 steps/s.
+  In two traced runs the rounds were full, and the threads were busy 93 and 94% of the time, against 91% while capacity was measured. So the spread
+  appears to be the machine's, and nothing was changed.
 - **A second shift in phase, 94%.** The misses differed by load machine, and the worst had 1,070 timeouts against 94 on the best.
   That points to the load generator's bursts (0205). The model keeps 100%.
 - **Busy hosts.** Their median was 1.33 s before any event, which leaves a new connection on a lossy link no slack. We found

@@ -14,7 +14,9 @@ In the model of 0206, with one seed:
 The limit then rose to 1.2 s, to keep the period of a light load. The round's duration is predicted from the queue, so a burst starts
 at once, and a pool on slow hosts does not wait at all. Closed-loop devices, such as the demo's, are never held.
 
-**Cost.** At middling load the median rises by about 0.17 s. A kill still keeps 99% within 2 s. A pause of 1 s does not: 6 servers at 700 steps/s
+One real server of 4 cores at 220 steps/s went from about 5 rounds a second to 2.3, and its median latency from 0.42 to 0.74 s.
+
+**Cost.** At middling load the modelled median rises by about 0.17 s. A kill still keeps 99% within 2 s. A pause of 1 s does not: 6 servers at 700 steps/s
 keep 96%, and kept over 99%.
 
 **Failover.** On 6 real servers with the tiny model at 225 steps/s, we stopped 2. Their devices waited 1 s for the silence limit, and
