@@ -213,8 +213,6 @@ class RoundChecker:
                     for arithmetic, batch in suspect.batches
                     if (altered_payloads := _repeat_payload(batch, candidate, copy_count))
                 ]
-                if not batches:
-                    continue
                 repeat_round(batches)
                 scores = reference.score_batches(following.batches)
                 if np.array_equal(scores.losses, following.steps["loss"]):
