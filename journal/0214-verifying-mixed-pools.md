@@ -22,3 +22,6 @@ software versions, it substitutes the closest one. Equal bits still pass, and th
 
 **Tests.** A pool of SSE2, AVX2 and AVX-512 servers passes, across a crash. With an AVX2 and an AVX-512 server, deep mode names the one
 lost or doubled gradient. An SSE2 server's rehearsal steps are generated again bit for bit. All levels ran on one Zen 5 CPU.
+
+In one run the lost gradient was the only one of its round. Deep mode found the violation, but did not name the step or continue, because its
+diagnosis skipped a round without gradients. It now repeats that case too.
