@@ -20,3 +20,23 @@ def test_slow_owner_loses_its_tiles_without_a_new_epoch(create_deployment, index
     assert deployment.read_record().epoch == epoch
     deployment.clear_faults()
     deployment.assert_promises_hold()
+
+
+def test_truncated_rounds_pass_deep_verification(create_deployment) -> None:
+    # Only a server with over 1,024 tokens in a round can drop steps.
+    deployment = create_deployment(
+        server_count=2,
+        device_count=14,
+        device_settings={"mean_step_tokens": 256, "step_tokens_sigma": 0.1},
+        pool_settings={"min_round_seconds": 0.5},
+    )
+    for faults in deployment.server_faults:
+        faults.set_faults(is_always_truncated=True)
+    deployment.start_training()
+
+    deployment.wait_until(
+        lambda: sum(len(faults.list_occurrences("truncation")) for faults in deployment.server_faults) >= 5,
+        "five truncated computations",
+    )
+
+    deployment.assert_promises_hold()

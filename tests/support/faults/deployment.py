@@ -47,12 +47,13 @@ class Deployment:
         etcd_member_count: int = 1,
         pool_settings: Mapping[str, Any] | None = None,
         training_settings: Mapping[str, Any] | None = None,
+        device_settings: Mapping[str, Any] | None = None,
     ) -> None:
         self.directory = directory
         self.job = copy_tiny_job(
             directory / "job",
             training={"token_budget": 5_000_000, "warmup_fraction": 0.001, **(training_settings or {})},
-            device={"max_passes_per_note": 1_000_000},
+            device={"max_passes_per_note": 1_000_000, **(device_settings or {})},
             pool={"snapshot_interval_versions": SNAPSHOT_INTERVAL_VERSIONS, **(pool_settings or {})},
         )
         self.server_faults: list[FaultFile] = []

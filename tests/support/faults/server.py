@@ -118,9 +118,13 @@ def inject_round_faults(injector: Injector) -> None:
     computed_versions = set()
 
     @wrap_function(EngineTrainer, "compute_steps")
-    async def compute_steps(original, trainer, version, *arguments):
+    async def compute_steps(original, trainer, version, payloads, emit_gradient, report):
         computed_versions.add(version)
-        return await original(trainer, version, *arguments)
+        report.truncation_flag[0] |= injector.faults.is_always_truncated
+        scores = await original(trainer, version, payloads, emit_gradient, report)
+        if len(scores) < len(payloads):
+            injector.record_occurrence("truncation")
+        return scores
 
     @wrap_function(RoundAttempt, "_commit_round")
     async def commit_round(original, attempt, *arguments):
