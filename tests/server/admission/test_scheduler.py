@@ -210,9 +210,11 @@ def test_tight_staleness_bound_still_serves_steps(max_staleness_versions):
     assert simulation.run_for(20).steps_per_second > 0.2 * CAPACITY
 
 
-def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog():
-    simulation = SchedulingSimulation([350.0, 450.0, 550.0] * 8, Conditions(pause_interval_seconds=1e9))
-    simulation.add_devices(3_000 * INTERVAL_SECONDS)
+@pytest.mark.parametrize(("server_count", "steps_per_second"), [(6, 700), (24, 3_000)])
+def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog(server_count, steps_per_second):
+    speeds = [350.0, 450.0, 550.0] * (server_count // 3)
+    simulation = SchedulingSimulation(speeds, Conditions(pause_interval_seconds=1e9))
+    simulation.add_devices(steps_per_second * INTERVAL_SECONDS)
     simulation.run_for(10)
     simulation.remove_servers(["0"])
     assert simulation.run_for(10).on_time_fraction >= 0.99
@@ -264,7 +266,7 @@ def test_rounds_are_paced_at_middling_load_and_leave_time_to_replace_a_killed_se
     )
     simulation.add_devices(1_400 * INTERVAL_SECONDS)
     simulation.run_for(10)
-    assert len(simulation.run_for(10).round_step_counts) < 25
+    assert len(simulation.run_for(10).round_step_counts) < 50
     simulation.remove_servers(["0"])
     assert simulation.run_for(10).on_time_fraction >= 0.99
 

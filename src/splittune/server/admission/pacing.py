@@ -11,12 +11,13 @@ import math
 from splittune.server.admission.load import CapacityEstimator
 from splittune.server.admission.step_queue import StepQueue
 
-_BATCH_STEP_COUNT = 600  # This many steps in the whole pool justify a round.
+_BATCH_STEP_COUNT = 150  # This many steps in the whole pool justify a round.
 _PACED_SAMPLE_COUNT = 16
 
 # Durations, as multiples of target_round_seconds.
 _PACED_ACK_ROUNDS = 1.75  # From the upload of a round's oldest step to its ack, if the round is repeated.
 _PACED_TURNAROUND_ROUNDS = 1.0
+_MIN_BATCH_ROUNDS = 0.3  # A wait this short also leaves time to detect a silent server (journal/0207).
 
 
 class RoundPacer:
@@ -46,5 +47,8 @@ class RoundPacer:
             and expects_more_steps
             and self._paced_fraction > 0.5
         ):
-            return queue.get_oldest_time() + min(hold_seconds, _BATCH_STEP_COUNT / pool_steps_per_second)
+            batch_seconds = max(
+                _BATCH_STEP_COUNT / pool_steps_per_second, _MIN_BATCH_ROUNDS * capacity.target_round_seconds
+            )
+            return queue.get_oldest_time() + min(hold_seconds, batch_seconds)
         return 0.0
