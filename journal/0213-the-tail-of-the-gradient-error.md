@@ -64,7 +64,7 @@ Held-out accuracy and loss, from `experiments/product_precision.py train`. Seed 
 | SmolLM2-135M, Banking77, 0.06M tokens | 48.23 (2.215) | 48.21 (2.213) |
 
 The gradient at the cut is clipped too. Its rank agreement with 300 scalars went from 0.984, 0.984 and 0.975 to 0.982, 0.966 and 0.983, on the base
-back and two trained ones. With `uses_midpoint_gradient`, the scalar is this clipped derivative.
+back and two trained ones. With `uses_midpoint_gradient` the scalar comes from that gradient, so the scores are not clipped there.
 
 **Cost.** Rounds of 300 steps on 8 AVX2 cores took a median of 1,084 ms before (1,042 to 1,188) and 1,059 ms after (1,029 to 1,165), in five
 alternations. The second commit also has the limits of 0215 and the element types. VNNI was not timed.

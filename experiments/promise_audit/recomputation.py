@@ -34,7 +34,7 @@ _UPDATE_TOLERANCE = 0.25  # Relative. Rounding to int4 alone gives about 0.11.
 _STATE_TOLERANCE = 1 / 126  # Relative to the row's largest value: one int8 step.
 _FLOAT32_TOLERANCES = {"loss": 1e-5, "scalar": 2e-3}
 _INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead.
-_MIN_SCALAR_CORRELATION = 0.98  # docs/guarantees.md reports 0.983 to 0.994.
+_MIN_SCALAR_CORRELATION = 0.98  # See "Precision" in docs/guarantees.md.
 _CONTROL_INTERVAL_VERSIONS = 12
 _DECAYS_PER_HORIZON = 1024
 

@@ -1,4 +1,4 @@
-"""Declare that servers are gone for good. Below 5 servers, the pool may then ack with 2 copies again."""
+"""Declare a permanently smaller pool. Below 5 servers, the pool may then ack with 2 copies again."""
 
 import argparse
 

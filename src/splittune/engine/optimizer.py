@@ -44,8 +44,8 @@ def compute_update(
     """Return (encoded update, new state) without changing gradients or state.
 
     The sum of gradients is that over the round's tokens. An empty state is the initial one, and the
-    state of a tile without momentum stays empty. Raises AssertionError on a result that would ruin the
-    tile for good, as after a hardware fault (journal/0222).
+    state of a tile without momentum stays empty. Raises AssertionError on a huge or non-finite result, which
+    would corrupt the tile permanently, as after a hardware fault (journal/0222).
     """
     uses_muon = kind is not TileKind.VECTOR and settings.matrix_optimizer is MatrixOptimizer.MUON
     block_row_count = min(shape[0], settings.muon_block_rows)
