@@ -129,6 +129,25 @@ def test_tiles_of_a_demoted_member_are_spread_over_their_other_holders():
         assert owner in holders[1:] if holders[0] == 2 else owner == holders[0]
 
 
+@pytest.mark.parametrize("member_count", [3, 4, 5, 8, 12, 23, 24, 40])
+def test_one_demoted_member_keeps_no_tile(member_count):
+    placement = place_tiles([512 * 512] * 56 + [30_000], [""] * member_count)
+    for demoted_rank in range(member_count):
+        demotions = [Demotion(rank == demoted_rank) for rank in range(member_count)]
+
+        assert demoted_rank not in select_owners(placement, demotions, [Arithmetic()] * member_count)
+
+
+def test_two_demoted_holders_do_not_overload_the_third():
+    placement = place_tiles([1] * 57, [""] * MEMBER_COUNT)
+    levels = {6: Demotion.NO_TILES, 14: Demotion.NO_STEPS}
+    demotions = [levels.get(rank, Demotion.NONE) for rank in range(MEMBER_COUNT)]
+
+    tile_counts = Counter(select_owners(placement, demotions, [Arithmetic()] * MEMBER_COUNT))
+
+    assert [tile_counts[rank] for rank in (6, 14, 22)] == [3, 0, 4]
+
+
 def test_tile_stays_with_a_demoted_member_whose_arithmetic_no_other_holder_has():
     demotions = [Demotion.NO_TILES, Demotion.NONE, Demotion.NONE]
     arithmetics = [Arithmetic(machine="aarch64"), Arithmetic(), Arithmetic()]

@@ -5,6 +5,7 @@ next proposal. All members apply the same rule to the same proposals, so they ag
 """
 
 import logging
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
@@ -19,6 +20,9 @@ _FULL_COMPUTE_DURATION = 0.85  # From taking the steps to the last gradient, whi
 
 _MAX_DELAY_FRACTION = 0.15  # Of a slow round's duration, so that a demotion gains more than it costs.
 _MEMBERS_PER_DEMOTION = 8  # A smaller pool demotes one member, and never takes its steps.
+_MAX_TILE_LOAD = (
+    1.5  # Relative to the mean. The tiles of two demoted holders would overload the third's link.
+)
 _MIN_HOLD_ROUND_COUNT, _MAX_HOLD_ROUND_COUNT = 64, 1024
 _logger = logging.getLogger(__name__)
 
@@ -139,8 +143,16 @@ def select_owners(
     Only holders have its optimizer state, and deep verification assumes the first holder's arithmetic.
     """
     owners = [holders[0] for holders in placement]
-    for index, holders in enumerate(placement):
-        if demotions[holders[0]]:
-            ranks = [rank for rank in holders if arithmetics[rank] == arithmetics[holders[0]]]
-            owners[index] = min(ranks, key=lambda rank: (demotions[rank], owners.count(rank)))
+    max_tile_count = math.ceil(_MAX_TILE_LOAD * len(owners) / len(demotions))
+    indexes = [index for index, owner in enumerate(owners) if demotions[owner]]
+    for index in sorted(indexes, key=lambda index: -demotions[owners[index]]):
+        owner = owners[index]
+        ranks = [
+            rank
+            for rank in placement[index]
+            if demotions[rank] < demotions[owner]
+            and arithmetics[rank] == arithmetics[owner]
+            and owners.count(rank) < max_tile_count
+        ]
+        owners[index] = min(ranks, key=lambda rank: (demotions[rank], owners.count(rank)), default=owner)
     return owners
