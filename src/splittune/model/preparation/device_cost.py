@@ -6,7 +6,7 @@ import msgspec
 
 from splittune.common.errors import InvalidInputError
 from splittune.device.int8_front import MAX_UPDATE_COUNT
-from splittune.job.architecture import Architecture, WeightShapes
+from splittune.job.architecture import ActivationKind, Architecture, WeightShapes
 from splittune.job.device_settings import DeviceSettings
 from splittune.protocol.activations import get_row_size
 from splittune.protocol.messages import Encoding
@@ -28,6 +28,15 @@ def count_parameters(shapes: WeightShapes) -> int:
     return sum(math.prod(shape) for shape in shapes.values())
 
 
+def has_int8_front(architecture: Architecture) -> bool:
+    """Return whether the job's bundle gets the int8 graph, which halves the CPU time of a step.
+
+    It lowered the scalars' correlation with float64 to 0.96 in a gated MLP, and has 3 times the error with
+    ReLU (journal/0210). Add such a model once experiments/front_fidelity.py gives 0.98 for it.
+    """
+    return not architecture.has_gated_mlp and architecture.activation_kind != ActivationKind.RELU
+
+
 def estimate_device_cost(architecture: Architecture, cut_layer: int, device: DeviceSettings) -> DeviceCost:
     """Return the memory, compute and upload that a front of cut_layer blocks needs."""
     shapes = architecture.get_block_shapes(range(cut_layer))
@@ -37,11 +46,12 @@ def estimate_device_cost(architecture: Architecture, cut_layer: int, device: Dev
     widest_layer_size = max(shape[0] for shape in shapes.values())
     activation_count = row_count * (8 * widest_layer_size + 3 * architecture.head_count * row_count)
     factor_count = (MAX_UPDATE_COUNT + 1) * sum(sum(shape) for shape in shapes.values() if len(shape) == 2)
+    int8_bytes = 2 * parameter_count + 4 * factor_count  # Copies of the front and of the base front.
     token_upload_bytes = 2 * get_row_size(Encoding.INT8, architecture.hidden_size) + 4  # With an int32 label.
     return DeviceCost(
         trainable_parameter_count=parameter_count,
-        memory_bytes=4 * (parameter_count + position_count + activation_count + factor_count)
-        + 2 * parameter_count  # The int8 copies of the front and of the base front.
+        memory_bytes=4 * (parameter_count + position_count + activation_count)
+        + (int8_bytes if has_int8_front(architecture) else 0)
         + _TOKENIZER_BYTES_PER_TOKEN * architecture.vocabulary_size
         + _RUNTIME_BYTES,
         step_flop_count=parameter_count * (2 * 2 * device.mean_step_tokens + 1),
