@@ -11,6 +11,7 @@ from splittune.replication.planning import (
     build_sessions,
     encode_identities,
     encode_scores,
+    exclude_duplicates,
     plan_round,
 )
 
@@ -97,3 +98,12 @@ def test_imported_ledger_distinguishes_next_retried_behind_and_diverged_requests
     assert ledger.check_sequence(device_key, 1, chain_hashes[0]).cause == RejectionCause.BEHIND
     for sequence, chain_hash in ((2, chain_hashes[0]), (3, chain_hashes[1]), (4, chain_hashes[2])):
         assert ledger.check_sequence(device_key, sequence, chain_hash).cause == RejectionCause.DIVERGED
+
+
+def test_announced_step_excludes_its_duplicate_but_not_the_next_step_of_its_device():
+    identities = encode_identities([create_step(1), create_step(2**64 - 1)])
+    steps = [create_step(1, sequence=2), create_step(2**64 - 1), create_step(3)]
+
+    assert exclude_duplicates(steps, identities) == [steps[0], steps[2]]
+    assert exclude_duplicates(steps, b"") == steps
+    assert exclude_duplicates([], identities) == []

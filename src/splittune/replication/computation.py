@@ -15,6 +15,7 @@ from splittune.replication.peer_messages import Topic
 from splittune.replication.planning import (
     RoundPlan,
     encode_identities,
+    exclude_duplicates,
     list_device_keys,
     predict_verdicts,
     select_admitted,
@@ -32,8 +33,8 @@ class Computation:
         self.take_time = get_time()
         self.steps = context.step_source.take_steps(channel.version - 1)
         # A duplicate that won would make the member that has started on the other upload start again.
-        announced_keys = set(list_device_keys(b"".join(channel.get_arrived_values(Topic.IDENTITIES))))
-        self.proposed_steps = [step for step in self.steps if step.device_key not in announced_keys]
+        announced_identities = b"".join(channel.get_arrived_values(Topic.IDENTITIES))
+        self.proposed_steps = exclude_duplicates(self.steps, announced_identities)
         self._context = context
         self._parent_plan = parent_plan
         self._device_keys = {step.device_key for step in self.proposed_steps}

@@ -98,6 +98,14 @@ def list_device_keys(identities: bytes) -> list[int]:
     return list(np.frombuffer(identities, _IDENTITY_DTYPE)["device_key"].tolist())
 
 
+def exclude_duplicates(steps: Sequence[PendingStep], identities: bytes) -> list[PendingStep]:
+    """Return the steps whose device key and sequence are not in identities."""
+    rows = np.frombuffer(identities, _IDENTITY_DTYPE)
+    keys = np.array([step.device_key for step in steps], np.uint64)
+    duplicates = set(rows[["device_key", "sequence"]][np.isin(rows["device_key"], keys)].tolist())
+    return [step for step in steps if (step.device_key, step.sequence) not in duplicates]
+
+
 def predict_verdicts(
     proposals: Sequence[bytes],
     rank: int,
