@@ -126,15 +126,21 @@ async def replace_every_server(workload: Workload) -> None:
 
 
 async def replace_zones_during_slow_history_copies(workload: Workload) -> None:
-    """Destroy each zone as soon as the replacements of the previous one report `serving`."""
+    """Destroy each zone as soon as the replacements of the previous one report `serving`.
+
+    No copy of the history proceeds until a server needs one to join.
+    """
     deployment = workload.deployment
     (trigger_path := deployment.observed_directory / "delay-history").touch()
     for indexes in map(deployment.get_zone_indexes, range(3)):
         await deployment.stop_servers(indexes)
         deployment.delete_disks(indexes)
         deployment.start_servers(indexes)
-        await workload.wait_until_serving(indexes)
-    trigger_path.unlink()
+        for index in indexes:
+            if await workload.wait_for_state(index, "serving", "copying_history") != "serving":
+                trigger_path.unlink(missing_ok=True)
+                await workload.wait_for_state(index, "serving")
+    assert not trigger_path.exists(), "every server joined without the step history"
 
 
 async def isolate_coordinator(workload: Workload) -> None:

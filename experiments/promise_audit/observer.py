@@ -6,7 +6,7 @@ Clients see only averaged weights, in which one step's int4 update cannot be tol
 updates give the checker the live weights of every version, and it must reproduce what clients read from them.
 Gradients and optimizer states are saved for one version in SAMPLE_INTERVAL.
 
-The server's behavior is unchanged, except that its requests for ranges of steps are slow while
+The server's behavior is unchanged, except that its requests for ranges of steps wait while
 OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow.
 """
 
@@ -22,8 +22,6 @@ from splittune.replication.computation import Computation
 from splittune.replication.peer_messages import FetchHistory
 from splittune.replication.peers import Peers
 from splittune.replication.transaction import RoundAttempt
-
-_HISTORY_DELAY_SECONDS = 15
 
 
 def install_observer(directory: Path, sample_interval: int) -> None:
@@ -71,8 +69,8 @@ def install_history_delay(trigger_path: Path) -> None:
     send_request = Peers.send_request
 
     async def send_delayed_request(peers, peer, query):
-        if isinstance(query, FetchHistory) and query.count > 1 and trigger_path.exists():
-            await asyncio.sleep(_HISTORY_DELAY_SECONDS)
+        while isinstance(query, FetchHistory) and query.count > 1 and trigger_path.exists():
+            await asyncio.sleep(0.2)
         return await send_request(peers, peer, query)
 
     Peers.send_request = send_delayed_request

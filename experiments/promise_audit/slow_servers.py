@@ -57,6 +57,6 @@ async def stall_server_until_evicted(workload: Workload) -> None:
         process.send_signal(signal.SIGCONT)
         await asyncio.sleep(_RUN_SECONDS)
     await workload.wait_for_steps(200)
-    await workload.wait_until_serving([index])
+    await workload.wait_for_state(index, "serving")
     resets = (await workload.call_operator("version"))["optimizer_resets"]
     assert not resets, f"{resets=}"

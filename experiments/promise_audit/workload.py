@@ -87,14 +87,14 @@ class Workload:
         for url in self.deployment.urls:
             await self.call_operator("version", url=url)
 
-    async def wait_until_serving(self, indexes: list[int]) -> None:
-        """Return once each of the servers reports that state for itself."""
-        for url in (self.deployment.urls[index] for index in indexes):
-            while not any(
-                server["url"] == url and server["state"] == "serving"
-                for server in (await self.call_operator("status", url=url))["servers"]
-            ):
-                await asyncio.sleep(0.1)
+    async def wait_for_state(self, index: int, *states: str) -> str:
+        """Return the first of states that the server at index reports for itself."""
+        url = self.deployment.urls[index]
+        while True:
+            for server in (await self.call_operator("status", url=url))["servers"]:
+                if server["url"] == url and server["state"] in states:
+                    return server["state"]
+            await asyncio.sleep(0.1)
 
     async def _train_absent_site(self) -> None:
         """Give one site enough tokens that the pool rehearses it after its devices stop."""
