@@ -155,8 +155,10 @@ class RoundChecker:
             findings.counts[f"Coverage: recomputed rounds {feature}"] += 1
         if demoted_parts := [part for part in parts if part["is_demoted"]]:
             is_valid = len(demoted_parts) <= max(1, len(parts) // 8)
-            is_valid &= not any(part["tiles"] for part in demoted_parts)
-            findings.add_result("One member in 8 is demoted at most, and reduces no tile", is_valid, version)
+            if any(part["tiles"] for part in demoted_parts):  # Only if both other holders are at their limit.
+                max_tile_count = 1.5 * len(self._tiles) / len(parts)
+                is_valid &= sum(len(part["tiles"]) >= max_tile_count for part in parts) >= 2
+            findings.add_result("One member in 8 is demoted at most, and loses its tiles", is_valid, version)
 
     def _decode_update(self, index: int, update: bytes) -> Tensor:
         return decode_matrices(update[12:] if update[0] == 2 else update, self._tiles[index].shape)[0]
