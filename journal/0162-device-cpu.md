@@ -1,6 +1,6 @@
 # CPU of a device's step
 
-**Problem.** A step cost 22 ms of CPU against a supposed limit of 6, and the target was 12. **It is missed.**
+**Problem.** A step cost 22 ms of CPU against a supposed limit of 6, and the target was 12. **It is missed here;** 0210 to 0212 continue.
 
 **Result.** `splittune fleet` with 200 processes, 60 steps/s for 40 s, alternating, on a machine whose load was 2.5 to 3
 times its 32 virtual cores: 22.8, 27.1 and 27.4 ms for release 0.1.0, and 20.6, 24.9 and 25.6 ms now. Private memory rose from
