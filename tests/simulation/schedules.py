@@ -169,8 +169,8 @@ FAULTS = [
     *(kill_process_at_crash_point, refuse_connections),
     *(kill_processes, pause_processes, stop_servers, cut_random_links, cut_metadata_links, delay_commits),
     *(lose_messages, delay_messages, send_non_finite_steps, fill_disk, slow_down_disk, damage_disk),
-    *[slow_down_computation, slow_down_member] * 2,
 ]
+SLOWDOWNS = [slow_down_computation, slow_down_member]  # In addition, so that they displace none of FAULTS.
 
 
 def run_schedule(seed):
@@ -190,7 +190,9 @@ def run_schedule(seed):
     async def inject_faults():
         rng = simulation.rng
         await asyncio.sleep(rng.random() * 4)
-        for fault in rng.choices(FAULTS, k=rng.randint(2, 7)):
+        faults = rng.choices(FAULTS, k=rng.randint(2, 7)) + rng.choices(SLOWDOWNS, k=rng.randint(0, 2))
+        rng.shuffle(faults)
+        for fault in faults:
             simulation.fault_counts[fault.__name__] += 1
             fault(simulation)
             await asyncio.sleep(rng.expovariate(1 / 1.2))

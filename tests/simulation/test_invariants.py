@@ -1,6 +1,7 @@
 """Removes each safety mechanism in turn, and checks that the schedules of the test suite detect it."""
 
 import asyncio
+import contextlib
 import copy
 from itertools import product
 
@@ -12,6 +13,7 @@ from splittune.replication import membership, transaction
 from splittune.replication.catch_up import StateTransfer
 from splittune.replication.computation import Computation
 from splittune.replication.epoch import EpochRunner
+from splittune.replication.history import StepHistory
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.member import Member
 from splittune.replication.peer_messages import RoundMessage
@@ -48,6 +50,8 @@ def identify_round_by_version(monkeypatch):
         return original(runner, record)
 
     wrap_method(monkeypatch, EpochRunner, "resolve_attempt", resolve_attempt)
+    # Otherwise the member finds its wrong history and exits, before the harness compares it.
+    monkeypatch.setattr(StepHistory, "compare_last_records", lambda *_, **__: asyncio.sleep(0, True))
 
 
 def share_mailboxes_between_epochs(monkeypatch):
@@ -160,9 +164,11 @@ def read_without_the_metadata_store(monkeypatch):
 def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
     remove_mechanism(monkeypatch)
 
-    with pytest.raises((AssertionError, PoolMismatchError, ValueError)):
+    with pytest.raises((AssertionError, ValueError)):
         for seed in range(400):
-            run_schedule(seed)
+            # These errors stop a server before the harness can detect a violation.
+            with contextlib.suppress(IndexError, PoolMismatchError):
+                run_schedule(seed)
 
     monkeypatch.undo()
     run_schedule(seed)  # The removal caused the failure.

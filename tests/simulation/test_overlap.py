@@ -76,7 +76,8 @@ def test_no_step_commits_after_a_pause_that_an_open_round_contains():
             await simulation.wait_for_acks(1)
 
 
-def test_finished_rounds_are_freed_without_the_garbage_collector():
+@pytest.mark.parametrize("step_seconds", [0.0, 0.2])  # The latter truncates rounds.
+def test_finished_rounds_are_freed_without_the_garbage_collector(step_seconds):
     simulation = create_busy_pool(43)
 
     def count_rounds():
@@ -84,6 +85,7 @@ def test_finished_rounds_are_freed_without_the_garbage_collector():
 
     @run_after_warm_up(simulation)
     async def run_rounds():
+        simulation.processes["s2"].step_seconds = step_seconds
         gc.collect()
         gc.disable()
         try:
@@ -91,5 +93,6 @@ def test_finished_rounds_are_freed_without_the_garbage_collector():
             await simulation.wait_for_acks(20)
             # Each holds megabytes of uploads or tiles. A member has two rounds at most.
             assert count_rounds() <= initial_count + 2 * 3 * len(simulation.names)
+            assert bool(simulation.fault_counts["truncated computations"]) == bool(step_seconds)
         finally:
             gc.enable()

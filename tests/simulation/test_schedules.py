@@ -20,13 +20,13 @@ def test_promises_hold_under_random_faults(first_seed):
     assert any(name.startswith("crash at") for name in fault_counts)
 
 
+@pytest.mark.parametrize("event", ["truncated computations", "swaps with a demotion"])
+def test_schedules_include_the_reactions_to_slow_members(event):
+    assert any(run_schedule(seed).fault_counts[event] for seed in range(50))
+
+
 def test_schedule_depends_on_its_seed_alone():
     first, second = run_schedule(13), run_schedule(13)
 
     assert first.acks == second.acks
     assert first.record == second.record
-
-
-@pytest.mark.parametrize("seed", [4529, 25607, 84900, 89130])
-def test_schedule_that_ends_while_a_member_catches_up(seed):
-    assert run_schedule(seed).record.step_count > 0
