@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import os
 import select
-import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
@@ -34,6 +33,7 @@ from splittune.engine.optimizer import TileKind
 from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundLease, RoundResources
 from splittune.engine.tiles import VECTORS_NAME, Tile
 from splittune.engine.weight_store import WeightStore
+from splittune.engine.workers import lower_thread_priority
 from splittune.protocol.messages import StepPayload
 
 # A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
@@ -41,13 +41,6 @@ _MAX_SQUARED_NORM = 2.0**100
 _THREAD_EXIT = -4  # Sent through the pipe instead of a tile index.
 # With this many unfinished gradients per thread, a caller has the duration of two tasks to start a round.
 _DRAINING_TILE_COUNT_PER_THREAD = 3
-_NICENESS_INCREMENT = 10  # With 5, an exchange beside busy threads takes half as long again (journal/0151).
-
-
-def _lower_thread_priority() -> None:
-    """Let the event loop and the optimizer, which other members wait for, preempt this thread."""
-    if sys.platform == "linux":  # Elsewhere, niceness applies to the whole process.
-        os.nice(_NICENESS_INCREMENT)
 
 
 @dataclass
@@ -79,7 +72,7 @@ class RoundScheduler:
         indexes = sorted(range(len(tiles)), key=lambda index: ranks[tiles[index].matrix_name])
         rows = [(index, *self._describe_tile(tiles[index])) for index in indexes]
         self._tile_table = np.array(rows, task_graph.TILE_DTYPE)
-        self._threads = ThreadPoolExecutor(settings.thread_count, "compute", _lower_thread_priority)
+        self._threads = ThreadPoolExecutor(settings.thread_count, "compute", lower_thread_priority)
         self._scratch = ThreadArena()
         self._resources = RoundResources(settings.max_activation_bytes, store.events)
 

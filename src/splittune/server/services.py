@@ -5,11 +5,12 @@ import contextlib
 import random
 import uuid
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from splittune.common.secrets import SecretsDirectory
 from splittune.engine.trainer import EngineTrainer, load_engine
-from splittune.engine.workers import WorkerPool
+from splittune.engine.workers import lower_thread_priority
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.connection import normalize_url
@@ -83,7 +84,8 @@ async def open_services(
         stack.callback(trainer.close)
         peers = PeerClient(secrets, network.get_client_context)
         stack.push_async_callback(peers.close)
-        executor = stack.enter_context(WorkerPool(1, "predict"))
+        # Above the compute threads' priority, a prediction would stall one of them (journal/0230).
+        executor = stack.enter_context(ThreadPoolExecutor(1, "predict", lower_thread_priority))
 
         info = MemberInfo(
             member_id=config.member_id,
