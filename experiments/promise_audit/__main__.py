@@ -70,7 +70,11 @@ _SUITES = {
         *[faults.inject_overlapping_faults] * 2,
         faults.kill_all_and_delete_two_disks,
     ],
-    "slow": [slow_servers.starve_server, slow_servers.stall_server_until_evicted],
+    "slow": [
+        slow_servers.starve_server,
+        slow_servers.stall_server_until_evicted,
+        slow_servers.wait_for_evicted_server,
+    ],
     "history": [
         operations.revoke_device,
         operations.pin_and_back_up,

@@ -179,7 +179,7 @@ async def restore_etcd_with_stale_zone(workload: Workload) -> None:
         deployment.start_servers(indexes)
         assert all(await deployment.wait_for_server_exits(indexes))
         for index in indexes:
-            assert "recover-metadata" in deployment.read_server_log(index)[-1000:], f"{index=}"
+            assert "the metadata store is behind" in deployment.read_server_log(index)[-1000:], f"{index=}"
     acks = [item for item in _select_exchanges(workload, start_time) if item.response.get("type") == "ack"]
     assert not acks, f"{acks[0]=}"
     await _recover_metadata(workload, deployment.indexes)

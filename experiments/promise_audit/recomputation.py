@@ -239,6 +239,9 @@ class RoundChecker:
         for error in estimate_step_errors(observed):
             name = "P1 a member's gradient has each step once"
             self._findings.add_error(name, error, _MULTIPLICITY_TOLERANCE, version)
+        # The regression has no term for a step that a late member dropped, so it could miss that gradient.
+        is_equal = all(map(torch.equal, observed, self._compute_engine_gradients(payloads)))
+        self._findings.add_result("P1 the engine gives the same gradient for those steps", is_equal, version)
         if (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0:
             shortest, *others = sorted(payloads, key=lambda payload: len(payload["labels"]))
             for altered in filter(None, (others, [shortest, shortest, *others])):

@@ -40,14 +40,15 @@ async def starve_server(workload: Workload) -> None:
     for process_name in (name, *_HOG_NAMES):
         _set_affinity(deployment.processes[process_name].pid, {max(cores)})
     devices = list(map(workload.build_device, range(100, 260)))
-    while len(list(deployment.observed_directory.glob("*/*.truncated"))) < _MIN_TRUNCATION_COUNT:
+    directory = deployment.observed_directory
+    while len({path.parent for path in directory.glob("*/*.truncated")}) < _MIN_TRUNCATION_COUNT:
         await _submit_burst(workload, devices)
     await deployment.stop_processes(_HOG_NAMES)
     _set_affinity(deployment.processes[name].pid, cores)
 
 
 async def stall_server_until_evicted(workload: Workload) -> None:
-    """Stop and continue one server until the pool evicts it. It must then return by itself."""
+    """Stop and continue one server until the pool evicts it."""
     deployment = workload.deployment
     index = workload.rng.choice(deployment.indexes)
     process = deployment.processes[f"server-{index}"]
@@ -56,7 +57,11 @@ async def stall_server_until_evicted(workload: Workload) -> None:
         await asyncio.sleep(_STOP_SECONDS)
         process.send_signal(signal.SIGCONT)
         await asyncio.sleep(_RUN_SECONDS)
-    await workload.wait_for_steps(200)
-    await workload.wait_for_state(index, "serving")
+
+
+async def wait_for_evicted_server(workload: Workload) -> None:
+    """It must return by itself, and neither change of members may reset an optimizer state."""
+    for index in workload.deployment.indexes:
+        await workload.wait_for_state(index, "serving")
     resets = (await workload.call_operator("version"))["optimizer_resets"]
     assert not resets, f"{resets=}"
