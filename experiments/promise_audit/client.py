@@ -51,8 +51,11 @@ class AuditDevice:
         return (await self._recorder.send_request(self.credential, self._url, "/v1/begin", body)).response
 
     async def submit_payload(self, payload: dict) -> None:
-        """Attempt one step, and ignore its outcome."""
-        if (grant := await self.begin_step()).get("type") == "grant":
+        """Attempt one step, and leave its ack to the next call."""
+        if (grant := await self.begin_step()).get("type") == "ack":
+            await self._apply_acks([grant])
+            grant = await self.begin_step()
+        if grant.get("type") == "grant":
             await self._send_submit(self._record_submit(grant, payload, "none"), self._url)
 
     async def submit_late_step(self, staleness: int) -> dict:
