@@ -3,6 +3,8 @@
 **Problem.** Show 11,000 steps/s on 24 servers, 8,000 from device processes on lossy links, and 3,000 on 8 servers, all with 99%
 within 2 s, and calm through shift changes and failures. Virtual machines of 8 Zen 5 cores on shared hosts; default settings.
 
+[0234](0234-final-runs.md) has later runs, which meet the three capacity targets.
+
 ## Capacity
 
 | Commit | Servers | Load | Steps/s: share within 2 s |
