@@ -12,6 +12,7 @@ import pytest
 from splittune.common.credentials import write_credential
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.emulation.pool.processes import ProcessGroup
+from splittune.job.bundle import INT8_GRAPH_FILE_NAME
 from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetPaused, SetRevoked
 from tests.support.commands import run_json_command
@@ -108,6 +109,7 @@ def test_first_step_scores_like_the_python_client(tmp_path):
     notes_path = tmp_path / "notes.txt"
     notes_path.write_text("Bin 4 is empty, größe 箱 <|endoftext|> recount\n")
     job = copy_tiny_job(tmp_path / "job", pool={"precision": "float32"}, device={"max_passes_per_note": 1})
+    (job.bundle_directory / INT8_GRAPH_FILE_NAME).unlink()  # The example runs only the float32 graph.
     records = []
     for run_device in (run_client, lambda *arguments: run_json_command("device", *arguments)):
         with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1, is_temporary=True) as pool:

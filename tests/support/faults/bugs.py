@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from splittune.engine.engine import Engine
-from splittune.engine.interface import StepScore
+from splittune.engine.interface import ComputeReport, StepScore
 from splittune.engine.trainer import EngineTrainer
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.activations import decode_passes, encode_passes
@@ -32,20 +32,44 @@ def _zero_values(gradient) -> bytes:
     return bytes(gradient[:_TENSOR_HEADER_SIZE_BYTES]).ljust(len(gradient), b"\0")
 
 
-def _replace_one_computation(injector: Injector):
-    """Make the decorated function handle one call of compute_steps, in which it corrupts the first step."""
+def _replace_one_computation(injector: Injector, min_step_count: int = 1):
+    """Make the decorated function compute one persisted round, in which it corrupts the first step.
+
+    A computation may restart without that step, for instance if another server has a duplicate of it. A
+    later round is then corrupted instead. A faulty computation ignores a truncation, which counts its steps.
+    """
     call_indexes = itertools.count()
+    faulty_payloads = {}  # At most one, by the version of its round.
+    is_persisted = False
 
     def install_function(compute_faulty_steps):
         @wrap_function(EngineTrainer, "compute_steps")
-        async def compute_steps(original, trainer, version, payloads, emit_gradient, *arguments):
+        async def compute_steps(original, trainer, version, payloads, emit_gradient, report):
             async def compute_correct_steps(steps, emit):
-                return await original(trainer, version, steps, emit, *arguments)
+                return await original(trainer, version, steps, emit, ComputeReport())
 
-            if next(call_indexes) != _FAULTY_CALL_INDEX:
-                return await compute_correct_steps(payloads, emit_gradient)
-            injector.record_occurrence("bug", hash_payload(payloads[0]).hex())
-            return await compute_faulty_steps(compute_correct_steps, trainer, list(payloads), emit_gradient)
+            is_other_round_faulty = bool(faulty_payloads) and version + 1 not in faulty_payloads
+            is_eligible = next(call_indexes) >= _FAULTY_CALL_INDEX and len(payloads) >= min_step_count
+            if not is_eligible or is_persisted or is_other_round_faulty:
+                faulty_payloads.pop(version + 1, None)
+                return await original(trainer, version, payloads, emit_gradient, report)
+            faulty_payloads[version + 1] = payloads[0]
+            report.set_dropped_step_count(0)
+            try:
+                return await compute_faulty_steps(
+                    compute_correct_steps, trainer, list(payloads), emit_gradient
+                )
+            finally:
+                report.is_draining.set()
+
+        @wrap_function(RoundAttempt, "_persist_round")
+        async def persist_round(original, attempt, *arguments):
+            nonlocal is_persisted
+            payload = faulty_payloads.pop(attempt.computation.channel.version, None)
+            if attempt.admitted_steps and attempt.admitted_steps[0].payload is payload:
+                is_persisted = True
+                injector.record_occurrence("bug", hash_payload(payload).hex())
+            return await original(attempt, *arguments)
 
     return install_function
 
@@ -75,7 +99,8 @@ def tear_pair(injector: Injector) -> None:
 
 
 def double_gradient(injector: Injector) -> None:
-    @_replace_one_computation(injector)
+    # The optimizer normalizes a round's gradient, so doubling a round's only step changes no weight.
+    @_replace_one_computation(injector, min_step_count=2)
     async def compute_steps(original, trainer, payloads, emit_gradient):
         await original([payloads[0], *payloads], emit_gradient)
         return await original(payloads, _discard_gradient)
