@@ -28,3 +28,7 @@ a gap only while that warning stands, so one failed request cannot shorten it.
 **Slow pins.** Unpinned files expire by age, and no timeout bounds a pin. The pinning server's own file never
 expires while it works. It renews the other copies before the commit and confirms them again after it, so a
 pause in between can delay the three copies but not make `pin` succeed without them.
+
+**The same kind, found later by random schedule 444.** A server that was killed between writing and syncing its disk's pool id read the id from the
+page cache at its restart, and never synced it. After a power loss, its disk then looked empty, so its vote (0114) let a peer commit a round
+that it had not logged. No ack was lost, since such a round is withheld. A server without log entries now syncs the id when it starts.

@@ -258,3 +258,16 @@ def test_logs_keep_the_acked_version_until_its_successor_has_all_copies():
         simulation.start_server("s0")
         await simulation.wait_for_acks()
         assert file_name not in simulation.disks["s1"].files
+
+
+def test_server_syncs_a_pool_id_that_its_killed_predecessor_only_wrote():
+    simulation = Simulation(31, server_count=3)
+
+    @run_after_warm_up(simulation)
+    async def restart_with_unsynced_pool_id():
+        simulation.cut_power(["s1"])
+        simulation.replace_disk("s1", {"identity": simulation.disks["s1"].files["identity"]})
+        simulation.disks["s1"].synced_files.clear()
+        simulation.start_server("s1")
+        await simulation.wait_for_full_pool()
+        assert "identity" in simulation.disks["s1"].synced_files

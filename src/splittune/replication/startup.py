@@ -62,6 +62,8 @@ async def open_pool(
             return await open_pool(job_id, base_digest, metadata, log, history_files)
     if disk_pool_id is None:
         await log.write_pool_id(record.pool_id)
+    elif not entries:  # The previous process may have ended between its write and its sync.
+        await log.sync_pool_id()
     return record
 
 

@@ -65,6 +65,9 @@ class RoundLog:
     async def write_pool_id(self, pool_id: str) -> None:
         await write_blob_file(self._disk, _IDENTITY_NAME, {"pool_id": pool_id.encode()})
 
+    async def sync_pool_id(self) -> None:
+        await sync_blob_file(self._disk, _IDENTITY_NAME)
+
     async def probe_disk(self) -> None:
         """Raise OSError unless the disk accepts a durable write."""
         await write_blob_file(self._disk, _PROBE_NAME, {"zeros": bytes(_PROBE_SIZE_BYTES)})
