@@ -52,6 +52,10 @@ The pool (b99fee0, 16,500 device processes, 8,000 steps/s, 471 rounds) is far be
 rounds, the new clipping, and 16,500 pickers at uneven rates instead of 24,000. Held-out notes come from pickers that also train, so
 fewer pickers are an easier task, and its comparison with this reference favors the pool. The three causes were not separated.
 
+The generator's Bayes-optimal accuracy was not computed. On the 40% of held-out tokens whose prefix occurs 300 times or more in training,
+the most frequent next token scores 55.5, the reference at 45M 55.3, and the engine at 48M 55.0 (`frequent_prefixes.py`). Nearly all of the
+gap is therefore on rarer prefixes, where the two score 80.8 and 79.1.
+
 No default changed. The live weights' training loss stayed about 0.06 above the average's held-out loss, and oscillated by 0.4 in early rounds,
 so a lower rate or more momentum for large rounds is the first thing to try.
 
