@@ -42,6 +42,7 @@ for every microbatch. 10 threads kept 7.5 cores busy, but 25 threads only 4.9, p
 | 31.5M; engine 34M | 70.08 (1.032) | 68.97 (1.076) | |
 | 37.5M | 70.39 (1.019) | | |
 | 45M; engine 48M | 70.64 (1.008) | 69.49 (1.055) | |
+| 52.5M | 70.72 (0.999) | | |
 | 61.4M | | | 70.75 (1.017) |
 
 **With 6,000 steps a round, the engine misses the target at 48M tokens,** by at least 0.15: the reference is 1.15 ahead with fewer
