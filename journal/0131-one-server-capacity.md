@@ -31,6 +31,10 @@ servers' CPU time, and `bench` warns above 5%. In one disturbed run it read 46, 
 instruction level was forced. On the VNNI machine a wrapper replaced `assign_cores` in both versions, to select cores 0 to 7.
 Stock and the GEMM limit are measured once, before the stages, so the ratios are noisier than the rates.
 
+On an idle AVX2 host, `ee1b25b` sustained 252, 238 and 248 steps/s (72 to 87% of the GEMM limit), against the release's 109, 120 and 116.
+The later runs of `ced637e` had a busy host. Only the first of them was undisturbed, and gave 242. In the second, goodput fell from 248 to 133
+between stages, and the search never returned above a failed rate.
+
 **Costs elsewhere.** One run each, all four at once on separate sets of 8 VNNI cores:
 
 | Measure | Today | c286bea |
