@@ -42,6 +42,7 @@ class EpochRunner:
         self._context = context
         self._transfer = transfer
         self._is_suspended = False
+        self.coordinator_rank = 0  # In the last committed round of logged_epoch.
         self._attempt: RoundAttempt | None = None  # Kept until its outcome is known.
         self._next_computation: Computation | None = None  # Its round has not started.
         self._earliest_take_time = 0.0
@@ -233,7 +234,7 @@ class EpochRunner:
         replica = self._context.replica
         self._attempt = None
         self._optimizer_wait_seconds = 0.0
-        self.logged_epoch = attempt.epoch
+        self.logged_epoch, self.coordinator_rank = attempt.epoch, attempt.coordinator_rank
         if attempt.demotion is Demotion.EVICTED:
             self._eviction_deadline = get_time() + self._context.settings.lag_timeout_seconds
         if attempt.reset_tiles:

@@ -128,7 +128,8 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int
     version: int
     snapshot_version: int
-    members: list[MemberInfo]  # The epoch's members in rank order; the first is the coordinator.
+    members: list[MemberInfo]  # The epoch's members in rank order.
+    coordinator_rank: int = 0  # The first member that is not demoted.
     registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.
     copy_count: int  # Reachable disks that hold the last committed round, for the tile with the fewest.
     has_full_history: bool

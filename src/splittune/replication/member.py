@@ -125,7 +125,7 @@ class Member:
         self._lifecycle.request_leave()
 
     def get_status(self) -> MemberStatus:
-        context = self._context
+        context, runner = self._context, self._runner
         record = context.view.record
         if self._lifecycle.state.phase is Phase.STOPPED:
             state = MemberState.LEFT
@@ -146,10 +146,11 @@ class Member:
             version=self.ledger.version,
             snapshot_version=record.snapshot_version,
             members=list(record.members),
+            coordinator_rank=runner.coordinator_rank if runner.logged_epoch == record.epoch else 0,
             registered_members=context.view.get_registered_members(),
             copy_count=min(self._count_tile_copies()),
             has_full_history=self._lifecycle.state.is_caught_up and self.history.is_complete,
-            aborted_round_count=self._runner.aborted_round_count,
+            aborted_round_count=runner.aborted_round_count,
         )
 
     def get_peer_loads(self) -> list[tuple[MemberInfo, bytes]]:

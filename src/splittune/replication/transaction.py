@@ -85,7 +85,7 @@ class RoundAttempt:
         self._policy = policy
         self._owners: list[int] = []  # By tile. The proposals determine these three.
         self._owned_tiles: list[int] = []
-        self._coordinator_rank = 0
+        self.coordinator_rank = 0
         self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
         self._arithmetics: list[Arithmetic] = []
         self._tile_checksums: dict[int, bytes] = {}
@@ -143,7 +143,7 @@ class RoundAttempt:
             self._policy.add_round(reports)
         demotions = self._policy.demotions
         self.demotion = demotions[self._rank]
-        self._coordinator_rank = demotions.index(Demotion.NONE)
+        self.coordinator_rank = demotions.index(Demotion.NONE)
         self._owners = select_owners(
             self._placement, demotions, [proposal.arithmetic for proposal in proposals]
         )
@@ -349,8 +349,8 @@ class RoundAttempt:
         context = self._context
         committed_record = self._record.commit_round(manifest)
         manifest_hash = self.manifest_hash = committed_record.manifest_hash
-        self._channel.send_message([self._coordinator_rank], Topic.DURABLE, value=manifest_hash)
-        if self._rank == self._coordinator_rank:
+        self._channel.send_message([self.coordinator_rank], Topic.DURABLE, value=manifest_hash)
+        if self._rank == self.coordinator_rank:
             self._channel.watch_arrivals(Topic.DURABLE, self._ranks)
             if set(await self._channel.receive_values(Topic.DURABLE, self._ranks)) != {manifest_hash}:
                 raise RoundAbortedError("members persisted different manifests; compare their job settings")
@@ -361,7 +361,7 @@ class RoundAttempt:
         else:
             # Polling the store reveals the commit even if the coordinator's message is lost.
             await run_until_first(
-                self._channel.receive_values(Topic.COMMITTED, [self._coordinator_rank]),
+                self._channel.receive_values(Topic.COMMITTED, [self.coordinator_rank]),
                 context.signal.wait_until(lambda: context.view.record.manifest_hash == manifest_hash),
             )
             context.view.observe_record(committed_record)
