@@ -22,7 +22,7 @@ its own share of a batch. The figure of 68.7 means nothing. The 8M figure predat
 
 The long run used 8e-4 and 49,152 tokens, which is 6,000 scaled by the square root of the budget. Half of that batch might be 0.1 better.
 For lack of CPU time it was resumed from its weights at 7.9M tokens, with a new optimizer state and 12 batches of warm-up, in 22 processes
-with shared memory. Its budget was cut from 63M to 60M at 34M.
+with shared memory. Its budget was cut from 63M to 60M at 34M. It was resumed in the same way at 52.5M.
 
 | Change to the reference | Tokens/s on one busy core |
 |---|---|
@@ -43,11 +43,16 @@ for every microbatch. 10 threads kept 7.5 cores busy, but 25 threads only 4.9, p
 | 37.5M | 70.39 (1.019) | | |
 | 45M; engine 48M | 70.64 (1.008) | 69.49 (1.055) | |
 | 52.5M | 70.72 (0.999) | | |
+| 60M | 70.98 (0.993) | | |
 | 61.4M | | | 70.75 (1.017) |
 
 **With 6,000 steps a round, the engine misses the target at 48M tokens,** by at least 0.15: the reference is 1.15 ahead with fewer
 tokens, before its rate has decayed. The engine run (`experiments/training_quality/large_rounds.py`) had unperturbed base fronts,
 predates the clipping of 0213 and 0215, and was stopped at 50M tokens for lack of CPU time.
+
+**At 60M tokens it is within the target, by 0.16.** A second engine run, at 431e23b and so with that clipping, read 68.99 (1.072) at 34M, 69.59
+(1.048) at 48M and 70.14 (1.031) at 60M, after 313 rounds. The reference ended at 70.98. Each is one seed, and the reference's two restarts
+and light tuning may have cost it a part of that margin.
 
 The pool (b99fee0, 16,500 device processes, 8,000 steps/s, 471 rounds) is far better than the engine's curve suggests. It had smaller
 rounds, the new clipping, and 16,500 pickers at uneven rates instead of 24,000. Held-out notes come from pickers that also train, so
