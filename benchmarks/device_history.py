@@ -12,9 +12,9 @@ import msgspec
 import numpy as np
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, build_ack
-from splittune.replication.history import StepHistory
-from splittune.replication.storage.disk import DirectoryDisk
-from splittune.replication.storage.history_files import HistoryFiles
+from splittune.replication.adapters.disk import DirectoryDisk
+from splittune.replication.cluster.history import StepHistory
+from splittune.replication.formats.history_files import HistoryFiles
 
 _PAGE_SIZE = 2048
 

@@ -27,7 +27,7 @@ from splittune.emulation.fleet.workload import sample_steps
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress
-from splittune.engine.roofline import count_flops_per_token, measure_gemm_rate
+from splittune.evaluation.roofline import count_flops_per_token, measure_gemm_rate
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
 from splittune.protocol.messages import StepPayload

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from functools import partial
 
 from benchmarks.loaded_pool import LoadedPool, add_load_arguments, start_loaded_pool
-from splittune.replication.metadata.etcd import EtcdMetadataStore, EtcdSettings
-from splittune.replication.records import POOL_KEY, PoolRecord, decode_record
+from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record
 
 _SETTLE_SECONDS = 4.0
 

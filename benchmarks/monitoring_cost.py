@@ -12,10 +12,10 @@ import msgspec
 import numpy as np
 
 from splittune.job.pool_settings import PoolSettings
-from splittune.replication.ledger import Ledger
-from splittune.replication.observations import encode_observations
-from splittune.replication.session_table import SESSION_DTYPE
-from splittune.server.monitoring.statistics import ServerStatistics, merge_windows
+from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.session_table import SESSION_DTYPE
+from splittune.replication.state.step_observations import encode_observations
+from splittune.server.statistics import ServerStatistics, merge_windows
 from tests.support.rounds import ScoredStep, build_member_input, build_update
 
 MEMBER_COUNT, ROUND_STEP_COUNT, DEVICE_COUNT, SITE_COUNT = 24, 7_000, 60_000, 200
@@ -65,13 +65,10 @@ def measure_server() -> None:
         statistics.record_version(version, version * ROUND_STEP_COUNT)
     acks = [
         (
-            SimpleNamespace(
-                site=f"site-{rng.randrange(SITE_COUNT)}",
-                ticket_version=(version := rng.randrange(4)),
-                times=SimpleNamespace(proposed=rng.uniform(0.2, 1), granted=0.0),
-            ),
-            SimpleNamespace(staleness=4 - version, scored_version=4),
+            f"site-{rng.randrange(SITE_COUNT)}",
+            SimpleNamespace(staleness=4 - rng.randrange(4), scored_version=4),
             rng.uniform(0.6, 1.5),
+            rng.uniform(0.2, 1),
         )
         for _ in range(59 * SERVER_STEPS_PER_SECOND)
     ]

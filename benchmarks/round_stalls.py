@@ -17,14 +17,14 @@ import msgspec
 import numpy as np
 import uvloop
 
-from splittune.replication import planning
-from splittune.replication.history import StepHistory
+from splittune.replication.adapters.disk import DirectoryDisk
+from splittune.replication.cluster.history import StepHistory
+from splittune.replication.formats.history_files import HistoryFiles
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.interface import MemberSettings
-from splittune.replication.ledger import Ledger, LedgerUpdate
-from splittune.replication.observations import OBSERVATION_DTYPE, Observations
-from splittune.replication.storage.disk import DirectoryDisk
-from splittune.replication.storage.history_files import HistoryFiles
-from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.rounds import plan as planning
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.step_observations import OBSERVATION_DTYPE, Observations
 
 SETTINGS = MemberSettings(
     job_id="job", token_budget=2**60, min_round_count=1, max_staleness_versions=100, min_round_seconds=0.1

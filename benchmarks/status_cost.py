@@ -19,13 +19,13 @@ import numpy as np
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
 from splittune.replication.interface import MemberInfo, MemberState, MemberStatus
-from splittune.replication.ledger import Ledger
+from splittune.replication.state.ledger import Ledger
+from splittune.server.api.metrics import encode_metrics
 from splittune.server.monitoring.curves import HeldoutCurve
-from splittune.server.monitoring.metrics import encode_metrics
 from splittune.server.monitoring.reports import ServerReporter
 from splittune.server.monitoring.roster import Roster
-from splittune.server.monitoring.statistics import ServerStatistics
 from splittune.server.monitoring.status import StatusCollector
+from splittune.server.statistics import ServerStatistics
 from tests.support.rounds import ScoredStep, commit_round
 
 MEMBER_COUNT, ROUND_STEP_COUNT, DEVICE_COUNT, SERVER_STEPS_PER_SECOND = 24, 6_000, 60_000, 460
@@ -54,11 +54,11 @@ class Server:
         for site in self.sample_sites(duration_seconds * SERVER_STEPS_PER_SECOND):
             self.now += 1 / SERVER_STEPS_PER_SECOND
             version = self._rng.randrange(7)
-            times = SimpleNamespace(proposed=self._rng.lognormvariate(0, 0.7), granted=0.0)
             self.statistics.record_ack(
-                SimpleNamespace(site=site, ticket_version=version, times=times),
+                site,
                 SimpleNamespace(staleness=7 - version, scored_version=7),
                 self._rng.uniform(0.6, 1.5),
+                self._rng.lognormvariate(0, 0.7),
             )
 
 

@@ -21,13 +21,14 @@ from unittest.mock import patch
 import msgspec
 import numpy as np
 
+from splittune.common.concurrency import get_time
 from splittune.engine.interface import StepScore
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.protocol.messages import Ack
-from splittune.replication import demotion, step_counts
-from splittune.replication.peer_messages import Envelope, RoundMessage, Topic
-from splittune.replication.waiting import get_time
+from splittune.replication.formats.peer_messages import Envelope, RoundMessage, Topic
+from splittune.replication.rounds import step_counts
+from splittune.replication.rounds import stragglers as demotion
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from tests.simulation import harness, ports
 from tests.support.scheduling import PAYLOADS, Conditions, Measurements, SchedulingSimulation

@@ -7,6 +7,8 @@ import sys
 import tomllib
 from pathlib import Path
 
+import pytest
+
 from splittune.cli.main import FULL_EXTRA_COMMANDS, list_commands
 from tests.support.programs import FULL_EXTRA_PACKAGES
 
@@ -79,6 +81,19 @@ def test_modules_have_no_import_cycle() -> None:
     order = graphlib.TopologicalSorter(imports).static_order()  # Raises CycleError, which lists the cycle.
 
     assert imports.keys() <= set(order)
+
+
+@pytest.mark.parametrize("package", ["replication", "server", "engine"])
+def test_subpackages_have_no_import_cycle(package) -> None:
+    graph = {}
+    for module, names in read_imports().items():
+        if get_package(module) == package and module.count(".") > 1:
+            source, *targets = (
+                name.split(".")[2] for name in (module, *names) if name.startswith(f"splittune.{package}.")
+            )
+            graph.setdefault(source, set()).update(set(targets) - {source})
+
+    assert graph.keys() <= set(graphlib.TopologicalSorter(graph).static_order())
 
 
 def test_device_packages_import_only_base_dependencies() -> None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import numpy as np
 
 from splittune.common.buffers import Buffer
-from splittune.replication.transport.network import parse_address
+from splittune.replication.adapters.transport.network import parse_address
 
 _PREFIX = struct.Struct("<II")
 

@@ -31,8 +31,8 @@ from stream_network import StreamNetwork
 
 from splittune.common.buffers import Buffer
 from splittune.common.secrets import SecretsDirectory
+from splittune.replication.adapters.transport.network import TcpNetwork, parse_address
 from splittune.replication.ports import Network
-from splittune.replication.transport.network import TcpNetwork, parse_address
 
 HEADER = struct.Struct("<BId")  # Kind, tile index or sender rank, send time.
 GRADIENT, UPDATE, PING, PONG = range(4)

@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from splittune.common.secrets import create_secrets
-from splittune.replication.transport.network import TcpNetwork
+from splittune.replication.adapters.transport.network import TcpNetwork
 
 # Drops packets on receipt, as a real partition does: the sender gets no error and backs off.
 DROP_RULE = "dev lo parent ffff: u32 match u32 0 0 action mirred egress redirect dev sink"

@@ -41,16 +41,16 @@ from splittune.common.credentials import Role, create_client_context
 from splittune.common.secrets import SecretsDirectory
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Ack, BeginRequest, Grant, StepPayload, SubmitRequest
+from splittune.server import frontend_supervisor as supervisor
 from splittune.server.api.responses import authenticate_request, encode_response
-from splittune.server.frontend import supervisor
 from splittune.server.frontend.link import Start
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
 from splittune.server.frontend.steps import StepRequests
-from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
+from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
 from splittune.server.interface import Permit, Receipt, build_caller
-from splittune.server.monitoring.statistics import ServerStatistics
 from splittune.server.replies import decode_message
+from splittune.server.statistics import ServerStatistics
 from tests.support.jobs import copy_tiny_job
 
 ROUND_SECONDS = 0.5

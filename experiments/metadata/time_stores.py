@@ -12,8 +12,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from splittune.replication.metadata.etcd import EtcdMetadataStore
-from splittune.replication.metadata.sqlite import SqliteMetadataStore
+from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 from tests.support.etcd import EtcdCluster
 

@@ -18,10 +18,10 @@ import msgspec
 
 from splittune.cli.main import main
 from splittune.engine.trainer import EngineTrainer
-from splittune.replication.computation import Computation
-from splittune.replication.peer_messages import FetchHistory
-from splittune.replication.peers import Peers
-from splittune.replication.transaction import RoundAttempt
+from splittune.replication.cluster.peers import Peers
+from splittune.replication.formats.peer_messages import FetchHistory
+from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.replication.rounds.computation import Computation
 
 
 def install_observer(directory: Path, sample_interval: int) -> None:

@@ -22,7 +22,7 @@ from experiments.promise_audit.findings import Findings
 from experiments.promise_audit.front import Bundle, digest_tensors, is_generated
 from experiments.promise_audit.recorder import Record
 from experiments.promise_audit.transformer import Back, compute_adam_step, compute_muon_step
-from splittune.engine.teacher import load_step_generator
+from splittune.engine.rehearsal.teacher import load_step_generator
 from splittune.engine.tiles import VECTORS_NAME, TiledTensors, build_tiles
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory

@@ -10,7 +10,7 @@ import torch
 from torch.nn import functional
 
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
-from splittune.engine.roofline import select_gemm_dtype
+from splittune.evaluation.roofline import select_gemm_dtype
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer, load_tokenizer

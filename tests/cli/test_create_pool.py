@@ -9,8 +9,8 @@ import pytest
 
 from splittune.emulation.pool.local_pool import LocalPool, ServerFailedError
 from splittune.emulation.pool.processes import PortReservation
-from splittune.replication.metadata.stores import open_metadata_store
-from splittune.replication.records import POOL_KEY, decode_record
+from splittune.replication.adapters.metadata.stores import open_metadata_store
+from splittune.replication.formats.pool_record import POOL_KEY, decode_record
 from tests.support.commands import build_command, run_failing_command, run_json_command
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from splittune.operations.client import OperatorUnavailableError
-from splittune.replication.storage.round_log import EntryKind, LogEntry
+from splittune.replication.formats.round_log import EntryKind, LogEntry
 from tests.support.faults.deployment import Deployment
 
 

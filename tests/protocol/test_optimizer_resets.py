@@ -4,7 +4,7 @@ import pytest
 from splittune.engine.interface import RoundProgress
 from splittune.engine.schedule import compute_tile_progress
 from splittune.protocol.optimizer_resets import RECENT_RESET_COUNT, OptimizerReset, count_resets
-from splittune.replication.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
 
 RESETS = [
     OptimizerReset(version=12, update_count=10, tile_indexes=[0, 1]),

@@ -6,9 +6,9 @@ import msgspec
 
 from splittune.protocol.control import SetPaused, SetRevoked, SetSiteLimit
 from splittune.protocol.identifiers import derive_device_key
-from splittune.replication.ledger import Ledger
-from splittune.replication.planning import Verdict
-from tests.replication.test_planning import commit_round, create_step, get_verdicts
+from splittune.replication.rounds.plan import Verdict
+from splittune.replication.state.ledger import Ledger
+from tests.replication.rounds.test_plan import commit_round, create_step, get_verdicts
 
 
 def copy_ledger(ledger):

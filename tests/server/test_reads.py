@@ -7,7 +7,7 @@ import numpy as np
 
 from splittune.engine.trainer import EngineTrainer, load_engine
 from splittune.job.settings import JobDirectory
-from splittune.replication.ledger import Ledger
+from splittune.replication.state.ledger import Ledger
 from splittune.server.reads import PoolReader
 from tests.support.jobs import copy_tiny_job
 

@@ -21,10 +21,10 @@ from splittune.operations.verification.report import Verdict
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetRevoked, SetSiteLimit
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
-from splittune.replication.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.rehearsal import RehearsalService
-from tests.engine.test_rehearsal import FakeTeacher
+from tests.engine.rehearsal.test_planner import FakeTeacher
 from tests.support.instruction_levels import build_level_environment
 from tests.support.jobs import copy_tiny_job
 from tests.support.rounds import ScoredStep, commit_round
@@ -109,7 +109,7 @@ class StubTeacher(FakeTeacher):
 
 def count_generated_steps(monkeypatch, commands, day_loss, round_fill):
     """Return the steps that one of two members submits after the site `day` stops and commands commit."""
-    monkeypatch.setattr("splittune.engine.rehearsal.Teacher", StubTeacher)
+    monkeypatch.setattr("splittune.engine.rehearsal.planner.Teacher", StubTeacher)
     monkeypatch.setattr("splittune.server.rehearsal._TEACHER_COPY_COUNT", 0)
     monkeypatch.setattr(
         asyncio, "to_thread", lambda function, *arguments: asyncio.sleep(0, function(*arguments))

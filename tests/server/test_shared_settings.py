@@ -3,8 +3,8 @@ import asyncio
 import pytest
 
 from splittune.job.settings import apply_overrides
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.replication.interface import PoolMismatchError
-from splittune.replication.metadata.sqlite import SqliteMetadataStore
 from splittune.server.shared_settings import check_shared_settings
 from tests.support.jobs import copy_tiny_job
 

@@ -8,11 +8,11 @@ from collections import Counter, deque
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayload
 from splittune.protocol.step_records import build_ack
+from splittune.replication.formats.placement import place_tiles
+from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
+from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
 from splittune.replication.member import Member
-from splittune.replication.placement import place_tiles
-from splittune.replication.records import POOL_KEY, PoolRecord, decode_record, encode_record
-from splittune.replication.storage.round_log import EntryKind, LogEntry
 from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
 from tests.simulation.ports import (
     NON_FINITE_ACTIVATIONS,

@@ -7,11 +7,11 @@ import zlib
 
 import msgspec
 
+from splittune.common.concurrency import ChangeSignal
 from splittune.engine.interface import NonFiniteStepsError, StepScore
 from splittune.protocol.arithmetic import Arithmetic
-from splittune.replication.peer_messages import Envelope, RoundMessage, Topic
+from splittune.replication.formats.peer_messages import Envelope, RoundMessage, Topic
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.replication.waiting import ChangeSignal
 
 TILE_COUNT = 4
 NON_FINITE_ACTIVATIONS = b"nan"

@@ -8,8 +8,8 @@ import pytest
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
+from splittune.replication.formats.placement import place_tiles
 from splittune.replication.interface import PoolUnavailableError
-from splittune.replication.placement import place_tiles
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedTrainer
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up

@@ -8,12 +8,12 @@ import pytest
 from splittune.protocol.control import SetPaused
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.messages import Ack
-from splittune.replication.epoch import EpochRunner
+from splittune.replication.formats.blob_file import BlobFile, write_blob_file
+from splittune.replication.formats.placement import place_tiles
+from splittune.replication.formats.pool_record import POOL_KEY, encode_record
+from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
-from splittune.replication.placement import place_tiles
-from splittune.replication.records import POOL_KEY, encode_record
-from splittune.replication.storage.blob_file import BlobFile, write_blob_file
-from splittune.replication.storage.round_log import EntryKind, LogEntry
+from splittune.replication.rounds.runner import EpochRunner
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.test_scenarios import run_after_warm_up

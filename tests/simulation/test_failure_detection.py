@@ -7,9 +7,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from splittune.replication.formats.pool_record import POOL_KEY, REGISTRY_PREFIX, encode_record
 from splittune.replication.interface import PoolMismatchError
-from splittune.replication.records import POOL_KEY, REGISTRY_PREFIX, encode_record
-from splittune.replication.startup import check_member_id_unused
+from splittune.replication.recovery.startup import check_member_id_unused
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedMetadata
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
-from splittune.replication import history
-from splittune.replication.peer_messages import FetchHistory
-from splittune.replication.peers import Peers
-from splittune.replication.storage.history_files import HistoryFiles
+from splittune.replication.cluster import history
+from splittune.replication.cluster.peers import Peers
+from splittune.replication.formats.history_files import HistoryFiles
+from splittune.replication.formats.peer_messages import FetchHistory
 from tests.simulation.harness import Simulation
 from tests.simulation.test_durability import HISTORY_NAME
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up

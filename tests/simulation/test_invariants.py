@@ -9,19 +9,20 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.protocol.control import SetPaused, SetRevoked
-from splittune.replication import membership, transaction
-from splittune.replication.catch_up import StateTransfer
-from splittune.replication.computation import Computation
-from splittune.replication.epoch import EpochRunner
-from splittune.replication.history import StepHistory
+from splittune.replication.cluster.history import StepHistory
+from splittune.replication.cluster.peers import Peers
+from splittune.replication.formats.peer_messages import RoundMessage
+from splittune.replication.formats.pool_record import LEDGER_PART, POOL_KEY, PoolRecord, encode_record
+from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.member import Member
-from splittune.replication.peer_messages import RoundMessage
-from splittune.replication.peers import Peers
-from splittune.replication.records import LEDGER_PART, POOL_KEY, PoolRecord, encode_record
-from splittune.replication.replica import Replica
-from splittune.replication.session_table import SessionTable
-from splittune.replication.storage.round_log import EntryKind, LogEntry
+from splittune.replication.membership import decision as membership
+from splittune.replication.recovery.catch_up import StateTransfer
+from splittune.replication.rounds import attempt as transaction
+from splittune.replication.rounds.computation import Computation
+from splittune.replication.rounds.runner import EpochRunner
+from splittune.replication.state.replica import Replica
+from splittune.replication.state.session_table import SessionTable
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.schedules import run_schedule

@@ -7,9 +7,9 @@ import pytest
 
 from splittune.protocol.control import SetPaused
 from splittune.protocol.messages import Ack
-from splittune.replication.computation import Computation
-from splittune.replication.round_channel import RoundChannel
-from splittune.replication.transaction import RoundAttempt
+from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.replication.rounds.channel import RoundChannel
+from splittune.replication.rounds.computation import Computation
 from tests.simulation.harness import Simulation, StepQueue
 from tests.simulation.test_scenarios import run_after_warm_up
 

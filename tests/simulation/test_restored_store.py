@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from splittune.operations.recovery.commit_record import recover_record, select_last_round
+from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.interface import PoolMismatchError
-from splittune.replication.records import POOL_KEY, encode_record
 from tests.operations.recovery.test_simulated_recovery import (
     build_reports,
     build_store,

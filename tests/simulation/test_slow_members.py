@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
-from splittune.replication import demotion, lifecycle
-from splittune.replication.demotion import Demotion
+from splittune.replication.membership import lifecycle
+from splittune.replication.rounds import stragglers as demotion
+from splittune.replication.rounds.stragglers import Demotion
 from tests.simulation.harness import Simulation
 from tests.simulation.test_scenarios import get_member_ids, run_after_warm_up
 

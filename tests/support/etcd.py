@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from splittune.common.secrets import create_secrets
-from splittune.replication.metadata.etcd import EtcdSettings
+from splittune.replication.adapters.metadata.etcd import EtcdSettings
 
 _READY_TIMEOUT_SECONDS = 120
 

@@ -10,9 +10,9 @@ import numpy as np
 from splittune.engine.interface import StepScore
 from splittune.engine.outliers import compute_outlier_loss
 from splittune.protocol.identifiers import derive_device_key
-from splittune.replication.ledger import Ledger, LedgerUpdate
-from splittune.replication.observations import encode_observations
-from splittune.replication.session_table import SESSION_DTYPE
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.session_table import SESSION_DTYPE
+from splittune.replication.state.step_observations import encode_observations
 
 TOKEN_COUNT = 32
 

@@ -9,9 +9,9 @@ from pathlib import Path
 import numpy as np
 
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
-from splittune.replication.ledger import Ledger
-from splittune.replication.records import LEDGER_PART
-from splittune.replication.state_export import ExportedState, read_state
+from splittune.replication.formats.pool_record import LEDGER_PART
+from splittune.replication.recovery.state_export import ExportedState, read_state
+from splittune.replication.state.ledger import Ledger
 from tests.support.release import Launcher, ReleasedPool, get_released_launcher, run_command
 
 CURRENT = SPLITTUNE_COMMAND

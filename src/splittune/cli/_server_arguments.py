@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from splittune.replication.metadata.etcd import EtcdSettings
+    from splittune.replication.adapters.metadata.etcd import EtcdSettings
 
 
 def add_member_arguments(parser: argparse.ArgumentParser) -> None:
@@ -33,7 +33,7 @@ def add_metadata_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def build_metadata_settings(arguments: argparse.Namespace, job_id: str) -> "EtcdSettings | Path":
-    from splittune.replication.metadata.etcd import EtcdSettings, build_default_prefix
+    from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_default_prefix
 
     interval_seconds = None if arguments.no_etcd_compaction else EtcdSettings.compaction_interval_seconds
     return arguments.metadata_file or EtcdSettings(

@@ -21,7 +21,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.engine.tiles import build_tiles
     from splittune.job.settings import JobDirectory
     from splittune.operations.recovery.log_report import build_log_report
-    from splittune.replication.storage.disk import DirectoryDisk
+    from splittune.replication.adapters.disk import DirectoryDisk
 
     settings = JobDirectory(arguments.job_directory).load_settings()
     if not arguments.data_directory.is_dir():

@@ -35,8 +35,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.job.settings import JobDirectory
     from splittune.operations.recovery.commit_record import recover_record, select_last_round
     from splittune.operations.recovery.log_report import LogReport
-    from splittune.replication.metadata.stores import open_metadata_store
-    from splittune.replication.records import PoolRecord
+    from splittune.replication.adapters.metadata.stores import open_metadata_store
+    from splittune.replication.formats.pool_record import PoolRecord
 
     job = JobDirectory(arguments.job_directory)
     settings = job.load_settings()

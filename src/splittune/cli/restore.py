@@ -22,7 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.operations.recovery.backup import BackupManifest, read_backup_manifest
-    from splittune.replication.metadata.stores import open_metadata_store
+    from splittune.replication.adapters.metadata.stores import open_metadata_store
 
     settings = build_metadata_settings(arguments, read_backup_manifest(arguments.backup_directory).job_id)
 

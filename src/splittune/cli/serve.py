@@ -47,7 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.secrets import validate_name
     from splittune.job.settings import JobDirectory
-    from splittune.replication.transport.sockets import parse_address
+    from splittune.replication.adapters.transport.sockets import parse_address
     from splittune.server.config import ServerConfig
 
     validate_name("member_id", arguments.member_id)

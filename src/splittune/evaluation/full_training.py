@@ -12,9 +12,9 @@ import torch
 from torch import Tensor
 
 from splittune.device.notes.packer import TokenIds
-from splittune.engine.roofline import select_gemm_dtype
 from splittune.evaluation.options import FullTrainingSettings
 from splittune.evaluation.prefix_operations import PrefixOperations
+from splittune.evaluation.roofline import select_gemm_dtype
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.job_weights import load_base_weights

@@ -11,7 +11,7 @@ from splittune.device.runtime import FrontRuntime
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.progress import RunningTotals, build_round_progress
-from splittune.engine.rehearsal import Rehearsal
+from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.model.weight_arrays import WeightArrays, load_base_arrays, load_front_arrays
 from splittune.protocol.identifiers import derive_seed

@@ -14,7 +14,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.step_records import REHEARSAL_SITE
-from splittune.replication.training_statistics import OTHER_SITES
+from splittune.replication.state.statistics import OTHER_SITES
 
 
 class _EnrolledDevices(msgspec.Struct, frozen=True):

@@ -20,9 +20,9 @@ import msgspec
 from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobDirectory
-from splittune.replication.metadata.etcd import EtcdSettings, build_default_prefix
-from splittune.replication.metadata.stores import open_metadata_store
-from splittune.replication.records import POOL_KEY, PoolRecord, decode_record, encode_record
+from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_default_prefix
+from splittune.replication.adapters.metadata.stores import open_metadata_store
+from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 
 MARKER_NAME = "pool.json"
 _MARKER_KEY = "creation"

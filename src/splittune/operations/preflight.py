@@ -26,10 +26,10 @@ from splittune.common.machine import count_usable_cores
 from splittune.common.secrets import SecretsDirectory
 from splittune.job.settings import JobDirectory
 from splittune.protocol.access import read_access_rules
-from splittune.replication.metadata.etcd import EtcdSettings, create_tls_context
-from splittune.replication.metadata.stores import open_metadata_store
-from splittune.replication.records import POOL_KEY, decode_record
-from splittune.replication.transport.sockets import parse_address
+from splittune.replication.adapters.metadata.etcd import EtcdSettings, create_tls_context
+from splittune.replication.adapters.metadata.stores import open_metadata_store
+from splittune.replication.adapters.transport.sockets import parse_address
+from splittune.replication.formats.pool_record import POOL_KEY, decode_record
 
 _EXPIRY_WARNING = timedelta(days=30)
 _MAX_LATENCY_SECONDS = 0.05  # Every round waits for a sync on each server and for one write to etcd.

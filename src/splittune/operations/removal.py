@@ -3,8 +3,8 @@
 from collections.abc import Collection
 
 from splittune.protocol.status import JobState, PoolStatus
+from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
-from splittune.replication.placement import COPY_COUNT, can_lose_any_zone
 
 
 def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> list[str]:

@@ -7,18 +7,20 @@ import random
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
+from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
 from splittune.engine.interface import Trainer
 from splittune.protocol.control import Command
 from splittune.protocol.messages import Ack, Rejection
 from splittune.protocol.operator import PoolSize, ShrinkRequest
-from splittune.replication.activity import ActivityMonitor
-from splittune.replication.backup_state import collect_state
-from splittune.replication.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
-from splittune.replication.committed_log import CommittedLog
-from splittune.replication.context import MemberContext
-from splittune.replication.copies import count_tile_copies, shrink_pool
-from splittune.replication.epoch import EpochRunner
-from splittune.replication.history import StepHistory
+from splittune.replication.cluster.activity import ActivityMonitor
+from splittune.replication.cluster.context import MemberContext
+from splittune.replication.cluster.history import StepHistory
+from splittune.replication.cluster.peers import Peers
+from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
+from splittune.replication.formats.history_files import HistoryFiles
+from splittune.replication.formats.pool_record import PoolRecord
+from splittune.replication.formats.round_log import RoundLog
+from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.interface import (
     MemberInfo,
     MemberSettings,
@@ -28,23 +30,21 @@ from splittune.replication.interface import (
     PoolUnavailableError,
     StepSource,
 )
-from splittune.replication.ledger import Ledger
-from splittune.replication.lifecycle import Lifecycle, Phase
-from splittune.replication.optimizer_states import OptimizerStates
-from splittune.replication.peers import Peers
-from splittune.replication.pool_view import POLL_INTERVAL_SECONDS, PoolView
+from splittune.replication.membership.copies import count_tile_copies, shrink_pool
+from splittune.replication.membership.lifecycle import Lifecycle, Phase
+from splittune.replication.membership.supervisor import COPYING_HISTORY_REASON, Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
-from splittune.replication.records import PoolRecord
-from splittune.replication.replica import Replica
-from splittune.replication.roll_forward import roll_record_forward
-from splittune.replication.spill import spill_tiles_forever
-from splittune.replication.startup import check_member_id_unused, fence_restored_store, open_pool
-from splittune.replication.state_export import ExportedState
-from splittune.replication.storage.history_files import HistoryFiles
-from splittune.replication.storage.round_log import RoundLog
-from splittune.replication.storage.spilled_tiles import SpilledTiles
-from splittune.replication.supervisor import COPYING_HISTORY_REASON, Supervisor
-from splittune.replication.waiting import ChangeSignal, get_time, run_until_first
+from splittune.replication.recovery.backup_state import collect_state
+from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
+from splittune.replication.recovery.roll_forward import roll_record_forward
+from splittune.replication.recovery.spill import spill_tiles_forever
+from splittune.replication.recovery.startup import check_member_id_unused, fence_restored_store, open_pool
+from splittune.replication.recovery.state_export import ExportedState
+from splittune.replication.rounds.runner import EpochRunner
+from splittune.replication.state.committed_log import CommittedLog
+from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.optimizer_states import OptimizerStates
+from splittune.replication.state.replica import Replica
 
 _logger = logging.getLogger(__name__)
 

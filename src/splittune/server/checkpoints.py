@@ -22,9 +22,9 @@ import safetensors.numpy
 from splittune.common.durability import commit_file, evict_cached_pages, hash_file, sync_path
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
 from splittune.protocol.operator import PoolVersion, encode_checkpoint_metadata
+from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
-from splittune.replication.placement import COPY_COUNT
 from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
 from splittune.server.reads import PoolReader
 

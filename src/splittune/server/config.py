@@ -5,7 +5,7 @@ from pathlib import Path
 
 from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.job.settings import JobDirectory
-from splittune.replication.metadata.etcd import EtcdSettings
+from splittune.replication.adapters.metadata.etcd import EtcdSettings
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -5,8 +5,8 @@ import logging
 import time
 
 from splittune.protocol.status import ServerFigures
+from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
-from splittune.replication.placement import COPY_COUNT, can_lose_any_zone
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)

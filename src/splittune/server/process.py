@@ -15,22 +15,22 @@ import uvloop
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from splittune.common.concurrency import run_until_first
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
 from splittune.replication.member import Member
-from splittune.replication.waiting import run_until_first
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
 from splittune.server.api.device_api import DeviceApi
+from splittune.server.api.metrics import build_metrics_route
 from splittune.server.api.operator_api import OperatorApi
 from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.link import Start
-from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
+from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.heldout import HeldoutEvaluator
-from splittune.server.monitoring.metrics import build_metrics_route
 from splittune.server.rehearsal import RehearsalService
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings

@@ -10,12 +10,12 @@ import psutil
 
 from splittune.common.machine import get_memory_headroom_bytes
 from splittune.engine.background_process import PROCESS_ERRORS
-from splittune.engine.rehearsal import Rehearsal
+from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.interface import PoolUnavailableError, RoundReport
-from splittune.replication.ledger import Ledger
 from splittune.replication.member import Member
+from splittune.replication.state.ledger import Ledger
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.reads import PoolReader

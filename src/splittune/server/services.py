@@ -14,27 +14,27 @@ from splittune.engine.workers import lower_thread_priority
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.connection import normalize_url
+from splittune.replication.adapters.disk import DirectoryDisk
+from splittune.replication.adapters.metadata.etcd import EtcdSettings
+from splittune.replication.adapters.metadata.stores import open_metadata_store
+from splittune.replication.adapters.transport.network import TcpNetwork
+from splittune.replication.adapters.transport.sockets import get_advertised_address
 from splittune.replication.interface import MemberInfo, MemberSettings
 from splittune.replication.member import Member
-from splittune.replication.metadata.etcd import EtcdSettings
-from splittune.replication.metadata.stores import open_metadata_store
 from splittune.replication.ports import MetadataStore
-from splittune.replication.storage.disk import DirectoryDisk
-from splittune.replication.transport.network import TcpNetwork
-from splittune.replication.transport.sockets import get_advertised_address
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.steps import StepService
-from splittune.server.api.prediction import Predictor
 from splittune.server.checkpoints import CheckpointStore
 from splittune.server.config import ServerConfig
-from splittune.server.frontend.supervisor import FrontEndSupervisor
+from splittune.server.frontend_supervisor import FrontEndSupervisor
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.reports import ServerReporter
 from splittune.server.monitoring.roster import Roster
-from splittune.server.monitoring.statistics import ServerStatistics
 from splittune.server.monitoring.status import StatusCollector
 from splittune.server.peers import PeerClient
+from splittune.server.prediction import Predictor
 from splittune.server.reads import PoolReader
+from splittune.server.statistics import ServerStatistics
 from splittune.server.warm_up import warm_up_trainer
 
 CHECKPOINT_DIRECTORY_NAME = "checkpoints"

@@ -11,7 +11,7 @@ from splittune.device.client import RejectedError
 from splittune.device.replay.front import replay_front
 from splittune.operations.recovery.backup import verify_backup
 from splittune.protocol.control import SetAccessConfirmed, SetPaused, SetRevoked
-from splittune.replication.state_export import read_state
+from splittune.replication.recovery.state_export import read_state
 from tests.support.models import SAMPLE_NOTES
 
 

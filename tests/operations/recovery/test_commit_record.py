@@ -8,9 +8,9 @@ import pytest
 from splittune.common.errors import InvalidInputError
 from splittune.operations.recovery.commit_record import InsufficientEvidenceError, select_last_round
 from splittune.operations.recovery.log_report import EntryReport, LogReport
-from splittune.replication.placement import place_tiles
-from splittune.replication.records import Holder, Manifest
-from splittune.replication.storage.round_log import EntryKind, LogEntry
+from splittune.replication.formats.placement import place_tiles
+from splittune.replication.formats.pool_record import Holder, Manifest
+from splittune.replication.formats.round_log import EntryKind, LogEntry
 
 MEMBER_IDS = "abcdef"
 TILE_SIZES = [1] * 6

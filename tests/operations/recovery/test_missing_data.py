@@ -7,7 +7,7 @@ import shutil
 from splittune.common.durability import hash_file
 from splittune.protocol.control import SetPaused
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
-from splittune.replication.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings
 from tests.faults.test_history_handover import check_removal
 from tests.operations.recovery.test_backup import destroy_pool, run_backup, run_restore
 

@@ -14,8 +14,8 @@ from splittune.operations.recovery.commit_record import (
 )
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import SetPaused
-from splittune.replication.records import POOL_KEY, encode_record
-from splittune.replication.storage.round_log import EntryKind, LogEntry
+from splittune.replication.formats.pool_record import POOL_KEY, encode_record
+from splittune.replication.formats.round_log import EntryKind, LogEntry
 from tests.simulation import schedules
 from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.ports import TILE_COUNT, SimulatedDisk, SimulatedTrainer

@@ -1,7 +1,7 @@
 import pytest
 
 from splittune.protocol.identifiers import derive_device_key
-from splittune.replication.ledger import Ledger
+from splittune.replication.state.ledger import Ledger
 from splittune.server.admission.quarantine import is_device_deferred
 from tests.support.rounds import ScoredStep, commit_round
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import msgspec
 
 from splittune.protocol.status import HeldoutPoint
-from splittune.replication.metadata.sqlite import SqliteMetadataStore
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.server.monitoring.curves import HeldoutCurve
 
 

@@ -7,7 +7,7 @@ from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.status import JobState, SiteStatus, TrainingHealth
 from splittune.protocol.step_records import REHEARSAL_SITE
 from splittune.server.monitoring.health import find_warnings
-from splittune.server.monitoring.statistics import ServerStatistics
+from splittune.server.statistics import ServerStatistics
 
 
 def list_warning_kinds(

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
+from splittune.replication.formats.pool_record import MEMBER_KEY_PREFIXES
 from splittune.replication.interface import MemberInfo
-from splittune.replication.metadata.sqlite import SqliteMetadataStore
-from splittune.replication.records import MEMBER_KEY_PREFIXES
 from splittune.server.monitoring import roster as roster_module
 from splittune.server.monitoring.roster import Roster
 

@@ -14,8 +14,8 @@ from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetSiteLimit
-from splittune.server.monitoring.metrics import encode_metrics
-from tests.server.monitoring.test_metrics import get_values
+from splittune.server.api.metrics import encode_metrics
+from tests.server.api.test_metrics import get_values
 from tests.server.test_process import wait_until
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job

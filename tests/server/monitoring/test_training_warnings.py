@@ -11,7 +11,7 @@ from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.control import SetRevoked
 from splittune.protocol.status import HeldoutPoint, SiteStatus
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
-from splittune.replication.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.server.monitoring.curves import LossCurve
 from splittune.server.monitoring.quality import build_health, build_site_fields
 from splittune.server.monitoring.training_warnings import find_training_warnings

@@ -14,8 +14,8 @@ from splittune.engine.trainer import EngineTrainer
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.activations import decode_passes, encode_passes
 from splittune.protocol.identifiers import hash_payload
-from splittune.replication.records import LEDGER_PART
-from splittune.replication.transaction import RoundAttempt
+from splittune.replication.formats.pool_record import LEDGER_PART
+from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.server.reads import PoolReader
 from tests.support.engines import generate_weights
 from tests.support.faults.control import Injector, wrap_function

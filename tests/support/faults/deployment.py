@@ -23,9 +23,9 @@ from splittune.operations.verification.read_recorder import (
 from splittune.operations.verification.report import Report
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetPaused
-from splittune.replication.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.replication.records import POOL_KEY, PoolRecord, decode_record
 from tests.support.etcd import EtcdCluster
 from tests.support.faults.control import FaultFile
 from tests.support.faults.device_process import DeviceProcess

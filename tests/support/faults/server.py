@@ -11,16 +11,16 @@ from pathlib import Path
 
 from splittune.cli.main import main
 from splittune.engine.trainer import EngineTrainer
-from splittune.replication.catch_up import StateTransfer
-from splittune.replication.metadata.etcd import EtcdMetadataStore
-from splittune.replication.peer_messages import FetchHistory, FetchPart
-from splittune.replication.peers import Peers
+from splittune.replication.adapters.disk import DirectoryDisk
+from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore
+from splittune.replication.adapters.transport.network import TcpNetwork
+from splittune.replication.cluster.peers import Peers
+from splittune.replication.formats.peer_messages import FetchHistory, FetchPart
+from splittune.replication.formats.pool_record import POOL_KEY, decode_record
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.replication.records import POOL_KEY, decode_record
-from splittune.replication.replica import Replica
-from splittune.replication.storage.disk import DirectoryDisk
-from splittune.replication.transaction import RoundAttempt
-from splittune.replication.transport.network import TcpNetwork
+from splittune.replication.recovery.catch_up import StateTransfer
+from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.replication.state.replica import Replica
 from splittune.server.checkpoints import CheckpointStore
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function

@@ -51,14 +51,14 @@ def _measure_own_cores(job: JobDirectory, has_stock: bool) -> References:
     from splittune.device import FrontRuntime
     from splittune.emulation.fleet.load_generator import precompute_payloads
     from splittune.emulation.fleet.pick_notes import PickNoteGenerator
-    from splittune.engine.roofline import measure_roofline
+    from splittune.evaluation.roofline import measure_roofline
 
     thread_count = len(list_usable_cores())
     roofline = measure_roofline(job, thread_count)
     if not has_stock:
         return References(roofline.gemm_flops_per_second, roofline.tokens_per_second)
 
-    from splittune.engine.stock_baseline import measure_stock_rate
+    from splittune.evaluation.stock_baseline import measure_stock_rate
 
     texts = PickNoteGenerator().sample_notes()
     payloads = precompute_payloads(FrontRuntime(job.bundle_directory), texts, _STOCK_PAYLOAD_COUNT, seed=0)

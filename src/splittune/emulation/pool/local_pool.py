@@ -24,7 +24,7 @@ from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
 from splittune.operations.pool_creation import create_pool, mark_existing_pool, store_first_record
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection
-from splittune.replication.metadata.etcd import EtcdSettings, build_default_prefix
+from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_default_prefix
 
 SPLITTUNE_COMMAND = (sys.executable, "-m", "splittune")
 

@@ -26,8 +26,8 @@ from splittune.operations.client import OperatorClient
 from splittune.operations.downloads import download_file
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
 from splittune.protocol.status import HeldoutPoint, WarningKind
-from splittune.replication.state_export import verify_state
-from splittune.replication.storage.history_coverage import HistoryCoverage, StepRange, find_gaps
+from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
+from splittune.replication.recovery.state_export import verify_state
 
 MANIFEST_NAME = "backup.json"
 JOB_NAME = "job"

@@ -12,9 +12,8 @@ import msgspec
 
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.operations.recovery.log_report import LogReport
-from splittune.replication.placement import place_tiles
-from splittune.replication.ports import MetadataStore
-from splittune.replication.records import (
+from splittune.replication.formats.placement import place_tiles
+from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     POOL_KEY,
     Manifest,
@@ -23,7 +22,8 @@ from splittune.replication.records import (
     encode_record,
     get_part_blob_name,
 )
-from splittune.replication.storage.round_log import EntryKind, LogEntry
+from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.ports import MetadataStore
 
 # An epoch without a round leaves no trace in the logs, and its number must not be used again.
 _EPOCH_MARGIN = 1000

@@ -7,17 +7,17 @@ import msgspec
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.protocol.step_records import build_ack
-from splittune.replication.ledger import Ledger
-from splittune.replication.ports import Disk
-from splittune.replication.records import (
+from splittune.replication.formats.history_files import HistoryFiles
+from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     MANIFEST_BLOB,
     Manifest,
     get_part_blob_name,
 )
-from splittune.replication.storage.history_files import HistoryFiles
-from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
-from splittune.replication.storage.spilled_tiles import SpilledTiles
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.formats.spilled_tiles import SpilledTiles
+from splittune.replication.ports import Disk
+from splittune.replication.state.ledger import Ledger
 
 
 class EntryReport(msgspec.Struct, frozen=True):

@@ -24,9 +24,11 @@ from splittune.operations.recovery.backup import (
 )
 from splittune.protocol.control import SetAccessConfirmed
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
-from splittune.replication.ledger import LedgerUpdate
-from splittune.replication.ports import MetadataStore
-from splittune.replication.records import (
+from splittune.replication.adapters.disk import DirectoryDisk
+from splittune.replication.formats.blob_file import compute_checksum
+from splittune.replication.formats.history_coverage import HistoryCoverage
+from splittune.replication.formats.history_files import SEGMENT_RECORD_COUNT, HistoryFiles
+from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     MANIFEST_BLOB,
     POOL_KEY,
@@ -38,12 +40,10 @@ from splittune.replication.records import (
     get_optimizer_blob_name,
     get_part_blob_name,
 )
-from splittune.replication.state_export import ExportedState, read_state
-from splittune.replication.storage.blob_file import compute_checksum
-from splittune.replication.storage.disk import DirectoryDisk
-from splittune.replication.storage.history_coverage import HistoryCoverage
-from splittune.replication.storage.history_files import SEGMENT_RECORD_COUNT, HistoryFiles
-from splittune.replication.storage.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.ports import MetadataStore
+from splittune.replication.recovery.state_export import ExportedState, read_state
+from splittune.replication.state.ledger import LedgerUpdate
 from splittune.server.monitoring.curves import save_heldout_points
 from splittune.server.services import CHECKPOINT_DIRECTORY_NAME
 

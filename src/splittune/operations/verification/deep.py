@@ -16,7 +16,7 @@ import numpy as np
 
 from splittune.engine.interface import RoundProgress
 from splittune.engine.progress import RunningTotals, build_round_progress
-from splittune.engine.teacher import StepOrigin
+from splittune.engine.rehearsal.teacher import StepOrigin
 from splittune.job.settings import JobDirectory
 from splittune.operations.verification.device_evidence import DeviceEvidence
 from splittune.operations.verification.executors import load_verification_engine

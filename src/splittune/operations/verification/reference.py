@@ -12,8 +12,8 @@ import numpy.typing as npt
 from splittune.engine.arithmetic import build_environment, detect_arithmetic
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
+from splittune.engine.rehearsal.teacher import load_step_generator
 from splittune.engine.schedule import compute_tile_progress
-from splittune.engine.teacher import load_step_generator
 from splittune.job.settings import JobDirectory
 from splittune.model.weight_arrays import WeightArrays
 from splittune.operations.verification.executors import (
@@ -27,7 +27,7 @@ from splittune.operations.verification.read_recorder import digest_weights
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.optimizer_resets import OptimizerReset
-from splittune.replication.placement import place_tiles
+from splittune.replication.formats.placement import place_tiles
 
 
 class Batch(NamedTuple):

@@ -3,7 +3,7 @@
 The device is slowed, not stopped, so that ordinary steps can lower its score again.
 """
 
-from splittune.replication.ledger import Ledger
+from splittune.replication.state.ledger import Ledger
 
 _MIN_OTHER_STEP_COUNT = 99  # Between two of its steps, unless _MAX_DELAY_SECONDS pass first.
 _MAX_DELAY_SECONDS = 600.0

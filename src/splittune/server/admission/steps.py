@@ -27,7 +27,7 @@ from splittune.server.interface import (
     build_refusal,
     build_rejection,
 )
-from splittune.server.monitoring.statistics import ServerStatistics
+from splittune.server.statistics import ServerStatistics
 
 _POLL_SECONDS = 0.05
 _QUARANTINE_RETRY_SECONDS = 10.0
@@ -209,7 +209,9 @@ class StepService:
         if isinstance(ack := step.outcome.result(), Ack):
             device.last_ack_time = self._loop.time()
             if ack.payload_hash == step.payload_hash:
-                self._statistics.record_ack(step, ack, device.last_ack_time - step.times.received)
+                times = step.times
+                ack_seconds = device.last_ack_time - times.received
+                self._statistics.record_ack(step.site, ack, ack_seconds, times.proposed - times.granted)
             else:
                 self._statistics.counters.duplicate_count += 1
 

@@ -8,7 +8,7 @@ from aiohttp import web
 from splittune.protocol.access import AccessRules
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.replication.interface import PoolUnavailableError
-from splittune.replication.state_export import encode_state
+from splittune.replication.recovery.state_export import encode_state
 from splittune.server.api.operator_api import require_operator
 from splittune.server.api.responses import encode_response
 from splittune.server.services import Services

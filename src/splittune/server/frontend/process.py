@@ -11,9 +11,9 @@ from pathlib import Path
 
 import uvloop
 
+from splittune.common.concurrency import run_until_first
 from splittune.common.logs import configure_logging
 from splittune.common.secrets import SecretsDirectory
-from splittune.replication.waiting import run_until_first
 from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.frontend.gateway import RemoteGateway
 from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, Report

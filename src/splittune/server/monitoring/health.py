@@ -6,8 +6,8 @@ from collections.abc import Iterator, Mapping
 from splittune.protocol.messages import RefusalCause
 from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind
 from splittune.protocol.step_records import REHEARSAL_SITE
+from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberState
-from splittune.replication.placement import COPY_COUNT
 from splittune.server.monitoring.training_warnings import find_training_warnings, join_names
 
 _RESET_WARNING_VERSION_COUNT = 1000

@@ -15,9 +15,9 @@ from splittune.protocol.status import (
     OutlyingDevice,
     TrainingHealth,
 )
-from splittune.replication.ledger import Ledger
-from splittune.replication.suspects import MIN_NAMED_SCORE
-from splittune.replication.training_statistics import MIN_NAMED_SITE_SCORE, POOL_INDEX
+from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.outliers import MIN_NAMED_SCORE
+from splittune.replication.state.statistics import MIN_NAMED_SITE_SCORE, POOL_INDEX
 
 _MAX_LISTED_DEVICE_COUNT = 100
 _MIN_AGREEMENT_SAMPLE_COUNT = 24

@@ -8,11 +8,11 @@ import psutil
 
 from splittune.engine.trainer import EngineTrainer
 from splittune.protocol.status import JobState, ServerFigures
+from splittune.replication.adapters.transport.network import TcpNetwork
 from splittune.replication.member import Member
-from splittune.replication.transport.network import TcpNetwork
 from splittune.server.admission.scheduler import StepScheduler
-from splittune.server.frontend.supervisor import FrontEndSupervisor
-from splittune.server.monitoring.statistics import ServerStatistics, Window
+from splittune.server.frontend_supervisor import FrontEndSupervisor
+from splittune.server.statistics import ServerStatistics, Window
 
 
 class ServerReport(msgspec.Struct, kw_only=True, tag=2):

@@ -10,11 +10,11 @@ from typing import Literal
 
 import msgspec
 
+from splittune.replication.formats.blob_file import compute_checksum
+from splittune.replication.formats.pool_record import MEMBER_KEY_PREFIXES, POOL_KEY, decode_record
 from splittune.replication.interface import MemberInfo
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
-from splittune.replication.records import MEMBER_KEY_PREFIXES, POOL_KEY, decode_record
-from splittune.replication.storage.blob_file import compute_checksum
 
 MAX_WRITE_INTERVAL_SECONDS = 60.0
 _MIN_WRITE_INTERVAL_SECONDS = 3.0  # Unless the epoch changes.

@@ -27,9 +27,9 @@ from splittune.server.monitoring.quality import build_health, build_site_fields
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
 from splittune.server.monitoring.roster import Roster
 from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerList
-from splittune.server.monitoring.statistics import Window, merge_windows
-from splittune.server.monitoring.step_histograms import FIGURES, StepHistograms, merge_histograms
 from splittune.server.peers import PeerClient
+from splittune.server.statistics import Window, merge_windows
+from splittune.server.step_histograms import FIGURES, StepHistograms, merge_histograms
 
 _NO_STEPS = dict.fromkeys(FIGURES, Distribution())
 # The least time between collections, for each server. It bounds the CPU time that many viewers take.

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator, Sequence
 
 from splittune.protocol.status import PoolStatus, PoolWarning, SiteStatus, TrainingHealth, WarningKind
-from splittune.replication.training_statistics import MAX_LOSS_NATS, OTHER_SITES
+from splittune.replication.state.statistics import MAX_LOSS_NATS, OTHER_SITES
 
 _MIN_SCALAR_AGREEMENT = 0.7
 # A loss has risen if it exceeds ratio * baseline + margin in nats (journal/0176).

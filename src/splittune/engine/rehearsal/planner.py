@@ -1,0 +1,140 @@
+"""Decides when and how much to train on generated notes, so that the back keeps a site that is absent.
+
+When a site's steps stop, the averaged weights still know its text. A frozen copy of them then generates
+notes in its place. No upload is kept, and nothing here is durable (journal/0166).
+"""
+
+import math
+import random
+from collections.abc import Collection, Mapping
+
+from splittune.engine.rehearsal.teacher import StepOrigin, Teacher
+from splittune.job.settings import JobDirectory
+from splittune.job.training_settings import TrainingSettings
+from splittune.model.weight_arrays import WeightSource
+from splittune.protocol.messages import StepPayload
+from splittune.protocol.step_records import REHEARSAL_SITE
+
+_MIN_WINDOW_TOKENS = 2048
+_WINDOW_FRACTION = 0.01  # Of the tokens that the average covers.
+_MIN_SITE_TOKENS = 10_000
+_MIN_EXPECTED_TOKENS = 400  # In one window. With fewer, chance alone would make a site absent.
+# Between these ratios a site keeps its state, so that noise does not restart its teacher.
+_ABSENT_SHARE_RATIO, _PRESENT_SHARE_RATIO = 0.25, 0.5
+_MIN_TEACHER_SHARE = 0.02
+_MAX_TEACHER_COUNT = 2
+
+
+class SiteShares:
+    """Compares each site's share of the recent tokens with its share of all tokens."""
+
+    def __init__(self, horizon_tokens: int) -> None:
+        self.absent_shares: dict[str, float] = {}  # Of all tokens, by absent site.
+        self.window_tokens = float(_MIN_WINDOW_TOKENS)
+        self._horizon_tokens = horizon_tokens
+        self._token_counts: dict[str, int] = {}
+        self._recent_shares: dict[str, float] = {}
+
+    def update_counts(
+        self, site_token_counts: Mapping[str, int], excluded_sites: Collection[str] = ()
+    ) -> int:
+        """Take each site's committed tokens so far, and return the number that are new.
+
+        excluded_sites count in no share or total, so they are never absent.
+        """
+        counts = {
+            site: count
+            for site, count in site_token_counts.items()
+            if site != REHEARSAL_SITE and site not in excluded_sites
+        }
+        new_counts = {site: max(0, count - self._token_counts.get(site, 0)) for site, count in counts.items()}
+        total_count, new_count = sum(counts.values()), sum(new_counts.values())
+        previous_shares = {site: share for site, share in self.absent_shares.items() if site in counts}
+        self.absent_shares, self._token_counts = previous_shares, dict(site_token_counts)
+        if not new_count:
+            return 0
+        self.window_tokens = max(
+            _MIN_WINDOW_TOKENS, _WINDOW_FRACTION * min(total_count, self._horizon_tokens)
+        )
+        recent_total = math.fsum(self._recent_shares.get(site, 0) for site in counts)
+        # One round never decides, however large: a site's devices may all miss it.
+        decay = max(math.exp(-new_count / self.window_tokens), 0.5) if recent_total else 0
+        self._recent_shares = {
+            site: decay * self._recent_shares.get(site, 0) / (recent_total or 1)
+            + (1 - decay) * count / new_count
+            for site, count in new_counts.items()
+        }
+        self.absent_shares = {}
+        for site, count in counts.items():
+            share = count / total_count
+            is_significant = count >= _MIN_SITE_TOKENS and share * self.window_tokens >= _MIN_EXPECTED_TOKENS
+            max_ratio = _PRESENT_SHARE_RATIO if site in previous_shares else _ABSENT_SHARE_RATIO
+            if is_significant and self._recent_shares[site] < max_ratio * share:
+                self.absent_shares[site] = share
+        return new_count
+
+
+class Rehearsal:
+    """One member's part. Not thread-safe, except that close() interrupts take_step. Call it when done."""
+
+    def __init__(self, job: JobDirectory, settings: TrainingSettings, rng: random.Random) -> None:
+        self.due_token_count = 0.0
+        self._job = job
+        self._max_ratio = settings.get_rehearsal_ratio()
+        self._rng = rng
+        self._shares = SiteShares(settings.horizon_tokens)
+        self._teachers: dict[Teacher, set[str]] = {}  # With the absent sites for which each generates.
+
+    @property
+    def needs_teacher(self) -> bool:
+        """Whether the caller should pass the averaged weights to add_teacher, before they forget."""
+        return self._max_ratio > 0 and self._sum_shares(self._find_uncovered_sites()) >= _MIN_TEACHER_SHARE
+
+    def close(self) -> None:
+        for teacher in list(self._teachers):
+            self._remove_teacher(teacher)
+
+    def update_counts(
+        self,
+        site_token_counts: Mapping[str, int],
+        member_count: int = 1,
+        excluded_sites: Collection[str] = (),
+    ) -> None:
+        """Take each site's committed tokens so far. Tokens of sites that are present make others due."""
+        new_count = self._shares.update_counts(site_token_counts, excluded_sites)
+        for teacher, sites in list(self._teachers.items()):
+            sites.intersection_update(self._shares.absent_shares)
+            if self._sum_shares(sites) < _MIN_TEACHER_SHARE / 2:
+                self._remove_teacher(teacher)
+        share = sum(map(self._sum_shares, self._teachers.values()))
+        ratio = min(share / (1 - share), self._max_ratio) / member_count
+        # Tokens for which the pool had no capacity expire.
+        max_count = ratio * max(self._shares.window_tokens, new_count)
+        self.due_token_count = min(self.due_token_count + ratio * new_count, max_count)
+
+    def add_teacher(self, version: int, back: WeightSource) -> None:
+        sites = self._find_uncovered_sites()
+        if len(self._teachers) == _MAX_TEACHER_COUNT:
+            # The new teacher knows the sites of the one that it replaces from their rehearsal.
+            replaced = min(self._teachers, key=lambda teacher: self._sum_shares(self._teachers[teacher]))
+            sites |= self._teachers[replaced]
+            self._remove_teacher(replaced)
+        self._teachers[Teacher(self._job, version, back, self._rng)] = sites
+
+    def take_step(self) -> tuple[StepOrigin, StepPayload]:
+        """Block until a step is generated. Requires due_token_count > 0."""
+        shares = list(map(self._sum_shares, self._teachers.values()))
+        origin, payload = self._rng.choices(list(self._teachers), shares)[0].take_step()
+        self.due_token_count -= payload.token_count
+        return origin, payload
+
+    def _find_uncovered_sites(self) -> set[str]:
+        return set(self._shares.absent_shares).difference(*self._teachers.values())
+
+    def _sum_shares(self, sites: set[str]) -> float:
+        return math.fsum(self._shares.absent_shares[site] for site in sites)
+
+    def _remove_teacher(self, teacher: Teacher) -> None:
+        del self._teachers[teacher]
+        self.due_token_count = 0
+        teacher.close()

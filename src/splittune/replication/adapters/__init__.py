@@ -1,0 +1,1 @@
+"""The implementations of `replication.ports`: disks, metadata stores and the peer transport."""

@@ -1,0 +1,203 @@
+"""One outbound connection, with its queue and its task."""
+
+import asyncio
+import logging
+import select
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from splittune.common.buffers import Buffer
+from splittune.replication.adapters.transport.frames import FrameWriter
+from splittune.replication.adapters.transport.handshake import Authenticator, IncompatiblePeerError
+from splittune.replication.adapters.transport.sockets import (
+    RETRY_INTERVAL_SECONDS,
+    configure_connection,
+    open_connection,
+    parse_address,
+    run_in_thread,
+    wait_until_ready,
+)
+
+_IDLE_TIMEOUT_SECONDS = 120.0
+# The security margin of AES-GCM shrinks with the data under one key; a new connection has a new key.
+_MAX_BYTES_PER_KEY = 1 << 37
+# A dying process may still accept a connection after it has closed the previous one.
+_PROBE_COUNT = 3
+_MAX_BYTES_PER_ITERATION = 1 << 18  # A fast peer must not keep the event loop from other work.
+_logger = logging.getLogger(__name__)
+
+
+class _Message(NamedTuple):
+    queued_at_seconds: float
+    header: bytes
+    body: Buffer
+
+
+class Sender:
+    """Writes each queued message to the kernel completely at most once, reconnecting as needed.
+
+    A message is dropped only after waiting stall_timeout_seconds during which the peer accepted no byte.
+    So any amount may be queued for a healthy peer, and only that interval's messages for a failed one.
+    """
+
+    def __init__(
+        self,
+        *,
+        address: str,
+        authenticator: Authenticator,
+        user_timeout_seconds: float,
+        stall_timeout_seconds: float,
+        on_connection_lost: Callable[[], None] = lambda: None,
+        on_connection_refused: Callable[[], None] | None = None,
+    ) -> None:
+        """With on_connection_refused, a lost connection is replaced at once, even if nothing is queued."""
+        self._on_connection_refused = on_connection_refused
+        self.sent_bytes = 0
+        self.dropped_message_count = 0
+        self._address = address
+        self._host, self._port = parse_address(address)
+        self._authenticator = authenticator
+        self._user_timeout_seconds = user_timeout_seconds
+        self._stall_timeout_seconds = stall_timeout_seconds
+        self._on_connection_lost = on_connection_lost
+        self._messages: deque[_Message] = deque()
+        self._has_changed = asyncio.Event()
+        self._task: asyncio.Task[None] | None = None
+        self._is_closed = False
+        self._should_reconnect = False
+        self._progress_at_seconds = 0.0
+        self._logged_failure = ""
+
+    def queue_message(self, header: bytes, body: Buffer) -> None:
+        self._messages.append(_Message(time.monotonic(), header, body))
+        self._has_changed.set()
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._run_connections())
+
+    def request_reconnect(self) -> None:
+        """Continue on a new connection. This loses nothing if the current one is healthy."""
+        self._should_reconnect = True
+
+    async def close(self) -> None:
+        """Drop the queue and end the connection."""
+        self._is_closed = True
+        if self._task is not None:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+        self._drop_expired_messages()
+
+    @property
+    def has_queued_messages(self) -> bool:
+        return bool(self._messages)
+
+    async def _run_connections(self) -> None:
+        probe_count = 0  # Remaining attempts that need no queued message and no delay.
+        while self._drop_expired_messages() or (probe_count and not self._is_closed):
+            queued_at_seconds = self._messages[0].queued_at_seconds if self._messages else time.monotonic()
+            try:
+                connection, key = await run_in_thread(partial(self._connect, queued_at_seconds))
+            except OSError as error:
+                self._log_connect_failure(error)
+                probe_count = max(probe_count - 1, 0)
+                if isinstance(error, ConnectionRefusedError) and self._on_connection_refused is not None:
+                    probe_count = 0
+                    self._on_connection_refused()
+                if not probe_count:
+                    await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+                continue
+            self._logged_failure, probe_count = "", 0
+            with connection:
+                try:
+                    await self._write_messages(connection, key)
+                except OSError as error:
+                    _logger.debug("lost the connection to peer %s: %s", self._address, error)
+                    self._on_connection_lost()
+                    probe_count = _PROBE_COUNT if self._on_connection_refused else 0
+
+    def _connect(self, queued_at_seconds: float) -> tuple[socket.socket, bytes]:
+        """Block until a connection is authenticated, or the message queued at that time expires."""
+        with open_connection(
+            self._host, self._port, lambda: not self._is_expired(queued_at_seconds)
+        ) as connection:
+            self._should_reconnect = False
+            configure_connection(connection, self._user_timeout_seconds)
+            key = self._authenticator.authenticate_outbound(connection)
+            return connection.dup(), key
+
+    async def _write_messages(self, connection: socket.socket, key: bytes) -> None:
+        """Return once the connection is idle or its key is used up."""
+
+        loop, descriptor = asyncio.get_running_loop(), connection.fileno()
+        poller = select.poll()
+        poller.register(connection, select.POLLIN)
+        bytes_since_yield = 0
+
+        def wake_on_close() -> None:
+            loop.remove_reader(descriptor)
+            self._has_changed.set()
+
+        async def send_all(content: memoryview) -> None:
+            nonlocal bytes_since_yield
+            bytes_since_yield += len(content)
+            while content:
+                if self._should_reconnect or self._is_expired(self._messages[0].queued_at_seconds):
+                    raise ConnectionAbortedError("the connection was abandoned")
+                try:
+                    sent_bytes = connection.send(content)
+                except BlockingIOError:
+                    await wait_until_ready(connection, for_write=True, timeout_seconds=RETRY_INTERVAL_SECONDS)
+                    continue
+                self.sent_bytes += sent_bytes
+                self._progress_at_seconds = time.monotonic()
+                content = content[sent_bytes:]
+            if bytes_since_yield >= _MAX_BYTES_PER_ITERATION:
+                bytes_since_yield = 0
+                await asyncio.sleep(0)
+
+        writer = FrameWriter(key, send_all)
+        max_sent_bytes = self.sent_bytes + _MAX_BYTES_PER_KEY
+        loop.add_reader(descriptor, wake_on_close)
+        try:
+            while self.sent_bytes < max_sent_bytes:
+                if not self._messages and not poller.poll(0):
+                    self._has_changed.clear()
+                    timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._has_changed.set)
+                    await self._has_changed.wait()
+                    timer.cancel()
+                    bytes_since_yield = 0
+                # The peer never writes, so any event means that it is gone. One more send would still
+                # succeed, and lose the first message to a restarted peer.
+                if poller.poll(0):
+                    raise ConnectionResetError("the peer closed the connection")
+                if not self._messages:
+                    return
+                await writer.write_frame(self._messages[0].header, self._messages[0].body)
+                self._messages.popleft()
+        finally:
+            loop.remove_reader(descriptor)
+
+    def _is_expired(self, queued_at_seconds: float) -> bool:
+        stalled_seconds = time.monotonic() - max(queued_at_seconds, self._progress_at_seconds)
+        return self._is_closed or stalled_seconds > self._stall_timeout_seconds
+
+    def _drop_expired_messages(self) -> bool:
+        """Return whether any message remains."""
+        while self._messages and self._is_expired(self._messages[0].queued_at_seconds):
+            self._messages.popleft()
+            self.dropped_message_count += 1
+        return bool(self._messages)
+
+    def _log_connect_failure(self, error: OSError) -> None:
+        # Heartbeats already report a peer that is down; only a misconfiguration needs a warning here.
+        is_misconfigured = isinstance(
+            error, ssl.SSLCertVerificationError | IncompatiblePeerError | socket.gaierror
+        )
+        if str(error) != self._logged_failure:
+            self._logged_failure = str(error)
+            level = logging.WARNING if is_misconfigured else logging.DEBUG
+            _logger.log(level, "cannot connect to peer %s: %s", self._address, error)

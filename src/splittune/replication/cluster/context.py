@@ -1,0 +1,30 @@
+"""The components that the parts of one member share."""
+
+from dataclasses import dataclass
+
+from splittune.common.concurrency import ChangeSignal
+from splittune.replication.cluster.activity import ActivityMonitor
+from splittune.replication.cluster.history import StepHistory
+from splittune.replication.cluster.peers import Peers
+from splittune.replication.cluster.pool_view import PoolView
+from splittune.replication.formats.round_log import RoundLog
+from splittune.replication.formats.spilled_tiles import SpilledTiles
+from splittune.replication.interface import MemberInfo, MemberSettings, StepSource
+from splittune.replication.state.optimizer_states import OptimizerStates
+from splittune.replication.state.replica import Replica
+
+
+@dataclass(frozen=True, kw_only=True)
+class MemberContext:
+    settings: MemberSettings
+    info: MemberInfo
+    step_source: StepSource
+    signal: ChangeSignal
+    activity: ActivityMonitor
+    view: PoolView
+    peers: Peers
+    replica: Replica
+    optimizer_states: OptimizerStates
+    log: RoundLog
+    spilled_tiles: SpilledTiles
+    history: StepHistory

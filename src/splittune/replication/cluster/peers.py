@@ -1,0 +1,167 @@
+"""Messaging between members: heartbeats, round mailboxes and requests."""
+
+import asyncio
+import logging
+import math
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable
+
+import msgspec
+
+from splittune.common.buffers import Buffer
+from splittune.common.concurrency import ChangeSignal, get_time, run_all
+from splittune.replication.cluster.activity import ActivityMonitor
+from splittune.replication.cluster.pool_view import PoolView
+from splittune.replication.formats.peer_messages import (
+    Envelope,
+    Heartbeat,
+    PeerMessage,
+    Query,
+    Reply,
+    Request,
+    RoundMessage,
+    Topic,
+)
+from splittune.replication.interface import MemberInfo, MemberSettings
+from splittune.replication.ports import Network
+
+_REQUEST_QUEUE_SIZE = 1024
+_REQUEST_WORKER_COUNT = 4
+_decoder = msgspec.msgpack.Decoder(Envelope)
+_logger = logging.getLogger(__name__)
+
+# One round's messages: (topic, sender rank, tile index) -> (value, body).
+Mailbox = defaultdict[tuple[Topic, int, int], asyncio.Future[tuple[bytes, Buffer]]]
+
+
+class Peers:
+    def __init__(
+        self,
+        *,
+        network: Network,
+        info: MemberInfo,
+        settings: MemberSettings,
+        view: PoolView,
+        activity: ActivityMonitor,
+        signal: ChangeSignal,
+    ) -> None:
+        # Notified at once of changes that can end an epoch. Others take effect with the periodic checks.
+        self.membership_signal = ChangeSignal()
+        self._network = network
+        self._info = info
+        self._settings = settings
+        self._view = view
+        self._activity = activity
+        self._signal = signal
+        self._heartbeats: dict[str, tuple[float, Heartbeat]] = {}
+        self._mailboxes: dict[tuple[int, int], Mailbox] = {}
+        self._oldest_position = (0, 0)
+        self._requests: asyncio.Queue[Request] = asyncio.Queue(_REQUEST_QUEUE_SIZE)
+        self._replies: dict[str, asyncio.Future[Buffer | None]] = {}
+        self._request_count = 0
+        network.set_receiver(self._receive_message)
+        network.set_failure_handler(self._expire_heartbeats)
+
+    def get_heartbeats(self, timeout_fraction: float = 1.0) -> dict[str, Heartbeat]:
+        """Return the last heartbeat of each peer heard within timeout_fraction of the peer timeout."""
+        oldest_time = get_time() - timeout_fraction * self._settings.peer_timeout_seconds
+        return {key: heartbeat for key, (time, heartbeat) in self._heartbeats.items() if time > oldest_time}
+
+    def get_next_expiry_time(self) -> float:
+        """Return when the next peer counts as failed unless it is heard again."""
+        now, timeout_seconds = get_time(), self._settings.peer_timeout_seconds
+        times = (time for time, _ in self._heartbeats.values() if time > now - timeout_seconds)
+        return min(times, default=now) + timeout_seconds
+
+    def send_message(self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"") -> None:
+        header = msgspec.msgpack.encode(Envelope(self._view.record.pool_id, message))
+        for address in addresses:
+            if address == self._info.peer_address:
+                self._dispatch_message(message, body)
+            else:
+                self._network.send(address, header, body)
+
+    def get_mailbox(self, epoch: int, version: int) -> Mailbox:
+        """Return the mailbox of one round attempt. A message of another attempt never reaches it."""
+        if (epoch, version) not in self._mailboxes:
+            self._mailboxes[epoch, version] = defaultdict(asyncio.get_running_loop().create_future)
+        return self._mailboxes[epoch, version]
+
+    def discard_mailboxes_before(self, epoch: int, version: int) -> None:
+        self._oldest_position = max(self._oldest_position, (epoch, version))
+        self._mailboxes = {key: box for key, box in self._mailboxes.items() if key >= self._oldest_position}
+
+    async def send_request(self, peer: MemberInfo, query: Query) -> Buffer | None:
+        """Return the peer's answer, or None if it has none, fails or times out."""
+        self._request_count += 1
+        request_id = f"{self._info.incarnation}/{self._request_count}"
+        reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
+        deadline = get_time() + self._settings.lag_timeout_seconds
+        try:
+            self.send_message([peer.peer_address], Request(request_id, self._info.peer_address, query))
+            while not reply.done() and get_time() < deadline:
+                heartbeat = self.get_heartbeats().get(peer.member_id)
+                if heartbeat is None or heartbeat.info != peer:
+                    break
+                await asyncio.wait([reply], timeout=self._settings.peer_timeout_seconds / 4)
+            return reply.result() if reply.done() else None
+        finally:
+            del self._replies[request_id]
+
+    async def serve_requests(self, answer_query: Callable[[Query], Awaitable[Buffer | None]]) -> None:
+        async def run_worker() -> None:
+            while True:
+                request = await self._requests.get()
+                try:
+                    answer = await answer_query(request.query)
+                except OSError as error:
+                    _logger.warning("cannot answer %s: %s", request.query, error)
+                    answer = None
+                reply = Reply(request.request_id, is_found=answer is not None)
+                self.send_message([request.reply_address], reply, answer or b"")
+
+        await run_all(run_worker() for _ in range(_REQUEST_WORKER_COUNT))
+
+    def _store_heartbeat(self, heartbeat: Heartbeat) -> None:
+        now = get_time()
+        time, previous = self._heartbeats.get(heartbeat.info.member_id, (-math.inf, heartbeat))
+        self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
+        if (
+            now - time >= self._settings.peer_timeout_seconds
+            or heartbeat.heard_member_ids != previous.heard_member_ids
+            or heartbeat.failed_epoch != previous.failed_epoch
+        ):
+            self.membership_signal.notify()
+
+    def _expire_heartbeats(self, address: str) -> None:
+        for member_id, heartbeat in self.get_heartbeats().items():
+            if heartbeat.info.peer_address == address:
+                del self._heartbeats[member_id]
+                self.membership_signal.notify()
+
+    def _receive_message(self, header: bytes, body: Buffer) -> None:
+        try:
+            envelope = _decoder.decode(header)
+        except msgspec.DecodeError as error:
+            _logger.warning("ignoring a peer message from an incompatible release: %s", error)
+            return
+        if envelope.pool_id == self._view.record.pool_id:
+            self._dispatch_message(envelope.message, body)
+
+    def _dispatch_message(self, message: PeerMessage, body: Buffer) -> None:
+        match message:
+            case RoundMessage() if (message.epoch, message.version) >= self._oldest_position:
+                mailbox = self.get_mailbox(message.epoch, message.version)
+                if not mailbox:
+                    self._signal.notify()  # The first message of a round starts it on this member.
+                slot = mailbox[message.topic, message.sender_rank, message.tile_index]
+                if not slot.done():
+                    slot.set_result((message.value, body))
+                    self._activity.record_progress()
+            case Heartbeat() if message.info.member_id != self._info.member_id:
+                self._store_heartbeat(message)
+                self._view.observe_epoch(message.epoch)
+            case Request() if not self._requests.full():
+                self._requests.put_nowait(message)
+            case Reply() if (reply := self._replies.get(message.request_id)) and not reply.done():
+                reply.set_result(body if message.is_found else None)

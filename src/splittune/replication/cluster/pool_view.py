@@ -1,0 +1,199 @@
+"""A member's view of the metadata store: the pool record and the registry of servers.
+
+A registration's heartbeat only shows that a server which its peers cannot hear is alive. So the servers of
+a healthy pool, who all hear each other, write it rarely (journal/0148).
+"""
+
+import logging
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from splittune.common.concurrency import ChangeSignal, get_time
+from splittune.replication.formats.pool_record import (
+    FORMAT_VERSION,
+    POOL_KEY,
+    PROBE_PREFIX,
+    REGISTRY_PREFIX,
+    PoolRecord,
+    decode_record,
+    encode_record,
+)
+from splittune.replication.interface import MemberInfo, PoolMismatchError
+from splittune.replication.ports import MetadataFullError, MetadataStore, MetadataUnavailableError
+
+POLL_INTERVAL_SECONDS = 0.5
+_CONTACT_TIMEOUT_SECONDS = 3.0
+_MAX_PUBLISH_INTERVAL_SECONDS = 60.0  # Reveals a store that can only be read.
+# Expiry counts this member's successful polls, so an outage of the store expires nobody.
+_EXPIRY_POLL_COUNT = 5
+_SETTLED_POLL_COUNT = 3
+_logger = logging.getLogger(__name__)
+
+
+class Registration(msgspec.Struct, frozen=True):
+    info: MemberInfo
+    heartbeat_count: int
+    format_version: int = 1  # Of the pool records that the server writes. Release 0.1.0 omits the field.
+
+
+@dataclass(frozen=True, kw_only=True)
+class Connectivity:
+    heard_member_ids: frozenset[str]
+    is_healthy: bool  # The epoch works, and this server is connected to its members and to all live servers.
+
+
+@dataclass
+class _RegistryEntry:
+    registration: Registration
+    changed_at_poll_count: int  # Also advances while the server is heard.
+    change_count: int = 0
+
+
+class PoolView:
+    """`record` is always a value that the store held, and it never moves backwards."""
+
+    def __init__(self, metadata: MetadataStore, info: MemberInfo, signal: ChangeSignal) -> None:
+        self.record = PoolRecord(pool_id="", job_id="", base_digest=b"")
+        self.full_store_error = ""  # Why the last poll could not write, if the store is full.
+        self._metadata = metadata
+        self._info = info
+        self._signal = signal
+        self._registry: dict[str, _RegistryEntry] = {}
+        self._poll_count = 0
+        self._connected_at_poll_count = 0
+        self._contact_time: float | None = None
+        self._announced_epoch = 0
+        self._next_publish_time = -math.inf
+        self._probe: bytes | None = None
+
+    @property
+    def is_connected(self) -> bool:
+        return self._contact_time is not None and get_time() - self._contact_time < _CONTACT_TIMEOUT_SECONDS
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether the store has been reachable for long enough that peers have reached it too."""
+        return self.is_connected and self._poll_count - self._connected_at_poll_count >= _SETTLED_POLL_COUNT
+
+    def get_registered_members(self) -> list[MemberInfo]:
+        return [entry.registration.info for entry in self._registry.values()]
+
+    def get_live_member_ids(self) -> frozenset[str]:
+        """Return the servers that were recently heard, or whose heartbeat in the store has not expired."""
+        return frozenset(
+            member_id
+            for member_id, entry in self._registry.items()
+            if self._poll_count - entry.changed_at_poll_count < _EXPIRY_POLL_COUNT
+        )
+
+    def observe_record(self, record: PoolRecord) -> None:
+        """Accept a record that the store is known to have held. Raises PoolMismatchError."""
+        record.check_not_fenced()
+        if record.position > self.record.position:
+            self.record = record
+            self._signal.notify()
+
+    def observe_epoch(self, epoch: int) -> None:
+        """Schedule an immediate read if a peer reports a later epoch."""
+        if epoch > max(self._announced_epoch, self.record.epoch):
+            self._announced_epoch = epoch
+            self._signal.notify()
+
+    async def read_record(self) -> PoolRecord:
+        """Read the record linearizably. Raises PoolMismatchError if the store lost a change."""
+        known = self.record
+        value = await self._metadata.get(POOL_KEY)
+        record = None if value is None else decode_record(value)
+        if record is None or record.pool_id != known.pool_id:
+            raise PoolMismatchError(f"the metadata store no longer holds pool_id={known.pool_id}")
+        if record.epoch < known.epoch or record.version < known.version:
+            raise PoolMismatchError(
+                f"the metadata store is behind this server: it went from (epoch, version)={known.position} "
+                f"back to {record.position}"
+            )
+        self.observe_record(record)
+        return record
+
+    async def swap_record(self, expected: PoolRecord, record: PoolRecord) -> bool:
+        """Replace expected with record. Raises MetadataUnavailableError if the outcome is unknown."""
+        if await self._metadata.compare_and_swap(POOL_KEY, encode_record(expected), encode_record(record)):
+            self.observe_record(record)
+            return True
+        await self.read_record()
+        return False
+
+    async def poll_forever(self, get_connectivity: Callable[[], Connectivity]) -> None:
+        """Publish this member's heartbeat, and follow the registry and the record."""
+        next_poll_time = get_time()
+        while True:
+            self._announced_epoch = 0
+            try:
+                await self._poll_record()
+                if get_time() >= next_poll_time:
+                    next_poll_time = get_time() + POLL_INTERVAL_SECONDS
+                    await self._poll_registry(get_connectivity())
+                    self.full_store_error = ""
+            except MetadataUnavailableError as error:
+                self._next_publish_time = -math.inf
+                self.full_store_error = str(error) if isinstance(error, MetadataFullError) else ""
+                next_poll_time = get_time() + POLL_INTERVAL_SECONDS
+                if self.is_connected:
+                    _logger.warning("%s", error)
+            if not await self._signal.wait_until(
+                lambda: self._announced_epoch > self.record.epoch, next_poll_time - get_time()
+            ):
+                next_poll_time = get_time()
+
+    async def deregister_member(self) -> None:
+        await self._metadata.delete(REGISTRY_PREFIX + self._info.member_id)
+
+    async def _poll_record(self) -> None:
+        """Follow the record with reads that may be stale. Only a linearizable read can prove a rollback."""
+        known = self.record
+        value = (await self._metadata.get_prefix(POOL_KEY)).get(POOL_KEY)
+        record = None if value is None else decode_record(value)
+        if (
+            record is not None
+            and record.pool_id == known.pool_id
+            and record.epoch >= known.epoch
+            and record.version >= known.version
+        ):
+            self.observe_record(record)
+        else:
+            await self.read_record()
+
+    async def _poll_registry(self, connectivity: Connectivity) -> None:
+        member_id = self._info.member_id
+        probe = (await self._metadata.get_prefix(PROBE_PREFIX)).get(PROBE_PREFIX + member_id)
+        if not connectivity.is_healthy or probe != self._probe or get_time() >= self._next_publish_time:
+            registration = Registration(self._info, self._poll_count, FORMAT_VERSION)
+            await self._metadata.put(REGISTRY_PREFIX + member_id, msgspec.json.encode(registration))
+            self._probe, self._next_publish_time = probe, get_time() + _MAX_PUBLISH_INTERVAL_SECONDS
+        values = await self._metadata.get_prefix(REGISTRY_PREFIX)
+        if not self.is_connected:
+            self._connected_at_poll_count = self._poll_count
+        self._contact_time = get_time()
+        self._poll_count += 1
+        previous_registry, self._registry = self._registry, {}
+        for _, value in sorted(values.items()):
+            registration = msgspec.json.decode(value, type=Registration)
+            key = registration.info.member_id
+            entry = previous_registry.get(key) or _RegistryEntry(registration, self._poll_count)
+            if entry.registration != registration:
+                entry = _RegistryEntry(registration, self._poll_count, entry.change_count + 1)
+                self._check_release(entry)
+            elif key == member_id or key in connectivity.heard_member_ids:
+                entry.changed_at_poll_count = self._poll_count
+            self._registry[key] = entry
+
+    def _check_release(self, entry: _RegistryEntry) -> None:
+        """Raise PoolMismatchError if entry is a running server of release 0.1.0 that is not yet fenced."""
+        # One change may be a delayed write of a process that has ended.
+        if entry.change_count > 1 and entry.registration.format_version == self.record.format_version == 1:
+            raise PoolMismatchError(
+                f"member_id={entry.registration.info.member_id} runs release 0.1.0, which cannot form a pool "
+                "with this release; stop all servers of that release before starting an upgraded one"
+            )

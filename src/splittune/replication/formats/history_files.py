@@ -1,0 +1,110 @@
+"""Step records on disk, at offsets computed from their step numbers.
+
+Each record is followed by a checksum. A record that was never written and a damaged one both read as
+missing, so one repair path fills a new member's disk and corrects flipped bits. The directory's
+identity file carries the format version.
+"""
+
+import itertools
+import re
+import struct
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
+from splittune.replication.formats.blob_file import BlobFile, write_blob_file
+from splittune.replication.formats.history_coverage import HistoryCoverage
+from splittune.replication.formats.row_checksums import compute_row_checksums
+from splittune.replication.ports import Disk
+
+SEGMENT_RECORD_COUNT = 1 << 20
+_WORD_COUNT = STEP_RECORD_DTYPE.itemsize // 8
+_ROW_SIZE_BYTES = STEP_RECORD_DTYPE.itemsize + 8
+_CURSOR_NAME = "cursor"
+_STEP_NUMBERS = struct.Struct("<QQ")  # A row starts with step_number and previous_step_number.
+
+
+class HistoryFiles:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+
+    async def write_records(self, records: StepRecords) -> None:
+        """Store committed records, sorted by step number, and return once they are durable."""
+        if not len(records):
+            return
+        names: dict[str, None] = {}
+        for run in np.split(records, np.flatnonzero(np.diff(records["step_number"]) != 1) + 1):
+            words = np.frombuffer(run.tobytes(), "<u8").reshape(-1, _WORD_COUNT)
+            rows = np.column_stack([words, compute_row_checksums(words)])
+            for name, offset, count in _locate_range(int(run["step_number"][0]), len(run)):
+                await self._disk.write(name, offset, [rows[:count].tobytes()])
+                rows = rows[count:]
+                names[name] = None
+        for name in names:
+            await self._disk.sync(name)
+
+    async def read_records(self, first_step_number: int, count: int) -> StepRecords:
+        """Return the intact records of a range, in order."""
+        chunks = []
+        for name, offset, row_count in _locate_range(first_step_number, count):
+            chunk = await self._disk.read(name, offset, row_count * _ROW_SIZE_BYTES)
+            chunks.append(chunk[: len(chunk) - len(chunk) % _ROW_SIZE_BYTES])
+        rows = np.frombuffer(b"".join(chunks), "<u8").reshape(-1, _WORD_COUNT + 1)
+        words = rows[:, :-1]
+        return np.frombuffer(words[compute_row_checksums(words) == rows[:, -1]].tobytes(), STEP_RECORD_DTYPE)
+
+    async def read_device_records(self, step_number: int, max_count: int) -> StepRecords:
+        """Return a step and its device's earlier ones in that file, newest first, up to a missing one."""
+        [(name, offset, _)] = _locate_range(step_number, 1)
+        first_step_number = step_number - offset // _ROW_SIZE_BYTES
+        row_counts = itertools.count(1)
+
+        def find_previous_row(row: bytes) -> int | None:
+            number, previous_number = _STEP_NUMBERS.unpack_from(row)
+            if next(row_counts) < max_count and first_step_number <= previous_number < number <= step_number:
+                return int(previous_number - first_step_number) * _ROW_SIZE_BYTES
+            return None
+
+        content = b"".join(await self._disk.read_linked(name, offset, _ROW_SIZE_BYTES, find_previous_row))
+        rows = np.frombuffer(content, "<u8").reshape(-1, _WORD_COUNT + 1)
+        words = rows[:, :-1]
+        # The link in a damaged row may lead to another device's steps.
+        is_intact = np.logical_and.accumulate(compute_row_checksums(words) == rows[:, -1])
+        return np.frombuffer(words[is_intact].tobytes(), STEP_RECORD_DTYPE)
+
+    async def get_last_step_number(self) -> int:
+        """Return the highest step number that has a row on this disk, or 0."""
+        return max(
+            (
+                int(match[1]) * SEGMENT_RECORD_COUNT + size_bytes // _ROW_SIZE_BYTES
+                for name, size_bytes in (await self._disk.list_sizes()).items()
+                if (match := re.fullmatch(r"history-(\d+)", name))
+            ),
+            default=0,
+        )
+
+    async def read_coverage(self) -> HistoryCoverage:
+        """Return the last saved coverage, or less if its file is damaged."""
+        file = await BlobFile.open(self._disk, _CURSOR_NAME)
+        if encoded_coverage := await file.read_blob("coverage"):  # Absent in release 0.1.0.
+            return msgspec.msgpack.decode(encoded_coverage, type=HistoryCoverage)
+        return HistoryCoverage(int.from_bytes(await file.read_blob("complete_count") or b"", "little"))
+
+    async def write_coverage(self, coverage: HistoryCoverage) -> None:
+        blobs = {
+            "complete_count": coverage.complete_count.to_bytes(8, "little"),
+            "coverage": msgspec.msgpack.encode(coverage),
+        }
+        await write_blob_file(self._disk, _CURSOR_NAME, blobs)
+
+
+def _locate_range(first_step_number: int, count: int) -> Iterator[tuple[str, int, int]]:
+    """Yield (file name, byte offset, row count) for each segment that the range overlaps."""
+    index, end_index = first_step_number - 1, first_step_number - 1 + count
+    while index < end_index:
+        segment_index, row_index = divmod(index, SEGMENT_RECORD_COUNT)
+        row_count = min(end_index - index, SEGMENT_RECORD_COUNT - row_index)
+        yield f"history-{segment_index:08d}", row_index * _ROW_SIZE_BYTES, row_count
+        index += row_count

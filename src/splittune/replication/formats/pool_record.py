@@ -1,0 +1,158 @@
+"""The pool's commit record in the metadata store, and the manifest that identifies a round."""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+
+from splittune.replication.formats.placement import COPY_COUNT
+from splittune.replication.formats.round_log import LogEntry
+from splittune.replication.interface import MemberInfo, MemberSettings, PoolMismatchError
+
+# Version 1 has the same fields. Servers of release 0.1.0 read no other, so they cannot join or fence a pool.
+FORMAT_VERSION = 2
+POOL_KEY = "pool/record"
+REGISTRY_PREFIX = "pool/members/"
+PROBE_PREFIX = "pool/probes/"  # A change of a member's key asks it to publish its registration.
+VOTE_PREFIX = "pool/votes/1/"  # See `roll_forward`. Includes the format version of a vote.
+MEMBER_KEY_PREFIXES = REGISTRY_PREFIX, PROBE_PREFIX, VOTE_PREFIX  # Each is followed by a member id.
+
+# The replicated state is split into parts: the tiles, numbered from 0, and the ledger.
+LEDGER_PART = -1
+MANIFEST_BLOB = "manifest"
+
+# From this size on, a pool survives two failures and still has COPY_COUNT members (journal/0112).
+_LARGE_POOL_MEMBER_COUNT = 5
+
+
+def get_part_blob_name(part: int) -> str:
+    """Return the name of a part's state in a snapshot, and of its update in a round's log entry."""
+    return "ledger" if part == LEDGER_PART else f"tile/{part}"
+
+
+def get_optimizer_blob_name(tile_index: int) -> str:
+    return f"optimizer/{tile_index}"
+
+
+class Holder(msgspec.Struct, frozen=True, array_like=True):
+    member_id: str
+    zone: str
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything that a round changes. Members that agree on its hash reach the same state."""
+
+    parent_hash: bytes
+    epoch: int
+    version: int  # The version that the round produces.
+    snapshot_version: int
+    step_count: int  # Including this round's steps.
+    parent_state_digest: bytes
+    holders: tuple[Holder, ...]  # In rank order; determines the placement.
+    ledger_checksum: bytes
+    tiles_checksum: bytes  # Covers every tile's update.
+    # Release 0.1.0 wrote no such field. UNSET is not encoded, so its manifests keep their hashes.
+    peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
+
+    def compute_hash(self) -> bytes:
+        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
+
+
+class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """Changed only by compare-and-swap: a commit raises version, and a regrouping raises epoch.
+
+    The first round of an epoch writes a snapshot, so the rounds from snapshot_version to version all
+    belong to commit_epoch and have the same holders.
+    """
+
+    format_version: int = FORMAT_VERSION
+    pool_id: str
+    job_id: str
+    base_digest: bytes
+    epoch: int = 0
+    members: tuple[MemberInfo, ...] = ()
+    version: int = 0
+    manifest_hash: bytes = b""
+    step_count: int = 0
+    commit_epoch: int = 0
+    snapshot_version: int = 0  # The truncation watermark.
+    holders: tuple[Holder, ...] = ()
+    # UNSET is not encoded, so a compare-and-swap matches a record of release 0.1.0.
+    peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
+    # Set if version was committed although a holder may not have it. The next commit restores the copies.
+    lacks_copies: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    # A server whose log proves that this record is outdated. No server uses the record any longer.
+    fenced_by: str | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """Increases with every change."""
+        return self.epoch, self.version
+
+    def check_not_fenced(self) -> None:
+        if self.fenced_by is not msgspec.UNSET:
+            raise PoolMismatchError(
+                f"the metadata store is behind the log of member_id={self.fenced_by}, as in an old backup; "
+                "run `splittune recover-metadata`"
+            )
+
+    def has_holder(self, member_id: str) -> bool:
+        return any(holder.member_id == member_id for holder in self.holders)
+
+    def get_peak_member_count(self) -> int:
+        """Return the size of the largest epoch since the pool was created or an operator shrank it."""
+        if self.peak_member_count is msgspec.UNSET:
+            return max(len(self.members), len(self.holders))
+        return self.peak_member_count
+
+    def get_min_member_count(self, settings: MemberSettings) -> int:
+        """Return the smallest size of the next epoch. All members of an epoch sync each of its rounds."""
+        is_large = self.get_peak_member_count() >= _LARGE_POOL_MEMBER_COUNT
+        return max(settings.min_member_count, COPY_COUNT if is_large else 0)
+
+    def commit_round(self, manifest: Manifest) -> "PoolRecord":
+        return msgspec.structs.replace(
+            self,
+            version=manifest.version,
+            manifest_hash=manifest.compute_hash(),
+            step_count=manifest.step_count,
+            commit_epoch=manifest.epoch,
+            snapshot_version=manifest.snapshot_version,
+            holders=manifest.holders,
+            peak_member_count=manifest.peak_member_count,
+            lacks_copies=msgspec.UNSET,
+        )
+
+    def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":
+        peak_count = max(self.get_peak_member_count(), len(members))
+        return msgspec.structs.replace(
+            self,
+            format_version=FORMAT_VERSION,
+            epoch=self.epoch + 1,
+            members=members,
+            peak_member_count=peak_count,
+        )
+
+    def shrink_pool(self, member_count: int) -> "PoolRecord":
+        """Raise the epoch too, so that members of one epoch agree on peak_member_count."""
+        return msgspec.structs.replace(self, epoch=self.epoch + 1, peak_member_count=member_count)
+
+    def is_entry_obsolete(self, entry: LogEntry) -> bool:
+        """Return whether entry is below the watermark or belongs to an aborted round."""
+        is_needed = (
+            entry.epoch == self.commit_epoch and self.snapshot_version <= entry.version <= self.version
+        )
+        return not is_needed and (entry.epoch, entry.version) <= self.position
+
+
+def encode_record(record: PoolRecord) -> bytes:
+    return msgspec.json.encode(record)
+
+
+def decode_record(value: bytes) -> PoolRecord:
+    format_version = msgspec.json.decode(value).get("format_version")
+    if format_version not in range(1, FORMAT_VERSION + 1):
+        raise PoolMismatchError(
+            f"the pool record has format_version={format_version}; this release reads 1 to {FORMAT_VERSION}"
+        )
+    return msgspec.json.decode(value, type=PoolRecord)

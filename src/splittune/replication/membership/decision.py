@@ -1,0 +1,165 @@
+"""The pure function that decides whether a member should raise the epoch, and with whom.
+
+These rules provide liveness only. Safety comes from the compare-and-swap on the pool record, which
+fences the open round whoever makes it.
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from statistics import median_low
+
+from splittune.replication.formats.peer_messages import Heartbeat
+from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
+from splittune.replication.formats.pool_record import PoolRecord
+from splittune.replication.interface import MemberInfo
+
+
+@dataclass(frozen=True, kw_only=True)
+class Observation:
+    """What one member knows about the pool."""
+
+    member_id: str
+    record: PoolRecord
+    heartbeats: Mapping[str, Heartbeat]  # Within the peer timeout; includes this member's own.
+    overdue_ids: frozenset[str]  # Peers whose last heartbeat is close to the timeout.
+    live_ids: frozenset[str]  # Servers with an unexpired heartbeat in the metadata store.
+    min_member_count: int
+    lag_timeout_seconds: float
+
+    def are_connected(self, first_id: str, second_id: str) -> bool:
+        first, second = self.heartbeats.get(first_id), self.heartbeats.get(second_id)
+        if first is None or second is None:
+            return False
+        return first is second or (
+            second_id in first.heard_member_ids and first_id in second.heard_member_ids
+        )
+
+    def has_history(self, member_id: str) -> bool:
+        """Return whether no peer has more of the step history or of the pinned checkpoint than member_id."""
+        heartbeat = self.heartbeats[member_id]
+        return (missing_count := heartbeat.missing_step_count) is not None and not any(
+            (peer.missing_step_count is not None and peer.missing_step_count < missing_count)
+            or peer.has_pinned_checkpoint > heartbeat.has_pinned_checkpoint
+            for key, peer in self.heartbeats.items()
+            if peer.is_eligible and self.are_connected(member_id, key)
+        )
+
+    def must_copy_history(self, joiner_id: str, member_ids: Collection[str]) -> bool:
+        """Return whether joiner_id lacks history of which member_ids have too few copies (journal/0218)."""
+        if self.has_history(joiner_id):
+            return False
+        holder_zones = [self.heartbeats[key].info.zone for key in member_ids if self.has_history(key)]
+        zones = {self.heartbeats[key].info.zone for key in (joiner_id, *member_ids)}
+        return len(holder_zones) < COPY_COUNT or not can_lose_any_zone(holder_zones, zones)
+
+
+@dataclass(frozen=True, kw_only=True)
+class MembershipChange:
+    members: tuple[MemberInfo, ...]
+    is_planned: bool  # The open round can still commit, so the change waits for a round boundary.
+    reason: str
+    # Set if the removed members are silent to all the others, so that waiting cannot select better ones.
+    is_unanimous: bool = False
+    has_overdue_member: bool = False  # One of members is about to count as failed too.
+
+
+def decide_membership(observation: Observation) -> MembershipChange | None:
+    """Return the change that the observing member may make now, if one is needed."""
+    record, heartbeats, own_id = observation.record, observation.heartbeats, observation.member_id
+    eligible_ids = [key for key in sorted(heartbeats) if heartbeats[key].is_eligible]
+    epoch_members = set(record.members)
+    incumbent_ids = [key for key in eligible_ids if heartbeats[key].info in epoch_members]
+    # A member outside the epoch only asks to join, unless nobody is left to admit it.
+    if (incumbent_ids and own_id not in incumbent_ids) or not _has_quorum(observation):
+        return None
+
+    healthy_ids = _select_connected(observation, incumbent_ids)
+    lagging_ids = _find_lagging(observation, healthy_ids)
+    healthy_ids = [key for key in healthy_ids if key not in lagging_ids]
+    member_ids = [key for key in healthy_ids if not heartbeats[key].is_leaving]
+    # Trying the observer first guarantees that a pool formed from joiners alone contains it.
+    for key in sorted(eligible_ids, key=lambda key: (key != own_id, heartbeats[key].is_backing_off)):
+        heartbeat = heartbeats[key]
+        if (
+            key not in incumbent_ids
+            and heartbeat.epoch == record.epoch
+            and not heartbeat.is_leaving
+            and (not heartbeat.is_backing_off or len(member_ids) < observation.min_member_count)
+            and all(observation.are_connected(key, other) for other in member_ids)
+            and not observation.must_copy_history(key, member_ids)
+        ):
+            member_ids.append(key)
+    if len(member_ids) < observation.min_member_count or own_id not in (*healthy_ids, *member_ids):
+        return None
+
+    members = tuple(heartbeats[key].info for key in sorted(member_ids))
+    if failed_ids := [member.member_id for member in record.members if member.member_id not in healthy_ids]:
+        reason = f"{'lagging' if lagging_ids else 'failed or unreachable'}: {', '.join(failed_ids)}"
+    elif not record.members:
+        reason = "first epoch"
+    elif any(heartbeats[key].failed_epoch == record.epoch for key in healthy_ids):
+        reason = "a member aborted the round"
+    elif _is_stalled(observation, healthy_ids):
+        reason = "the round made no progress"
+    elif members != record.members:
+        return MembershipChange(members=members, is_planned=True, reason="a member joins or leaves")
+    else:
+        return None
+    return MembershipChange(
+        members=members,
+        is_planned=False,
+        reason=reason,
+        is_unanimous=all(heartbeats[key].heard_member_ids.isdisjoint(failed_ids) for key in member_ids),
+        has_overdue_member=not observation.overdue_ids.isdisjoint(member_ids),
+    )
+
+
+def _has_quorum(observation: Observation) -> bool:
+    """Return whether the observer reaches a majority of the epoch's members that have not expired."""
+    votes = [
+        is_connected
+        for member in observation.record.members
+        if (is_connected := observation.are_connected(observation.member_id, member.member_id))
+        or member.member_id in observation.live_ids
+    ]
+    # The lowest rank breaks a tie between two halves. Of two members, either may continue: it needs a
+    # joining server for that, which the lowest rank may be unable to reach.
+    return not votes or 2 * sum(votes) + (votes[0] or len(votes) == 2) > len(votes)
+
+
+def _select_connected(observation: Observation, member_ids: list[str]) -> list[str]:
+    """Remove the worst-connected members until all remaining pairs hear each other."""
+    selected_ids = set(member_ids)
+    while True:
+        broken_counts = dict.fromkeys(selected_ids, 0)
+        for key in selected_ids:
+            for unheard_id in selected_ids - observation.heartbeats[key].heard_member_ids - {key}:
+                broken_counts[key] += 1
+                broken_counts[unheard_id] += 1
+        suspects = [
+            (key in observation.overdue_ids, count, key != observation.member_id, key)
+            for key, count in broken_counts.items()
+            if count
+        ]
+        if not suspects:
+            return sorted(selected_ids)
+        selected_ids.remove(max(suspects)[-1])
+
+
+def _find_lagging(observation: Observation, member_ids: list[str]) -> list[str]:
+    """Return members with an operation past the timeout, for half of which most others have waited."""
+    heartbeats = observation.heartbeats
+    lagging_ids = []
+    for key in member_ids:
+        busy_seconds = heartbeats[key].busy_seconds
+        if busy_seconds > observation.lag_timeout_seconds:
+            waits = [heartbeats[other].waiting_seconds or 0.0 for other in member_ids if other != key]
+            if waits and median_low(waits) > busy_seconds / 2:
+                lagging_ids.append(key)
+    return lagging_ids
+
+
+def _is_stalled(observation: Observation, member_ids: list[str]) -> bool:
+    """Return whether a round is open and no member works on it, as after a lost message."""
+    waits = [wait for key in member_ids if (wait := observation.heartbeats[key].waiting_seconds) is not None]
+    return bool(waits) and min(waits) > observation.lag_timeout_seconds / 2

@@ -1,0 +1,199 @@
+"""Sends a member's heartbeats and carries out the decisions of `membership`."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from splittune.common.concurrency import get_time
+from splittune.replication.cluster.context import MemberContext
+from splittune.replication.cluster.pool_view import Connectivity
+from splittune.replication.formats.peer_messages import Heartbeat
+from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
+from splittune.replication.membership.lifecycle import Lifecycle
+from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.recovery.catch_up import StateTransfer
+from splittune.replication.rounds.runner import EpochRunner
+
+_HEARTBEATS_PER_TIMEOUT = 5
+_MIN_INTERVAL_SECONDS = 0.005  # Combines the reactions to a burst of failure reports.
+_MAX_TIMEOUT_FACTOR = 8
+COPYING_HISTORY_REASON = "copying the step history and any pinned checkpoint, which have too few copies"
+_logger = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(
+        self, context: MemberContext, runner: EpochRunner, transfer: StateTransfer, lifecycle: Lifecycle
+    ) -> None:
+        self.unavailable_reason = "starting"  # Empty while this member may accept steps.
+        self.has_pinned_checkpoint: Callable[[], bool] = lambda: False
+        self._context = context
+        self._runner = runner
+        self._transfer = transfer
+        self._lifecycle = lifecycle
+        self._interval_seconds = context.settings.peer_timeout_seconds / _HEARTBEATS_PER_TIMEOUT
+
+    def update_availability(self) -> None:
+        self.unavailable_reason = self._find_unavailable_reason()
+        if self.unavailable_reason:
+            self._runner.refuse_pending_work()
+
+    def get_connectivity(self) -> Connectivity:
+        context = self._context
+        record, own_id = context.view.record, context.info.member_id
+        heartbeats = context.peers.get_heartbeats()
+        expected_ids = context.view.get_live_member_ids() | {member.member_id for member in record.members}
+        connected_ids = {key for key, peer in heartbeats.items() if own_id in peer.heard_member_ids}
+        return Connectivity(
+            heard_member_ids=frozenset(heartbeats),
+            is_healthy=expected_ids <= connected_ids | {own_id}
+            and record.commit_epoch == record.epoch
+            and self._lifecycle.state.failed_epoch != record.epoch
+            and all(peer.failed_epoch != record.epoch for peer in heartbeats.values()),
+        )
+
+    def decide_change(self) -> MembershipChange | None:
+        return decide_membership(self._build_observation())
+
+    def _build_observation(self) -> Observation:
+        context = self._context
+        record = context.view.record
+        heartbeats = context.peers.get_heartbeats()
+        # Each epoch without a commit extends the timeout, so that a slow pool still finishes a round.
+        timeout_factor = min(max(1, record.epoch - record.commit_epoch), _MAX_TIMEOUT_FACTOR)
+        return Observation(
+            member_id=context.info.member_id,
+            record=record,
+            heartbeats=heartbeats | {context.info.member_id: self.build_heartbeat()},
+            overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(0.5).keys()),
+            live_ids=context.view.get_live_member_ids(),
+            min_member_count=record.get_min_member_count(context.settings),
+            lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
+        )
+
+    async def send_heartbeats_forever(self) -> None:
+        """Send periodically, and at once if this member aborts a round or the peers that it hears change."""
+        peers = self._context.peers
+        while True:
+            previous = self._send_heartbeat()
+            self.update_availability()
+            deadline = get_time() + self._interval_seconds
+            while (
+                get_time() < deadline
+                and previous.failed_epoch == self._lifecycle.state.failed_epoch
+                and previous.heard_member_ids == peers.get_heartbeats().keys()
+            ):
+                timeout_seconds = min(deadline, peers.get_next_expiry_time()) - get_time()
+                await peers.membership_signal.wait(max(timeout_seconds, _MIN_INTERVAL_SECONDS))
+            if get_time() < deadline:
+                peers.membership_signal.notify()
+                await asyncio.sleep(_MIN_INTERVAL_SECONDS)
+
+    async def regroup_forever(self) -> None:
+        context, runner = self._context, self._runner
+        failure_epoch, failure_time = None, 0.0
+        while True:
+            record = context.view.record
+            change = self.decide_change() if context.view.is_settled else None
+            # Only the coordinator makes planned changes, and only once the copy count is restored.
+            is_boundary_needed = (
+                change is not None
+                and change.is_planned
+                and record.members[0] == context.info
+                and record.commit_epoch == record.epoch
+            )
+            runner.set_suspended(is_boundary_needed)
+            if change is None or change.is_planned:
+                failure_epoch = None
+                is_due = is_boundary_needed and runner.is_between_rounds
+            else:
+                if failure_epoch != record.epoch:
+                    failure_epoch, failure_time = record.epoch, get_time()
+                is_due = get_time() - failure_time >= self._get_delay_seconds(change)
+            if change is not None and is_due:
+                with suppress(MetadataUnavailableError):
+                    if await context.view.swap_record(record, record.raise_epoch(change.members)):
+                        _logger.info("raised the epoch to %d (%s)", record.epoch + 1, change.reason)
+                        runner.set_suspended(False)
+                        self._send_heartbeat()
+            if is_boundary_needed and not is_due:
+                await context.signal.wait_until(lambda: runner.is_between_rounds, self._interval_seconds)
+            else:
+                await context.peers.membership_signal.wait(self._interval_seconds * 0.6)
+                await asyncio.sleep(_MIN_INTERVAL_SECONDS)
+
+    def build_heartbeat(self) -> Heartbeat:
+        context, state = self._context, self._lifecycle.state
+        return Heartbeat(
+            info=context.info,
+            epoch=context.view.record.epoch,
+            state_version=context.replica.version,
+            heard_member_ids=frozenset(context.peers.get_heartbeats()),
+            is_eligible=state.is_caught_up and not state.disk_error and context.view.is_connected,
+            is_backing_off=get_time() < state.join_time,
+            is_leaving=state.is_leaving or self._runner.is_evicted_as_slow,
+            failed_epoch=state.failed_epoch,
+            busy_seconds=context.activity.busy_seconds,
+            waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,
+            missing_data=self._transfer.missing_data,
+            logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
+            missing_step_count=context.history.missing_step_count,
+            has_pinned_checkpoint=self.has_pinned_checkpoint(),
+        )
+
+    def _get_delay_seconds(self, change: MembershipChange) -> float:
+        """Return how long a failure must last before this member raises the epoch (journal/0147)."""
+        context = self._context
+        if change.members[0] != context.info:
+            return 4 * self._interval_seconds  # The lowest survivor acts first.
+        if change.has_overdue_member:
+            return 2 * self._interval_seconds  # Machines that fail together expire up to one interval apart.
+        # Without a commit in this epoch, the failure may recur at once, and must not cause a busy loop.
+        if change.is_unanimous and context.view.record.commit_epoch == context.view.record.epoch:
+            return 0.0
+        return 0.5 * self._interval_seconds  # Lets the others' heartbeats confirm the failure.
+
+    def _send_heartbeat(self) -> Heartbeat:
+        context = self._context
+        live_ids = context.view.get_live_member_ids()
+        recipients = [info for info in context.view.get_registered_members() if info.member_id in live_ids]
+        recipients += [heartbeat.info for heartbeat in context.peers.get_heartbeats().values()]
+        addresses = sorted({info.peer_address for info in recipients})
+        heartbeat = replace(self.build_heartbeat(), load_report=context.step_source.get_load_report())
+        context.peers.send_message(addresses, heartbeat)
+        return heartbeat
+
+    def _find_unavailable_reason(self) -> str:
+        context = self._context
+        members = context.view.record.members
+        if not context.view.is_connected:
+            return context.view.full_store_error or "the metadata store is unreachable"
+        if reason := self._lifecycle.state.disk_error or self._transfer.missing_data:
+            return reason
+        if not self._lifecycle.state.is_caught_up:
+            return "copying the committed state"
+        min_count = context.view.record.get_min_member_count(context.settings)
+        remedy = ""
+        if min_count > context.settings.min_member_count:
+            remedy = f"; this pool acks only with {min_count} copies: add servers, or run `splittune shrink`"
+        if context.info not in members:
+            observation = self._build_observation()
+            member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]
+            if observation.must_copy_history(context.info.member_id, member_ids):
+                return COPYING_HISTORY_REASON
+            return f"waiting to join a pool of at least {min_count} mutually connected members{remedy}"
+        heartbeats = context.peers.get_heartbeats()
+        peers = [
+            heartbeat
+            for member in members
+            if (heartbeat := heartbeats.get(member.member_id))
+            and context.info.member_id in heartbeat.heard_member_ids
+        ]
+        if len(peers) + 1 < max(min_count, len(members) / 2):
+            return f"connected to only {len(peers)} of the other {len(members) - 1} members" + (
+                remedy if len(peers) + 1 < min_count else ""
+            )
+        return next((peer.missing_data for peer in peers if peer.missing_data and peer.info in members), "")

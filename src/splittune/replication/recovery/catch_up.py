@@ -1,0 +1,181 @@
+"""Brings a replica to a committed version, part by part, from peers' memory and from logs.
+
+One procedure serves a new member, a member that missed rounds, and a whole pool after power loss.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+
+import msgspec
+
+from splittune.common.buffers import Buffer
+from splittune.common.concurrency import run_all
+from splittune.replication.cluster.context import MemberContext
+from splittune.replication.formats.peer_messages import (
+    FetchHistory,
+    FetchOptimizerState,
+    FetchPart,
+    PartDelta,
+    Query,
+)
+from splittune.replication.formats.placement import place_tiles
+from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
+from splittune.replication.interface import MemberInfo
+from splittune.replication.state.committed_log import CommittedLog
+
+RETRY_INTERVAL_SECONDS = 0.2
+_CONCURRENT_FETCH_COUNT = 8
+_logger = logging.getLogger(__name__)
+
+
+class StateTransfer:
+    def __init__(self, context: MemberContext, committed_log: CommittedLog) -> None:
+        self.missing_data = ""  # Names the members needed, while committed data is unreachable.
+        self._context = context
+        self._committed_log = committed_log
+
+    async def catch_up(self, record: PoolRecord) -> bool:
+        """Try once to bring every part to record.version or later, and return whether all are.
+
+        Raises PoolMismatchError if this disk holds steps that are not the pool's.
+        """
+        replica = self._context.replica
+        if not record.version:
+            self._context.history.is_verified.set()
+
+        async def fetch_part(part: int, holder_ids: list[str]) -> bool:
+            # The ledger's records go into the history, where they would hide a difference.
+            if part == LEDGER_PART and not await self._verify_history(record):
+                return False
+            for source in self._order_sources(part, holder_ids, record.version):
+                while not replica.has_part(part, record.version):
+                    query = FetchPart(part, replica.part_versions[part], record.version)
+                    answer = await self._query_member(source, query)
+                    if answer is None:
+                        break
+                    await replica.apply_delta(part, msgspec.msgpack.decode(answer, type=PartDelta))
+            return replica.has_part(part, record.version)
+
+        parts = [part for part in replica.part_versions if not replica.has_part(part, record.version)]
+        return await self._fetch_all(record, parts, fetch_part)
+
+    async def fetch_optimizer_states(
+        self, record: PoolRecord, tile_indexes: Iterable[int], states: dict[int, Buffer]
+    ) -> bool:
+        """Try once to add the missing tiles' states at record.version.
+
+        Returns whether each is there or lost: every holder has answered that it has none, or has stopped.
+        """
+        context = self._context
+
+        async def fetch_state(tile_index: int, holder_ids: list[str]) -> bool:
+            if not record.version:
+                states[tile_index] = b""
+                return True
+            query = FetchOptimizerState(tile_index, record.commit_epoch, record.version)
+            answered_ids = set()
+            for source in self._order_sources(tile_index, holder_ids, None):
+                if source.member_id in holder_ids and (answer := await self._query_member(source, query)):
+                    if (state := msgspec.msgpack.decode(answer, type=bytes | None)) is not None:
+                        states[tile_index] = state
+                        return True
+                    answered_ids.add(source.member_id)
+            live_ids = {member.member_id for member in record.members} | context.view.get_live_member_ids()
+            return answered_ids >= live_ids.intersection(holder_ids)
+
+        return await self._fetch_all(record, [i for i in tile_indexes if i not in states], fetch_state)
+
+    async def answer_query(self, query: Query) -> Buffer | None:
+        """Return the committed data that query asks for, if this member has any of it."""
+        context = self._context
+        match query:
+            case FetchHistory(first_step_number, count):
+                if not context.history.is_verified.is_set():
+                    return None
+                return (await context.history.read_local_steps(first_step_number, count)).tobytes()
+            case FetchOptimizerState():
+                return msgspec.msgpack.encode(await context.optimizer_states.read_state(query))
+            case FetchPart(part, held_version, target_version):
+                delta = None
+                if not context.replica.has_part(part, target_version):
+                    delta = await self._committed_log.read_delta(context.view.record, part, held_version)
+                    delta = delta or await self._read_spilled_tile(part, held_version)
+                delta = delta or await context.replica.read_delta(part, held_version)
+                return None if delta is None else msgspec.msgpack.encode(delta)
+
+    async def _verify_history(self, record: PoolRecord) -> bool:
+        """Return whether this disk's history is known to precede record.
+
+        Version numbers do not show that: a pool whose metadata store was restored reuses them (journal/0220).
+        """
+        context = self._context
+        try:
+            is_verified = (
+                context.info in record.members
+                or await self._committed_log.has_last_manifest(record)
+                or await context.history.compare_last_records(accepts_absence=context.view.is_settled)
+            )
+        except OSError as error:
+            _logger.warning("cannot read the step history: %s", error)
+            return False
+        if is_verified:
+            context.history.is_verified.set()
+        return is_verified
+
+    async def _read_spilled_tile(self, part: int, held_version: int | None) -> PartDelta | None:
+        record = self._context.view.record
+        if part == LEDGER_PART or (held_version is not None and held_version >= record.version):
+            return None
+        weights = await self._context.spilled_tiles.read_tile(record.version, record.manifest_hash, part)
+        return None if weights is None else PartDelta(record.version, memoryview(weights), [])
+
+    async def _fetch_all(
+        self, record: PoolRecord, parts: list[int], fetch: Callable[[int, list[str]], Awaitable[bool]]
+    ) -> bool:
+        missing_holder_ids: set[tuple[str, ...]] = set()
+        if parts:
+            member_ids = [holder.member_id for holder in record.holders]
+            zones = [holder.zone for holder in record.holders]
+            placement = place_tiles(self._context.replica.trainer.tile_sizes, zones) if zones else []
+            remaining_parts = iter(parts)
+
+            async def run_worker() -> None:
+                for part in remaining_parts:
+                    is_on_all = part == LEDGER_PART or not placement
+                    holder_ids = member_ids if is_on_all else [member_ids[rank] for rank in placement[part]]
+                    if not await fetch(part, holder_ids):
+                        missing_holder_ids.add(tuple(sorted(holder_ids)))
+                    self._context.activity.record_progress()
+                    await asyncio.sleep(0)
+
+            await run_all(run_worker() for _ in parts[:_CONCURRENT_FETCH_COUNT])
+        needed = " and ".join(f"one of [{', '.join(ids)}]" for ids in sorted(missing_holder_ids))
+        missing_data = needed and f"version {record.version} needs intact data from {needed}"
+        if missing_data and not self.missing_data and self._context.view.is_settled:
+            _logger.warning("%s", missing_data)
+        self.missing_data = missing_data if self._context.view.is_settled else ""
+        return not missing_holder_ids
+
+    def _order_sources(self, part: int, holder_ids: list[str], version: int | None) -> list[MemberInfo]:
+        """Return reachable members: those with about version in memory, then holders, then the rest."""
+        heartbeats = self._context.peers.get_heartbeats()
+        peers = [heartbeat.info for heartbeat in heartbeats.values()]
+        offset = part % max(1, len(peers))  # Spreads the parts over the peers.
+
+        def get_priority(source: MemberInfo) -> tuple[bool, bool]:
+            heartbeat = heartbeats.get(source.member_id)
+            state_version = heartbeat.state_version if heartbeat else None
+            is_current = version is not None and state_version is not None and state_version >= version - 1
+            return not is_current, source.member_id not in holder_ids
+
+        return sorted([self._context.info, *peers[offset:], *peers[:offset]], key=get_priority)
+
+    async def _query_member(self, source: MemberInfo, query: Query) -> Buffer | None:
+        if source != self._context.info:
+            return await self._context.peers.send_request(source, query)
+        try:
+            return await self._context.activity.track_operation(self.answer_query(query))
+        except OSError as error:
+            _logger.warning("cannot read the local log: %s", error)
+            return None

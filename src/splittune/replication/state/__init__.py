@@ -1,0 +1,1 @@
+"""The replicated state in memory, and its committed copy in the log."""

@@ -1,0 +1,190 @@
+"""The replicated state other than the weights: sessions, counters and job control.
+
+Every member applies the same encoded updates in the same order, so ledgers of one version are equal
+byte for byte.
+"""
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from splittune.common.buffers import Buffer
+from splittune.protocol.access import AccessRules
+from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
+from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
+from splittune.protocol.identifiers import derive_device_key, extend_chain_hash
+from splittune.protocol.messages import Ack, Rejection, RejectionCause
+from splittune.protocol.optimizer_resets import OptimizerReset, append_reset
+from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack
+from splittune.replication.formats.blob_file import compute_checksum
+from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
+from splittune.replication.state.statistics import TrainingStatistics
+
+
+class LedgerUpdate(msgspec.Struct, frozen=True):
+    sessions: bytes  # SESSION_DTYPE rows of the round's steps, by step number.
+    commands: list[Command]
+    reset_tiles: list[int] = []  # Tiles whose optimizer state is the initial one before this round.
+    observations: list[bytes] = []  # Each computing member's `encode_observations`, in rank order.
+    arithmetics: list[Arithmetic] = []  # See `collapse_arithmetics`. Empty if they have not changed.
+
+
+class _Summary(msgspec.Struct, kw_only=True):
+    version: int = 0
+    step_count: int = 0
+    token_count: int = 0
+    update_count: int = 0
+    encoded_control: bytes
+    budget_changes: list[tuple[int, int]]
+    optimizer_resets: list[OptimizerReset] = []
+    arithmetic_history: ArithmeticHistory = ArithmeticHistory()
+
+
+class _State(msgspec.Struct, array_like=True):
+    summary: _Summary
+    sessions: memoryview
+    statistics: bytes = b""  # Absent in release 0.1.0.
+
+
+class Ledger:
+    def __init__(self, job_id: str, token_budget: int, access_rules: AccessRules | None = None) -> None:
+        self.job_id = job_id
+        rules = access_rules or AccessRules()
+        control = JobControl(
+            token_budget=token_budget,
+            revoked_device_ids=rules.revoked_device_ids,
+            site_steps_per_second=rules.site_steps_per_second,
+            is_access_unconfirmed=not rules.is_confirmed,
+        )
+        # The steps of the last round that had any. The history files may not hold them yet.
+        self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)
+        self.statistics = TrainingStatistics()
+        self._summary = _Summary(encoded_control=b"", budget_changes=[(0, token_budget)])
+        self._store_control(control)
+        self._sessions = SessionTable()
+
+    @property
+    def version(self) -> int:
+        return self._summary.version
+
+    @property
+    def step_count(self) -> int:
+        return self._summary.step_count
+
+    @property
+    def token_count(self) -> int:
+        return self._summary.token_count
+
+    @property
+    def update_count(self) -> int:
+        """The number of committed rounds that contained a step."""
+        return self._summary.update_count
+
+    @property
+    def budget_changes(self) -> list[tuple[int, int]]:
+        """Each token budget, preceded by the first scored_version to which it applied."""
+        return self._summary.budget_changes
+
+    @property
+    def optimizer_resets(self) -> list[OptimizerReset]:
+        return self._summary.optimizer_resets
+
+    @property
+    def arithmetic_history(self) -> ArithmeticHistory:
+        return self._summary.arithmetic_history
+
+    @property
+    def device_count(self) -> int:
+        return len(self._sessions)
+
+    @property
+    def is_finished(self) -> bool:
+        return self.token_count >= self.control.token_budget
+
+    def get_sessions(self, device_keys: npt.NDArray[np.uint64]) -> Sessions:
+        """Return each device's session; all zeros for a device with no committed step."""
+        return self._sessions.get_sessions(device_keys)
+
+    def get_last_record(self, device_key: int) -> np.void | None:
+        record: np.void = self._sessions.get_session(device_key)["record"]
+        return record if record["sequence"] else None
+
+    def check_sequence(self, device_key: int, sequence: int, chain_hash: bytes) -> Ack | Rejection | None:
+        """Return None for the device's next step, and the original ack for a retry of its last one.
+
+        DIVERGED is final only if this ledger was current after the request arrived.
+        """
+        session = self._sessions.get_session(device_key)
+        record = session["record"]
+        last_sequence = int(record["sequence"])
+        last_chain_hash = session["chain_hash"].tobytes()
+        if sequence == last_sequence + 1 and chain_hash == last_chain_hash:
+            return None
+        if sequence == last_sequence > 0:
+            ack = build_ack(self.job_id, record)
+            if extend_chain_hash(chain_hash, ack.seed, ack.scalar) == last_chain_hash:
+                return ack
+        if sequence < last_sequence:
+            cause, reason = RejectionCause.BEHIND, "download the history and replay it"
+        else:
+            cause, reason = RejectionCause.DIVERGED, "the device's acked list is not a prefix of the pool's"
+        return Rejection(cause=cause, message=f"sequence={sequence}, last_sequence={last_sequence}: {reason}")
+
+    def list_resets_with(self, reset_tiles: list[int]) -> list[OptimizerReset]:
+        """Return what optimizer_resets will be once the next round commits with reset_tiles."""
+        reset = OptimizerReset(version=self.version, update_count=self.update_count, tile_indexes=reset_tiles)
+        return append_reset(self.optimizer_resets, reset) if reset_tiles else self.optimizer_resets
+
+    def apply_update(self, encoded_update: Buffer) -> StepRecords:
+        """Advance by one committed round and return its step records."""
+        update = msgspec.msgpack.decode(encoded_update, type=LedgerUpdate)
+        sessions = np.frombuffer(update.sessions, SESSION_DTYPE)
+        records: StepRecords = sessions["record"].copy()
+        summary = self._summary
+        summary.optimizer_resets = self.list_resets_with(update.reset_tiles)
+        if update.arithmetics:
+            history = summary.arithmetic_history
+            summary.arithmetic_history = history.append_assignment(summary.version, update.arithmetics)
+        summary.version += 1
+        if len(records):
+            self._sessions.store_sessions(sessions)
+            self.last_records = records
+            self.statistics.add_round(records, update.observations)
+            summary.step_count += len(records)
+            summary.token_count += int(records["token_count"].sum())
+            summary.update_count += 1
+        if update.commands:
+            control = self._stored_control
+            for command in update.commands:
+                control = apply_command(control, command, summary.version)
+            self._store_control(control)
+        if self.control.token_budget != summary.budget_changes[-1][1]:
+            summary.budget_changes.append((summary.version, self.control.token_budget))
+        return records
+
+    def export_state(self) -> bytes:
+        state = _State(self._summary, self._sessions.get_bytes(), self.statistics.export_state())
+        return msgspec.msgpack.encode(state)
+
+    def import_state(self, state: Buffer) -> None:
+        """Replace the contents with the result of export_state."""
+        decoded = msgspec.msgpack.decode(state, type=_State)
+        self._summary, self.statistics = decoded.summary, TrainingStatistics(decoded.statistics)
+        self._store_control(msgspec.msgpack.decode(self._summary.encoded_control, type=JobControl))
+        sessions = np.frombuffer(decoded.sessions, SESSION_DTYPE)
+        self._sessions = SessionTable()
+        self._sessions.store_sessions(sessions)
+        records = sessions["record"]
+        last_records = records[records["scored_version"] == records["scored_version"].max(initial=0)]
+        self.last_records = last_records[np.argsort(last_records["step_number"])]
+
+    def compute_digest(self) -> bytes:
+        summary = msgspec.msgpack.encode(self._summary)
+        return compute_checksum(summary + self._sessions.compute_digest())
+
+    def _store_control(self, control: JobControl) -> None:
+        # Release 0.1.0 stored names as given, and replaying its log must give the state in its snapshots.
+        self._stored_control = control
+        self._summary.encoded_control = msgspec.msgpack.encode(control, order="deterministic")
+        self.control = normalize_control(control)
+        self.revoked_device_keys = frozenset(map(derive_device_key, self.control.revoked_device_ids))

@@ -1,0 +1,110 @@
+import asyncio
+import functools
+import sqlite3
+import subprocess
+import sys
+import threading
+from contextlib import closing
+
+import pytest
+
+from splittune.common.errors import InvalidInputError
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
+from splittune.replication.ports import MetadataUnavailableError
+
+INCREMENT_SCRIPT = """
+import asyncio, pathlib, sys
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
+
+async def increment_counter():
+    async with SqliteMetadataStore(pathlib.Path(sys.argv[1]), timeout_seconds=120) as store:
+        while True:
+            value = await store.get("counter")
+            count = int(value or 0) + 1
+            if await store.compare_and_swap("counter", value, str(count).encode()):
+                print(count, flush=True)
+
+asyncio.run(increment_counter())
+"""
+
+
+async def read_value(path, key):
+    async with SqliteMetadataStore(path, timeout_seconds=60) as store:
+        return await store.get(key)
+
+
+def test_swaps_of_concurrent_processes_are_unique_and_survive_a_kill(tmp_path):
+    command = [sys.executable, "-c", INCREMENT_SCRIPT, tmp_path / "metadata.db"]
+    processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(4)]
+    try:
+        counts = [int(process.stdout.readline()) for _ in range(30) for process in processes]
+    finally:
+        for process in processes:
+            process.kill()
+    for process in processes:
+        with process:
+            counts += map(int, process.stdout)
+
+    assert len(set(counts)) == len(counts)
+    stored_count = int(asyncio.run(read_value(tmp_path / "metadata.db", "counter")))
+    assert max(counts) <= stored_count <= len(counts) + len(processes)
+
+
+def test_swap_on_a_locked_file_raises(tmp_path):
+    async def run_swap():
+        async with SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=0.2) as store:
+            await store.compare_and_swap("key", None, b"1")
+
+    with closing(sqlite3.connect(tmp_path / "metadata.db")) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        with pytest.raises(MetadataUnavailableError, match=r"metadata\.db"):
+            asyncio.run(run_swap())
+
+
+def test_file_of_another_kind_is_left_unchanged(tmp_path):
+    (tmp_path / "notes.txt").write_text("not a database\n" * 20)
+
+    with pytest.raises(InvalidInputError, match=r"notes\.txt"):
+        asyncio.run(read_value(tmp_path / "notes.txt", "key"))
+
+    assert (tmp_path / "notes.txt").read_text() == "not a database\n" * 20
+
+
+def test_unknown_format_version_is_refused(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "metadata.db")) as connection:
+        connection.execute("PRAGMA user_version = 2")
+
+    with pytest.raises(InvalidInputError, match="format_version=2"):
+        asyncio.run(read_value(tmp_path / "metadata.db", "key"))
+
+
+def test_commits_and_checkpoints_exclude_other_writers(tmp_path, monkeypatch):
+    """A writer is suspended outside SQLite's own write lock, as it is during an automatic checkpoint."""
+    is_suspended, may_return = threading.Event(), threading.Event()
+
+    class SuspendingConnection(sqlite3.Connection):
+        def execute(self, statement, parameters=()):
+            cursor = super().execute(statement, parameters)
+            if "suspended" in parameters:
+                is_suspended.set()
+                may_return.wait(60)
+            return cursor
+
+    monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, factory=SuspendingConnection))
+
+    async def run_scenario():
+        async with (
+            SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=60) as first,
+            SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=1) as second,
+        ):
+            write = asyncio.create_task(first.put("suspended", b"1"))
+            try:
+                assert await asyncio.to_thread(is_suspended.wait, 60)
+                assert await second.get_prefix("") == {"suspended": b"1"}
+                with pytest.raises(MetadataUnavailableError):
+                    await second.put("key", b"1")
+            finally:
+                may_return.set()
+                await write
+
+    asyncio.run(run_scenario())

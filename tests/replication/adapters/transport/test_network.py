@@ -1,0 +1,379 @@
+import asyncio
+import contextlib
+import hashlib
+import random
+import socket
+import ssl
+import threading
+import weakref
+
+import numpy as np
+import pytest
+
+from splittune.common.credentials import create_client_context
+from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import create_secrets
+from splittune.replication.adapters.transport import listener, sender
+from splittune.replication.adapters.transport.frames import FrameReader
+from splittune.replication.adapters.transport.handshake import Authenticator
+from splittune.replication.adapters.transport.network import TcpNetwork
+from tests.support.coroutines import make_async, run_without_loop
+
+
+class RecordingNetwork(TcpNetwork):
+    def __init__(self, secrets, *, port=0, job_id="job", stall_timeout_seconds=120.0):
+        super().__init__(
+            listen_address=f"127.0.0.1:{port}",
+            secrets=secrets,
+            job_id=job_id,
+            link_timeout_seconds=120.0,
+            stall_timeout_seconds=stall_timeout_seconds,
+        )
+        self.messages = []
+        self.set_receiver(lambda header, body: self.messages.append((header, bytes(body))))
+
+    @property
+    def address(self):
+        return f"127.0.0.1:{self.port}"
+
+
+class ManualPeer(contextlib.ExitStack):
+    """An authenticated peer that reads only when the test does."""
+
+    def __init__(self, secrets):
+        super().__init__()
+        self._authenticator = Authenticator(secrets, "job")
+        self._socket = self.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
+        self._socket.settimeout(60)
+        self.address = f"127.0.0.1:{self._socket.getsockname()[1]}"
+
+    async def accept_connection(self):
+        return await asyncio.to_thread(self._accept_blocking)
+
+    def _accept_blocking(self):
+        connection = self.enter_context(self._socket.accept()[0])
+        key = self._authenticator.authenticate_inbound(connection)
+        connection.settimeout(60)
+        return connection, FrameReader(key, make_async(connection.recv_into))
+
+
+async def read_frame(reader):
+    return await asyncio.to_thread(run_without_loop, reader.read_frame())
+
+
+@pytest.fixture
+def secrets(tmp_path):
+    return create_secrets(tmp_path / "secrets")
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(60):
+        while not predicate():
+            await asyncio.sleep(0.005)
+
+
+def test_all_messages_arrive_exactly_once_and_threads_exit(secrets):
+    async def run_scenario():
+        rng = random.Random(1)
+        initial_threads = set(threading.enumerate())
+        async with contextlib.AsyncExitStack() as stack:
+            networks = [await stack.enter_async_context(RecordingNetwork(secrets)) for _ in range(3)]
+            expected = {network: [] for network in networks}
+            for _ in range(120):
+                header = rng.randbytes(rng.choice([0, 50, 50, 50, 2_000_000]))
+                body = rng.randbytes(rng.choice([0, 0, 1, 300_000, 3_000_000]))
+                target, buffer_type = rng.choice(networks), rng.choice([bytes, bytearray, memoryview])
+                rng.choice(networks).send(target.address, header, buffer_type(body))
+                expected[target].append((header, body))
+            await wait_until(lambda: sum(len(network.messages) for network in networks) >= 120)
+        for network in networks:
+            assert sorted(network.messages) == sorted(expected[network])
+        await wait_until(lambda: set(threading.enumerate()) <= initial_threads)
+
+    asyncio.run(run_scenario())
+
+
+def test_first_messages_to_a_restarted_peer_arrive(secrets):
+    async def run_scenario():
+        with socket.socket() as reservation:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            port = reservation.getsockname()[1]
+            async with RecordingNetwork(secrets) as source:
+                for _ in range(3):
+                    source.send(f"localhost:{port}", b"control")
+                    source.send(f"localhost:{port}", b"bulk", bytes(100_000))
+                    await asyncio.sleep(0.05)
+                    async with RecordingNetwork(secrets, port=port) as target:
+                        await wait_until(lambda target=target: len(target.messages) == 2)
+                    assert sorted(target.messages) == [(b"bulk", bytes(100_000)), (b"control", b"")]
+
+    asyncio.run(run_scenario())
+
+
+def test_header_passes_a_blocked_body_which_moves_to_a_new_connection_after_a_control_failure(secrets):
+    async def run_scenario():
+        body = random.Random(2).randbytes(1 << 25)
+        async with RecordingNetwork(secrets) as source:
+            with ManualPeer(secrets) as peer:
+                source.send(peer.address, b"bulk", body)
+                _, blocked_reader = await peer.accept_connection()
+                source.send(peer.address, b"heartbeat")
+                source.send(peer.address, b"proposal", bytes(30_000))
+                control_connection, control_reader = await peer.accept_connection()
+                assert await read_frame(control_reader) == (b"heartbeat", b"")
+                assert await read_frame(control_reader) == (b"proposal", bytes(30_000))
+                assert source.sent_bytes < len(body)
+
+                control_connection.close()
+                source.send(peer.address, b"heartbeat")
+                frames = dict([await read_frame((await peer.accept_connection())[1]) for _ in range(2)])
+
+                assert frames == {b"heartbeat": b"", b"bulk": body}
+                with pytest.raises(EOFError):
+                    await read_frame(blocked_reader)
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("peer_state", ["dead", "paused_before_handshake", "paused_after_handshake"])
+def test_queue_of_an_unresponsive_peer_is_released(secrets, peer_state):
+    async def run_scenario():
+        async with RecordingNetwork(secrets, stall_timeout_seconds=1.0) as source:
+            with ManualPeer(secrets) as peer, socket.socket() as closed_port:
+                closed_port.bind(("127.0.0.1", 0))
+                address = (
+                    f"127.0.0.1:{closed_port.getsockname()[1]}" if peer_state == "dead" else peer.address
+                )
+                body = np.zeros(1 << 25, np.uint8)
+                reference = weakref.ref(body)
+                for _ in range(50):
+                    source.send(address, b"header", body.data)
+                del body
+                if peer_state == "paused_after_handshake":
+                    await peer.accept_connection()
+                await wait_until(lambda: reference() is None and source.dropped_message_count == 50)
+
+    asyncio.run(run_scenario())
+
+
+def test_slow_peer_loses_nothing_while_it_makes_progress(secrets, monkeypatch):
+    class Clock:
+        seconds = 0.0
+
+        def monotonic(self):
+            return self.seconds
+
+    async def run_scenario():
+        clock = Clock()
+        monkeypatch.setattr(sender, "time", clock)
+        body = bytes(1 << 24)
+        async with RecordingNetwork(secrets, stall_timeout_seconds=100) as source:
+            with ManualPeer(secrets) as peer:
+                for index in range(20):
+                    source.send(peer.address, bytes([index]), body)
+                _, reader = await peer.accept_connection()
+                for index in range(20):
+                    assert (await read_frame(reader))[0] == bytes([index])
+                    clock.seconds += 40
+
+    asyncio.run(run_scenario())
+
+
+def test_key_rotation_loses_no_message(secrets, monkeypatch):
+    keys = []
+    create_writer = sender.FrameWriter
+    monkeypatch.setattr(sender, "FrameWriter", lambda key, send: keys.append(key) or create_writer(key, send))
+    monkeypatch.setattr(sender, "_MAX_BYTES_PER_KEY", 1_000_000)
+
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as source, RecordingNetwork(secrets) as target:
+            expected = [(bytes([index]), bytes(500_000)) for index in range(20)]
+            for header, body in expected:
+                source.send(target.address, header, body)
+            await wait_until(lambda: len(target.messages) == len(expected))
+            assert sorted(target.messages) == expected
+            assert len(set(keys)) == 10
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("difference", ["job", "authority"])
+def test_server_of_another_pool_delivers_nothing(secrets, tmp_path, difference, caplog):
+    async def run_scenario():
+        if difference == "job":
+            foreign = RecordingNetwork(secrets, job_id="successor")
+        else:
+            foreign = RecordingNetwork(create_secrets(tmp_path / "foreign"))
+        async with foreign, RecordingNetwork(secrets) as target:
+            foreign.send(target.address, b"header", b"body")
+            await wait_until(lambda: target.rejected_connection_count >= 2)
+            assert target.messages == []
+            assert foreign.sent_bytes == 0
+            assert f"cannot connect to peer {target.address}" in caplog.text
+
+    asyncio.run(run_scenario())
+
+
+def test_exit_of_a_peer_is_reported_without_a_further_message(secrets):
+    async def run_scenario():
+        failures = []
+        async with RecordingNetwork(secrets) as source:
+            source.set_failure_handler(failures.append)
+            async with RecordingNetwork(secrets) as target:
+                source.send(target.address, b"heartbeat")
+                await wait_until(lambda: target.messages)
+            await wait_until(lambda: failures)
+            assert failures == [target.address]
+
+    asyncio.run(run_scenario())
+
+
+def test_closed_connection_to_a_live_peer_is_replaced_and_not_reported(secrets):
+    async def run_scenario():
+        failures = []
+        async with RecordingNetwork(secrets) as source:
+            source.set_failure_handler(failures.append)
+            with ManualPeer(secrets) as peer:
+                source.send(peer.address, b"first")
+                connection, reader = await peer.accept_connection()
+                await read_frame(reader)
+                connection.close()
+                _, reader = await peer.accept_connection()
+                source.send(peer.address, b"second")
+                assert await read_frame(reader) == (b"second", b"")
+                assert failures == []
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_released_side_accepting", [False, True])
+def test_refusal_of_release_0_1_0_names_both_releases(secrets, caplog, is_released_side_accepting):
+    client_context, server_context = secrets.create_peer_contexts()
+    job_hash = hashlib.sha256(b"1/job").digest()
+
+    def accept_as_released(server_socket):
+        with server_context.wrap_socket(server_socket.accept()[0], server_side=True) as session:
+            session.recv(len(job_hash))
+            session.sendall(job_hash)
+
+    def connect_as_released(port):
+        with client_context.wrap_socket(socket.create_connection(("127.0.0.1", port), 60)) as session:
+            session.sendall(job_hash)
+            assert session.recv(len(job_hash)) not in (job_hash, b"")
+
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as network:
+            if is_released_side_accepting:
+                with socket.create_server(("127.0.0.1", 0)) as server_socket:
+                    network.send(f"127.0.0.1:{server_socket.getsockname()[1]}", b"header")
+                    await asyncio.to_thread(accept_as_released, server_socket)
+            else:
+                await asyncio.to_thread(connect_as_released, network.port)
+            expected = "the peer runs release 0.1.0 (peer protocol 1) and this server runs release"
+            await wait_until(lambda: expected in caplog.text)
+
+    asyncio.run(run_scenario())
+
+
+def test_tunnel_requires_the_server_certificate(secrets):
+    class Greeter(asyncio.Protocol):
+        def connection_made(self, transport):
+            transport.write(b"hello")
+            transport.close()
+
+    def read_greeting(port, context):
+        with socket.create_connection(("127.0.0.1", port), 60) as connection:
+            connection.sendall(b"CONNECT peer:1 HTTP/1.1\r\n\r\n")
+            assert connection.recv(100).startswith(b"HTTP/1.1 200")
+            with context.wrap_socket(connection) as session, contextlib.suppress(OSError):
+                return session.recv(100)
+
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as target:
+            target.serve_tunnels(Greeter)
+            assert (
+                await asyncio.to_thread(read_greeting, target.port, target.get_client_context()) == b"hello"
+            )
+            device_context = create_client_context(secrets.ca_certificate)
+            assert not await asyncio.to_thread(read_greeting, target.port, device_context)
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("has_foreign_certificate", [False, True])
+def test_client_without_the_server_certificate_gets_no_key(secrets, tmp_path, has_foreign_certificate):
+    context = create_client_context(secrets.ca_certificate)
+    if has_foreign_certificate:
+        create_secrets(tmp_path / "foreign").load_server_certificate(context)
+
+    def request_key(port):
+        with (
+            context.wrap_socket(socket.create_connection(("127.0.0.1", port), 60)) as session,
+            pytest.raises((ssl.SSLError, ConnectionError)),
+        ):
+            session.sendall(bytes(32))
+            session.recv(1)
+
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as target:
+            await asyncio.to_thread(request_key, target.port)
+            await wait_until(lambda: target.rejected_connection_count == 1)
+
+    asyncio.run(run_scenario())
+
+
+def test_unauthenticated_bytes_after_a_handshake_end_the_connection(secrets):
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as target:
+            with socket.create_connection(("127.0.0.1", target.port)) as connection:
+                await asyncio.to_thread(Authenticator(secrets, "job").authenticate_outbound, connection)
+                connection.sendall(bytes(100))
+                await wait_until(lambda: target.rejected_connection_count == 1)
+            assert target.messages == []
+
+    asyncio.run(run_scenario())
+
+
+def test_idle_and_malformed_connections_do_not_block_a_peer(secrets, monkeypatch):
+    monkeypatch.setattr(listener, "MAX_PENDING_HANDSHAKE_COUNT", 4)
+
+    async def run_scenario():
+        rng = random.Random(3)
+        async with RecordingNetwork(secrets) as source, RecordingNetwork(secrets) as target:
+            with contextlib.ExitStack() as stack:
+                for _ in range(40):
+                    connection = stack.enter_context(socket.create_connection(("127.0.0.1", target.port)))
+                    connection.sendall(rng.randbytes(rng.choice([0, 3, 500])))
+                source.send(target.address, b"header")
+                await wait_until(lambda: target.messages and target.rejected_connection_count >= 36)
+            assert target.messages == [(b"header", b"")]
+
+    asyncio.run(run_scenario())
+
+
+def test_reissued_certificate_works_with_the_previous_one(secrets):
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as first, RecordingNetwork(secrets) as second:
+            secrets.reissue_server_certificate()
+            first.reload_certificate()
+            secrets.server_certificate_path.write_text("truncated")
+            with pytest.raises(InvalidInputError, match=r"server\.pem"):
+                second.reload_certificate()
+            first.send(second.address, b"new")
+            second.send(first.address, b"old")
+            await wait_until(lambda: first.messages and second.messages)
+
+    asyncio.run(run_scenario())
+
+
+def test_port_in_use_is_reported(secrets):
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as first:
+            second = RecordingNetwork(secrets, port=first.port)
+            with pytest.raises(InvalidInputError, match=f"cannot listen for peers on {first.address}"):
+                await second.start()
+            await second.close()
+
+    asyncio.run(run_scenario())

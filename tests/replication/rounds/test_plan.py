@@ -1,0 +1,109 @@
+import msgspec
+
+from splittune.engine.interface import StepScore
+from splittune.protocol.control import SetPaused
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
+from splittune.protocol.messages import RejectionCause, StepPayload
+from splittune.replication.interface import MemberSettings, PendingStep
+from splittune.replication.rounds.plan import (
+    Verdict,
+    build_sessions,
+    encode_identities,
+    encode_scores,
+    exclude_duplicates,
+    plan_round,
+)
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
+
+SETTINGS = MemberSettings(
+    job_id="job", token_budget=1000, min_round_count=10, max_staleness_versions=1, min_round_seconds=0
+)
+
+
+def create_step(device_key, *, sequence=1, chain_hash=EMPTY_CHAIN_HASH, ticket_version=0, token_count=1):
+    return PendingStep(
+        device_key=device_key,
+        sequence=sequence,
+        chain_hash=chain_hash,
+        ticket_version=ticket_version,
+        payload=StepPayload(note_lengths=b"", labels=bytes(4 * token_count), plus=b"", minus=b""),
+        payload_hash=bytes(16),
+        outcome=None,
+    )
+
+
+def get_verdicts(ledger, *proposals):
+    plan = plan_round([encode_identities(steps) for steps in proposals], ledger, SETTINGS)
+    return [verdicts.tolist() for verdicts in plan.verdicts]
+
+
+def commit_round(ledger, steps=(), commands=()):
+    plan = plan_round([encode_identities(steps)], ledger, SETTINGS)
+    scores = encode_scores("job", steps, [StepScore(0.1, 2.0)] * len(steps))
+    ledger.apply_update(
+        msgspec.msgpack.encode(LedgerUpdate(build_sessions(plan, [scores], ledger), commands))
+    )
+
+
+def test_duplicate_stale_and_out_of_order_steps_are_dropped():
+    ledger = Ledger("job", 1000)
+    commit_round(ledger)
+    commit_round(ledger)
+
+    verdicts = get_verdicts(
+        ledger,
+        [create_step(1), create_step(2, sequence=2, ticket_version=2), create_step(3, ticket_version=3)],
+        [],
+        [create_step(1, ticket_version=1), create_step(1, ticket_version=2)],
+        [create_step(4, chain_hash=b"x" * 16, ticket_version=2)],
+    )
+
+    assert verdicts == [
+        [Verdict.STALE, Verdict.OUT_OF_ORDER, Verdict.STALE],
+        [],
+        [Verdict.ADMITTED, Verdict.DUPLICATE],
+        [Verdict.OUT_OF_ORDER],
+    ]
+
+
+def test_full_round_defers_steps_of_every_member_equally():
+    proposals = [[create_step(key, token_count=50) for key in keys] for keys in ((1, 2), (3, 4))]
+
+    assert get_verdicts(Ledger("job", 1000), *proposals) == [[Verdict.ADMITTED, Verdict.DEFERRED]] * 2
+
+
+def test_paused_job_admits_nothing():
+    ledger = Ledger("job", 1000)
+    commit_round(ledger, commands=[SetPaused(True)])
+
+    assert get_verdicts(ledger, [create_step(1)]) == [[Verdict.PAUSED]]
+
+
+def test_imported_ledger_distinguishes_next_retried_behind_and_diverged_requests():
+    original, chain_hashes, device_key = Ledger("job", 1000), [EMPTY_CHAIN_HASH], 2**64 - 1
+    for sequence in (1, 2):
+        step = create_step(device_key, sequence=sequence, chain_hash=chain_hashes[-1])
+        commit_round(original, [create_step(sequence), step])
+        ack = original.check_sequence(device_key, sequence, chain_hashes[-1])
+        chain_hashes.append(extend_chain_hash(chain_hashes[-1], ack.seed, ack.scalar))
+    ledger = Ledger("job", 1)
+
+    ledger.import_state(original.export_state())
+
+    assert ledger.compute_digest() == original.compute_digest()
+    assert ledger.last_records.tobytes() == original.last_records.tobytes()
+    assert (ack.step_number, ack.scored_version, ack.staleness) == (4, 1, 1)
+    assert ledger.check_sequence(device_key, 3, chain_hashes[2]) is None
+    assert ledger.check_sequence(device_key, 2, chain_hashes[1]) == ack
+    assert ledger.check_sequence(device_key, 1, chain_hashes[0]).cause == RejectionCause.BEHIND
+    for sequence, chain_hash in ((2, chain_hashes[0]), (3, chain_hashes[1]), (4, chain_hashes[2])):
+        assert ledger.check_sequence(device_key, sequence, chain_hash).cause == RejectionCause.DIVERGED
+
+
+def test_announced_step_excludes_its_duplicate_but_not_the_next_step_of_its_device():
+    identities = encode_identities([create_step(1), create_step(2**64 - 1)])
+    steps = [create_step(1, sequence=2), create_step(2**64 - 1), create_step(3)]
+
+    assert exclude_duplicates(steps, identities) == [steps[0], steps[2]]
+    assert exclude_duplicates(steps, b"") == steps
+    assert exclude_duplicates([], identities) == []
