@@ -13,12 +13,11 @@ import numpy as np
 
 from splittune.job.pool_settings import PoolSettings
 from splittune.replication.state.ledger import Ledger
-from splittune.replication.state.session_table import SESSION_DTYPE
 from splittune.replication.state.step_observations import encode_observations
 from splittune.server.statistics import ServerStatistics, merge_windows
 from tests.support.rounds import ScoredStep, build_member_input, build_update
 
-MEMBER_COUNT, ROUND_STEP_COUNT, DEVICE_COUNT, SITE_COUNT = 24, 7_000, 60_000, 200
+MEMBER_COUNT, ROUND_STEP_COUNT, DEVICE_COUNT, SITE_COUNT = 24, 10_000, 60_000, 200
 SERVER_STEPS_PER_SECOND = 460
 
 
@@ -42,17 +41,18 @@ def measure_ledger(faulty_fraction: float) -> None:
         ]
         own_input = build_member_input(steps[: ROUND_STEP_COUNT // MEMBER_COUNT], 0.0)
         update = build_update(ledger, steps, MEMBER_COUNT)
-        records = np.frombuffer(update.sessions, SESSION_DTYPE)["record"].copy()
+        encoded_update = msgspec.msgpack.encode(update)
         timings.append(
             (
                 measure_milliseconds(lambda: encode_observations(*own_input)),  # noqa: B023
-                measure_milliseconds(lambda: ledger.statistics.add_round(records, update.observations)),  # noqa: B023
+                measure_milliseconds(lambda: ledger.apply_update(encoded_update)),  # noqa: B023
+                measure_milliseconds(ledger.update_statistics),
             )
         )
-    encoding, adding = np.median(timings, axis=0)
+    encoding, applying, adding = np.median(timings, axis=0)
     print(
-        f"{faulty_fraction:.0%} faulty devices: {encoding:.2f} ms to encode and "
-        f"{adding:.2f} ms to add a round, "
+        f"{faulty_fraction:.0%} faulty devices: {encoding:.2f} ms to encode, "
+        f"{applying:.2f} ms to apply a round before its acks and {adding:.2f} ms to add it afterwards, "
         f"{sum(map(len, update.observations)) / 1e3:.0f} kB of log a round, "
         f"{len(ledger.statistics.export_state()) / 1e3:.0f} kB of state"
     )

@@ -70,3 +70,4 @@ def build_update(
 
 def commit_round(ledger: Ledger, steps: Sequence[ScoredStep], unix_time: float = 1000.0) -> None:
     ledger.apply_update(msgspec.msgpack.encode(build_update(ledger, steps, unix_time=unix_time)))
+    ledger.update_statistics()

@@ -1,9 +1,15 @@
-"""Concurrency primitives of the round protocol. Time comes only from the event loop."""
+"""Concurrency primitives of the round protocol. Time comes only from the event loop.
+
+A task's exception is discarded only if it is an expected failure: a SplittuneError or an OSError. Any other
+exception is a defect, such as an invariant violation, and takes precedence over expected failures.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, TypeVar
+
+from splittune.common.errors import SplittuneError
 
 _Result = TypeVar("_Result")
 
@@ -38,18 +44,19 @@ class ChangeSignal:
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
-    """Cancel tasks and wait until they have ended, discarding their results."""
-    running_tasks = []
-    for task in tasks:
-        if task.cancel():
-            running_tasks.append(task)
-        elif not task.cancelled():
-            task.exception()
-    await asyncio.gather(*running_tasks, return_exceptions=True)
+    """Cancel tasks and wait until they have ended. Raises the first defect, and discards other outcomes."""
+    tasks = list(tasks)
+    try:
+        await asyncio.gather(*[task for task in tasks if task.cancel()], return_exceptions=True)
+    finally:
+        errors = [task.exception() for task in tasks if task.done() and not task.cancelled()]
+        for error in errors:
+            if error is not None and not isinstance(error, SplittuneError | OSError):
+                raise error
 
 
 async def run_all(awaitables: Iterable[Awaitable[_Result]]) -> list[_Result]:
-    """Run awaitables concurrently. The first exception cancels the others and is raised unwrapped."""
+    """Run awaitables concurrently. The first exception cancels the others, and one is raised unwrapped."""
     tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
     try:
         return await asyncio.gather(*tasks)

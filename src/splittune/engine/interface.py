@@ -10,6 +10,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
+from splittune.common.errors import SplittuneError
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload
 
@@ -37,7 +38,7 @@ class StepScore(msgspec.Struct, frozen=True):
     linearized_scalar: float | None = None
 
 
-class NonFiniteStepsError(Exception):
+class NonFiniteStepsError(SplittuneError):
     """The steps at step_indexes have a non-finite loss or gradient; emitted gradients are void."""
 
     def __init__(self, step_indexes: Sequence[int]) -> None:

@@ -9,6 +9,7 @@ import signal
 import sys
 import uuid
 from collections.abc import AsyncIterator, Coroutine
+from functools import partial
 from typing import Any
 
 import uvloop
@@ -17,6 +18,7 @@ from aiohttp.http import HttpProcessingError
 
 from splittune.common.concurrency import run_until_first
 from splittune.common.errors import InvalidInputError
+from splittune.common.isolation import run_isolated
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
 from splittune.replication.member import Member
@@ -88,15 +90,19 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             RehearsalService(
                 config.job, settings, services.member, services.reader, services.scheduler
             ).submit_steps(),
-            services.status.publish_roster_entry(),
-            services.heldout_curve.mirror_points(services.member, config.data_directory),
+            run_isolated("publishing the roster entry", services.status.publish_roster_entry),
+            run_isolated(
+                "mirroring the held-out curve",
+                partial(services.heldout_curve.mirror_points, services.member, config.data_directory),
+            ),
             _collect_garbage_after_aborts(services.member),
             _drain_server(services, stop),
         ]
         if evaluator is not None:
-            coroutines.append(
-                evaluator.extend_curve(services.heldout_curve, services.member, services.reader)
+            extend_curve = partial(
+                evaluator.extend_curve, services.heldout_curve, services.member, services.reader
             )
+            coroutines.append(run_isolated("the held-out evaluation", extend_curve))
         # A full collection over Numba's objects would pause heartbeats.
         gc.collect()
         gc.freeze()

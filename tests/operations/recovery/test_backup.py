@@ -53,6 +53,9 @@ def test_restored_pool_continues_as_if_it_had_not_stopped(create_deployment, tmp
         run_backup(deployment, tmp_path / "backup")
 
         destroy_pool(deployment)
+        shutil.rmtree(
+            tmp_path / "backup" / "job"
+        )  # The server that restores gets no secrets with the backup.
         assert run_restore(deployment, tmp_path / "backup") == 0
         deployment.start_servers()
 

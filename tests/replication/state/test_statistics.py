@@ -2,7 +2,7 @@ import msgspec
 
 from splittune.replication.state.ledger import Ledger
 from splittune.replication.state.outliers import MAX_SUSPECT_COUNT, MIN_NAMED_SCORE
-from splittune.replication.state.statistics import MAX_SITE_COUNT, OTHER_SITES, POOL_INDEX
+from splittune.replication.state.statistics import MAX_SITE_COUNT, OTHER_SITES, POOL_INDEX, TrainingStatistics
 from tests.support.rounds import ScoredStep, build_update, commit_round
 
 STEPS = [
@@ -54,3 +54,16 @@ def test_tables_are_bounded_and_keep_the_strongest_evidence():
     assert statistics.suspects.device_ids[0] == "faulty"
     assert list(statistics.site_indexes)[MAX_SITE_COUNT:] == [OTHER_SITES]
     assert statistics.sites["step_count"][1:].sum() == ledger.step_count
+
+
+def test_round_whose_addition_fails_halfway_leaves_the_statistics_unchanged(monkeypatch):
+    ledger = Ledger("job", 10**9)
+    for _ in range(3):
+        commit_round(ledger, STEPS)
+    state = ledger.statistics.export_state()
+    monkeypatch.setattr(TrainingStatistics, "_add_samples", None)
+    commit_round(
+        ledger, [*STEPS[:-1], ScoredStep("faulty", "site-0", 2.0), ScoredStep("new", "new site", 3.0)]
+    )
+
+    assert ledger.version == 4 and ledger.statistics.export_state() == state

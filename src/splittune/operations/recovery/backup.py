@@ -116,11 +116,15 @@ def read_backup_manifest(directory: Path) -> BackupManifest:
 
 
 def verify_backup(directory: Path) -> BackupManifest:
-    """Return the manifest. Raises InvalidInputError if a file is missing or damaged."""
+    """Return the manifest. Raises InvalidInputError if a file is missing or damaged.
+
+    The job directory may be absent as a whole: it holds the CA's key, so a server gets the backup without it.
+    """
     manifest = read_backup_manifest(directory)
     sha256_by_path = _hash_files(directory)
     for name, sha256 in manifest.sha256_by_path.items():
-        if sha256_by_path.get(name) != sha256:
+        is_omitted = name.startswith(f"{JOB_NAME}/") and not (directory / JOB_NAME).exists()
+        if sha256_by_path.get(name) != sha256 and not is_omitted:
             raise InvalidInputError(f"{directory / name} is missing or damaged; expected sha256={sha256}")
     return manifest
 

@@ -11,6 +11,7 @@ import msgspec
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import get_time, run_all, run_until_first
+from splittune.common.errors import SplittuneError
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress
 from splittune.engine.progress import build_round_progress
 from splittune.engine.schedule import compute_tile_progress
@@ -45,7 +46,7 @@ from splittune.replication.state.ledger import LedgerUpdate
 from splittune.replication.state.step_observations import encode_observations
 
 
-class RoundAbortedError(Exception):
+class RoundAbortedError(SplittuneError):
     """The attempt cannot commit; the pool must raise the epoch."""
 
 

@@ -9,6 +9,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
+from splittune.common.isolation import isolate_failure
 from splittune.protocol.access import AccessRules
 from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
 from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
@@ -19,6 +20,11 @@ from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, buil
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
+
+# NumPy copies a structured record field by field, and an unstructured one at once.
+_RAW_SESSION_DTYPE = np.dtype(
+    [(name, f"V{SESSION_DTYPE[name].itemsize}") for name in ("record", "chain_hash")]
+)
 
 
 class LedgerUpdate(msgspec.Struct, frozen=True):
@@ -58,7 +64,8 @@ class Ledger:
         )
         # The steps of the last round that had any. The history files may not hold them yet.
         self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)
-        self.statistics = TrainingStatistics()
+        self.statistics = TrainingStatistics()  # Lacks the rounds since the last `update_statistics`.
+        self._unobserved_rounds: list[tuple[StepRecords, list[bytes]]] = []
         self._summary = _Summary(encoded_control=b"", budget_changes=[(0, token_budget)])
         self._store_control(control)
         self._sessions = SessionTable()
@@ -136,10 +143,10 @@ class Ledger:
         return append_reset(self.optimizer_resets, reset) if reset_tiles else self.optimizer_resets
 
     def apply_update(self, encoded_update: Buffer) -> StepRecords:
-        """Advance by one committed round and return its step records."""
+        """Advance by one committed round and return its step records. Acks wait for this call."""
         update = msgspec.msgpack.decode(encoded_update, type=LedgerUpdate)
         sessions = np.frombuffer(update.sessions, SESSION_DTYPE)
-        records: StepRecords = sessions["record"].copy()
+        records: StepRecords = sessions.view(_RAW_SESSION_DTYPE)["record"].copy().view(STEP_RECORD_DTYPE)
         summary = self._summary
         summary.optimizer_resets = self.list_resets_with(update.reset_tiles)
         if update.arithmetics:
@@ -149,7 +156,7 @@ class Ledger:
         if len(records):
             self._sessions.store_sessions(sessions)
             self.last_records = records
-            self.statistics.add_round(records, update.observations)
+            self._unobserved_rounds.append((records, update.observations))
             summary.step_count += len(records)
             summary.token_count += int(records["token_count"].sum())
             summary.update_count += 1
@@ -162,14 +169,28 @@ class Ledger:
             summary.budget_changes.append((summary.version, self.control.token_budget))
         return records
 
+    def update_statistics(self) -> None:
+        """Add the applied rounds to statistics. A round whose addition fails is left out."""
+        rounds, self._unobserved_rounds = self._unobserved_rounds, []
+        for records, observations in rounds:
+            with isolate_failure("adding a round to the training statistics"):
+                statistics = self.statistics.copy()
+                statistics.add_round(records, observations)
+                self.statistics = statistics
+
     def export_state(self) -> bytes:
-        state = _State(self._summary, self._sessions.get_bytes(), self.statistics.export_state())
+        self.update_statistics()
+        state = _State(self._summary, self._sessions.get_bytes())
+        with isolate_failure("exporting the training statistics"):
+            state.statistics = self.statistics.export_state()
         return msgspec.msgpack.encode(state)
 
     def import_state(self, state: Buffer) -> None:
         """Replace the contents with the result of export_state."""
         decoded = msgspec.msgpack.decode(state, type=_State)
-        self._summary, self.statistics = decoded.summary, TrainingStatistics(decoded.statistics)
+        self._summary, self.statistics, self._unobserved_rounds = decoded.summary, TrainingStatistics(), []
+        with isolate_failure("importing the training statistics"):
+            self.statistics = TrainingStatistics(decoded.statistics)
         self._store_control(msgspec.msgpack.decode(self._summary.encoded_control, type=JobControl))
         sessions = np.frombuffer(decoded.sessions, SESSION_DTYPE)
         self._sessions = SessionTable()

@@ -37,9 +37,9 @@ class SuspectTable:
         outliers holds a row with a score and a step_count of 1 for each outlying step, and device_ids
         their devices.
         """
-        rows = self.rows
-        if len(rows) == len(outliers) == 0:
+        if len(self.rows) == len(outliers) == 0:
             return
+        rows = self.rows.copy()  # A shallow copy of this table shares self.rows.
         _, indexes, outlier_indexes = np.intersect1d(
             rows["device_key"], outliers["device_key"], assume_unique=True, return_indices=True
         )

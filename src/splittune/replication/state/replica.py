@@ -64,6 +64,8 @@ class Replica:
             if len(self._recent_updates) > _RECENT_ROUND_COUNT:
                 del self._recent_updates[min(self._recent_updates)]
             self._signal.notify()
+            # By then the acks are sent, and the caller has started the next round.
+            asyncio.get_running_loop().call_soon(self.ledger.update_statistics)
 
     async def discard_staged(self) -> None:
         """Drop the staged updates of an aborted round. No computation may be running."""
@@ -91,6 +93,7 @@ class Replica:
                     self.ledger.import_state(delta.state)
                 for update in delta.updates:
                     self.ledger.apply_update(update)
+                self.ledger.update_statistics()
             else:
                 if delta.state is not None:
                     await self.trainer.import_tile(part, bytes(delta.state))

@@ -1,9 +1,11 @@
 """The part of the ledger that monitoring reads: totals, recent losses and outliers, by site.
 
-No round's outcome depends on it, and the state digest does not cover it. Its size is bounded, and a
-round is added with array operations whose results are the same on every CPU (journal/0175).
+Admission and rehearsal read it too, to choose which steps to propose. No round's outcome depends on it, and
+the state digest does not cover it. Its size is bounded, and a round is added after its acks,
+with array operations whose results are the same on every CPU (journal/0175).
 """
 
+import copy
 from collections.abc import Sequence, Set
 from typing import Literal
 
@@ -87,6 +89,13 @@ class TrainingStatistics:
         self._site_device_keys = (
             np.frombuffer(state.site_device_keys, "<u8").reshape(-1, _DEVICES_PER_SITE).copy()
         )
+
+    def copy(self) -> "TrainingStatistics":
+        """Return statistics whose `add_round` does not change these."""
+        other = copy.copy(self)
+        other.site_indexes, other.sites = dict(self.site_indexes), self.sites.copy()
+        other.suspects, other._site_device_keys = copy.copy(self.suspects), self._site_device_keys.copy()
+        return other
 
     def export_state(self) -> bytes:
         state = _State(

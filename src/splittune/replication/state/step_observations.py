@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from splittune.common.isolation import isolate_failure
 from splittune.engine.interface import StepScore
 from splittune.replication.interface import PendingStep
 
@@ -30,7 +31,13 @@ class Observations(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
 
 
 def encode_observations(steps: Sequence[PendingStep], scores: Sequence[StepScore]) -> bytes:
-    """Describe one member's admitted steps, of which there is at least one."""
+    """Describe one member's admitted steps, of which there is at least one. Empty after a failure."""
+    with isolate_failure("describing a round's steps for the training statistics"):
+        return msgspec.msgpack.encode(_build_observations(steps, scores))
+    return b""
+
+
+def _build_observations(steps: Sequence[PendingStep], scores: Sequence[StepScore]) -> Observations:
     site_indexes: dict[str, int] = {}
     pairs = list(zip(steps, scores, strict=True))
     rows = [
@@ -44,10 +51,9 @@ def encode_observations(steps: Sequence[PendingStep], scores: Sequence[StepScore
         )
         for step, score in pairs
     ]
-    observations = Observations(
+    return Observations(
         unix_time=steps[-1].unix_time,
         sites=list(site_indexes),
         rows=np.array(rows, OBSERVATION_DTYPE).tobytes(),
         outlying_device_ids=[step.device_id for step, score in pairs if score.is_outlying],
     )
-    return msgspec.msgpack.encode(observations)

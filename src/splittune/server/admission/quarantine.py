@@ -15,8 +15,8 @@ def is_device_deferred(ledger: Ledger, device_key: int, unix_time: float) -> boo
     # If half of the devices are outlying, the fault is the model's.
     if device_key not in step_times or 2 * len(step_times) >= ledger.device_count:
         return False
-    record = ledger.get_last_record(device_key)
-    assert record is not None
+    if (record := ledger.get_last_record(device_key)) is None:
+        return False
     other_step_count = ledger.step_count - int(record["step_number"])
     delay_seconds = abs(unix_time - step_times[device_key])  # The step's time is from another clock.
     return other_step_count < _MIN_OTHER_STEP_COUNT and delay_seconds < _MAX_DELAY_SECONDS

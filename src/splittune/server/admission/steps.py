@@ -9,6 +9,7 @@ import math
 import time
 import zlib
 
+from splittune.common.isolation import isolate_failure
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Ack, RefusalCause, Rejection, RejectionCause
 from splittune.replication.interface import RoundReport
@@ -216,7 +217,8 @@ class StepService:
                 self._statistics.counters.duplicate_count += 1
 
     def _record_round(self, report: RoundReport) -> None:
-        self._statistics.record_round(report)
+        with isolate_failure("counting a round"):
+            self._statistics.record_round(report)
         self._observe_ledger()
 
     def _observe_ledger(self) -> None:
