@@ -81,6 +81,11 @@ class RoundScheduler:
         """The limits of `kernels.clipping`, in the backward pass's order. Writable between rounds."""
         return self._trace.code.max_gradient_sizes
 
+    @property
+    def max_chunk_token_count(self) -> int:
+        """A longer round cannot be truncated, and needs a float32 accumulator for each weight."""
+        return max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
+
     def close(self) -> None:
         self._threads.shutdown()
 
@@ -100,10 +105,11 @@ class RoundScheduler:
         views = build_table([view_matrices(gradients[index], shapes[index], 1)[0] for index in gradients])
         version = self._store.version if control.version is None else control.version
         inputs = Inputs(self._store.table, version, self._store.events.address)
-        max_token_count = max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
-        partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, max_token_count)
+        partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, self.max_chunk_token_count)
         step_stops = np.cumsum([payload.token_count for payload in payloads])
-        truncations = _create_truncations(partition, step_stops, control.truncation_flag)
+        truncations = _create_truncations(
+            partition, step_stops, control.truncation_flag, self._settings.thread_count
+        )
         draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(shapes) - 1)
 
         def count_kept_tokens() -> int:
@@ -244,12 +250,14 @@ class RoundScheduler:
             call.result()
 
 
-def _create_truncations(partition: Partition, step_stops: Int64Array, flag: Int64Array) -> list[Truncation]:
+def _create_truncations(
+    partition: Partition, step_stops: Int64Array, flag: Int64Array, thread_count: int
+) -> list[Truncation]:
     """Return one for each chunk. A round with several chunks drops no microbatch."""
     microbatch_counts = np.diff(partition.microbatch_starts)
     if len(microbatch_counts) == 1:
-        return [create_truncation(flag, list_valid_counts(partition.token_starts, step_stops))]
-    return [create_truncation(flag, np.array([count])) for count in microbatch_counts]
+        return [create_truncation(flag, list_valid_counts(partition.token_starts, step_stops), thread_count)]
+    return [create_truncation(flag, np.array([count]), thread_count) for count in microbatch_counts]
 
 
 class _TilePipe:

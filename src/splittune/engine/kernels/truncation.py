@@ -1,4 +1,4 @@
-"""Lets a caller drop the microbatches of a round that have not reached their backward pass (journal/0200)."""
+"""Lets a caller drop the microbatches of a round that have hardly started (journal/0200, 0242)."""
 
 from typing import NamedTuple
 
@@ -8,7 +8,7 @@ import numpy.typing as npt
 from splittune.engine.kernels.compilation import compile_inline
 from splittune.engine.kernels.synchronization import get_element_address, load_atomic
 
-_REQUIRED_COUNT, _KEPT_COUNT, _IS_FINAL = range(3)  # Indexes of `Truncation.state`.
+_BACKWARD_COUNT, _KEPT_COUNT, _IS_FINAL = range(3)  # Indexes of `Truncation.state`.
 
 
 class Truncation(NamedTuple):
@@ -16,11 +16,15 @@ class Truncation(NamedTuple):
 
     request_flag: npt.NDArray[np.int64]  # The caller sets its one element.
     valid_counts: npt.NDArray[np.int64]  # The numbers of microbatches that may remain, ascending to all.
+    lookahead_count: int  # So many microbatches after the last one in its backward pass are partly computed.
     state: npt.NDArray[np.int64]
 
 
-def create_truncation(request_flag: npt.NDArray[np.int64], valid_counts: npt.NDArray[np.int64]) -> Truncation:
-    return Truncation(request_flag, valid_counts, np.array([0, valid_counts[-1], 0], np.int64))
+def create_truncation(
+    request_flag: npt.NDArray[np.int64], valid_counts: npt.NDArray[np.int64], lookahead_count: int
+) -> Truncation:
+    state = np.array([0, valid_counts[-1], 0], np.int64)
+    return Truncation(request_flag, valid_counts, lookahead_count, state)
 
 
 @compile_inline
@@ -30,19 +34,19 @@ def get_kept_count(truncation: Truncation) -> int:
 
 
 @compile_inline
-def update_truncation(truncation: Truncation, required_count: int) -> bool:
-    """Keep required_count microbatches unless they are already dropped, and carry out a request.
+def update_truncation(truncation: Truncation, backward_count: int) -> bool:
+    """Record that backward_count microbatches have reached their backward pass, and carry out a request.
 
-    Returns True for the one call that makes the kept count final.
+    Returns True for the one call that makes the kept count final. That needs a backward pass, so it shows
+    that the round has all its weights.
     """
-    state = truncation.state
-    if state[_IS_FINAL]:
+    state, valid_counts = truncation.state, truncation.valid_counts
+    state[_BACKWARD_COUNT] = max(state[_BACKWARD_COUNT], backward_count)
+    if state[_IS_FINAL] or not state[_BACKWARD_COUNT]:
         return False
-    state[_REQUIRED_COUNT] = max(state[_REQUIRED_COUNT], required_count)
-    index = 0
-    while truncation.valid_counts[index] < state[_REQUIRED_COUNT]:
+    index, min_count = 0, state[_BACKWARD_COUNT] + truncation.lookahead_count
+    while index < len(valid_counts) - 1 and valid_counts[index] < min_count:
         index += 1
-    is_requested = load_atomic(get_element_address(truncation.request_flag, 0)) != 0
-    if is_requested or (state[_REQUIRED_COUNT] > 0 and index == len(truncation.valid_counts) - 1):
-        state[_KEPT_COUNT], state[_IS_FINAL] = truncation.valid_counts[index], 1
+    if index == len(valid_counts) - 1 or load_atomic(get_element_address(truncation.request_flag, 0)) != 0:
+        state[_KEPT_COUNT], state[_IS_FINAL] = valid_counts[index], 1
     return bool(state[_IS_FINAL])
