@@ -50,9 +50,7 @@ def hold_gil(fraction: float, is_finished: threading.Event) -> None:
             pass
 
 
-def time_round(
-    engine: Engine, payloads: Sequence[StepPayload], states: dict[int, Buffer]
-) -> dict[str, float]:
+def time_round(engine: Engine, payloads: Sequence[StepPayload]) -> dict[str, float]:
     """Run one round with consecutive phases, and return their durations in seconds."""
     token_count = sum(payload.token_count for payload in payloads)
     progress = RoundProgress(
@@ -65,10 +63,7 @@ def time_round(
         emission_times.append(time.perf_counter())
 
     def reduce_tile(index: int) -> Buffer:
-        update, states[index] = engine.reduce_tile(
-            index, [gradients.pop(index)], states.get(index, b""), progress
-        )
-        return update
+        return engine.reduce_tile(engine.store.version, index, [gradients.pop(index)], progress)
 
     times = [time.perf_counter()]
     engine.compute_steps(payloads, store_gradient)
@@ -90,11 +85,11 @@ def time_round(
 def measure_rounds(
     engine: Engine, payloads: Sequence[StepPayload], arguments: argparse.Namespace
 ) -> dict[str, float]:
-    settings, states, is_finished = engine.settings, {}, threading.Event()
-    time_round(engine, payloads, states)
+    settings, is_finished = engine.settings, threading.Event()
+    time_round(engine, payloads)
     limits = [measure_gemm_rate(settings.precision, settings.thread_count, 0.5)]
     threading.Thread(target=hold_gil, args=(arguments.gil_fraction, is_finished), daemon=True).start()
-    rounds = [time_round(engine, payloads, states) for _ in range(arguments.rounds)]
+    rounds = [time_round(engine, payloads) for _ in range(arguments.rounds)]
     is_finished.set()
     limits.append(measure_gemm_rate(settings.precision, settings.thread_count, 0.5))
 

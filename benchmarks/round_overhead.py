@@ -42,8 +42,8 @@ class ConstantTrainer:
         report.is_draining.set()
         return [StepScore(1.0, 1.0)] * len(payloads)
 
-    async def reduce_tile(self, tile_index, gradients, optimizer_state, progress):
-        return _UPDATE, _UPDATE
+    async def reduce_tile(self, version, tile_index, gradients, progress):
+        return _UPDATE
 
     async def commit_version(self, version):
         pass

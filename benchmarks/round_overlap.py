@@ -39,7 +39,6 @@ class EmulatedMember:
     def __init__(self, trainer: EngineTrainer, payloads: Sequence[StepPayload], member_count: int) -> None:
         self._trainer, self._payloads, self._member_count = trainer, payloads, member_count
         self._updates: dict[int, Buffer] = {}  # The other members' updates repeat those of the first round.
-        self._states: dict[int, Buffer] = {}
         self._link_free_time = 0.0
         self.version = 0
         self.reports: list[ComputeReport] = []
@@ -64,8 +63,8 @@ class EmulatedMember:
             )
             await asyncio.sleep(self._link_free_time + delay_seconds - time.monotonic())
             if index % self._member_count == 0 or index not in self._updates:
-                self._updates[index], self._states[index] = await self._trainer.reduce_tile(
-                    index, [gradient] * self._member_count, self._states.get(index, b""), _PROGRESS
+                self._updates[index] = await self._trainer.reduce_tile(
+                    version, index, [gradient] * self._member_count, _PROGRESS
                 )
             self._trainer.stage_update(version + 1, index, self._updates[index])
 

@@ -68,7 +68,7 @@ class StepSample:
 
 def train_back(settings: EngineSettings, weights: Weights, sample: StepSample) -> Weights:
     """Return the weights after a job whose token budget is that of sample."""
-    token_budget, trained_token_count, states = sum(step.token_count for step in sample.steps), 0, {}
+    token_budget, trained_token_count = sum(step.token_count for step in sample.steps), 0
     with closing(Engine(settings, weights)) as engine:
         for update_count, start in enumerate(range(0, len(sample.payloads), _ROUND_STEP_COUNT)):
             payloads = sample.payloads[start : start + _ROUND_STEP_COUNT]
@@ -78,7 +78,7 @@ def train_back(settings: EngineSettings, weights: Weights, sample: StepSample) -
                 token_budget=token_budget,
                 update_count=update_count,
             )
-            engine.train_round(payloads, states, progress)
+            engine.train_round(payloads, progress)
             trained_token_count += progress.round_token_count
         return {**weights, **convert_to_tensors(engine.weights)}
 

@@ -60,7 +60,6 @@ def compute_tile_norms(engine: Engine, step: StepPayload) -> np.ndarray:
 def train_engine(engine: Engine, payloads: list[StepPayload]) -> float:
     """Train on payloads as a whole job, and return the mean loss of the last quarter of them."""
     budget, trained_token_count, losses = sum(step.token_count for step in payloads), 0, []
-    states: dict[int, Buffer] = {}
     for update_count, start in enumerate(range(0, len(payloads), _ROUND_STEP_COUNT)):
         steps = payloads[start : start + _ROUND_STEP_COUNT]
         progress = RoundProgress(
@@ -69,7 +68,7 @@ def train_engine(engine: Engine, payloads: list[StepPayload]) -> float:
             token_budget=budget,
             update_count=update_count,
         )
-        losses += [score.loss for score in engine.train_round(steps, states, progress)]
+        losses += [score.loss for score in engine.train_round(steps, progress)]
         trained_token_count += progress.round_token_count
     return float(np.mean(losses[-len(losses) // 4 :]))
 

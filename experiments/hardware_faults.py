@@ -43,14 +43,14 @@ def compute_change(engine, tile_index, update):
 
 def print_corruption_effects(engine, tile_index, gradient):
     """Print the norms of a corrupt gradient's update and of the next one, over that of the correct update."""
-    update, _ = engine.reduce_tile(tile_index, [gradient], b"", PROGRESS)
+    update = engine.reduce_tile(0, tile_index, [gradient], PROGRESS)
     correct_norm = np.linalg.norm(compute_change(engine, tile_index, update))
     for value in (1e3, 1e34, np.nan):
         corrupt = bytearray(gradient)
         corrupt[4:8] = np.float32(value).tobytes()  # The first row's scale, or the first value.
         try:
-            update, state = engine.reduce_tile(tile_index, [corrupt], b"", PROGRESS)
-            next_update, _ = engine.reduce_tile(tile_index, [gradient], state, PROGRESS)
+            update = engine.reduce_tile(0, tile_index, [corrupt], PROGRESS)
+            next_update = engine.compute_update(tile_index, [gradient], update, PROGRESS)
             norms = [np.linalg.norm(compute_change(engine, tile_index, u)) for u in (update, next_update)]
             result = np.array(norms) / correct_norm
         except AssertionError as error:
@@ -69,7 +69,7 @@ def main():
             print(f"{sum(step.token_count for step in payloads)} tokens: {1000 * seconds:.0f} ms")
 
         def reduce_tiles():
-            return [engine.reduce_tile(i, [gradients[i]] * 24, b"", PROGRESS) for i in sorted(gradients)]
+            return [engine.reduce_tile(0, i, [gradients[i]] * 24, PROGRESS) for i in sorted(gradients)]
 
         print(f"all reductions of 24 gradients: {1000 * measure_cpu_seconds(reduce_tiles):.0f} ms")
 

@@ -109,7 +109,7 @@ def train_back(job, corpus, token_count, round_token_count, variant, seed="0", o
         name: weight.bfloat16() if name.startswith("blocks") and weight.ndim == 2 else weight
         for name, weight in weights.items()
     }
-    batches, states, trained_count = generate_batches(job, read_texts(corpus, "train"), int(seed)), {}, 0
+    batches, trained_count = generate_batches(job, read_texts(corpus, "train"), int(seed)), 0
     scorer, round_count = (
         NoteScorer.from_job(job, read_texts(corpus, "heldout")),
         int(token_count) // int(round_token_count),
@@ -131,7 +131,7 @@ def train_back(job, corpus, token_count, round_token_count, variant, seed="0", o
                 update_count=update_count,
             )
             payloads = itertools.chain(*engine.workers.run_tasks(encode_batch, chosen))
-            engine.train_round(list(payloads), states, progress)
+            engine.train_round(list(payloads), progress)
             trained_count += count
             if (update_count + 1) * 4 % round_count < 4:
                 trained, averaged = (

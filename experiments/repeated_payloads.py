@@ -45,7 +45,7 @@ def describe_scores(engine, exact_engine, payloads):
 
 def train_back(job, step_count, round_count, is_fresh):
     settings = EngineSettings.from_job(job.load_settings(), int(os.environ.get("THREADS", 2)))
-    runtime, weights, states = FrontRuntime(job.bundle_directory), load_base_weights(job), {}
+    runtime, weights = FrontRuntime(job.bundle_directory), load_base_weights(job)
     front, texts = Front(runtime.manifest, runtime.base_weights_path), PickNoteGenerator().sample_notes()
     steps = list(sample_steps(runtime.tokenizer, runtime.manifest.device, texts, step_count, seed=0))
 
@@ -64,7 +64,7 @@ def train_back(job, step_count, round_count, is_fresh):
                 token_budget=10**12,
                 update_count=index,
             )
-            engine.train_round(compute_payloads(index + 1) if is_fresh else payloads, states, progress)
+            engine.train_round(compute_payloads(index + 1) if is_fresh else payloads, progress)
             if (index + 1) % 50 == 0:
                 for tile_index in range(len(engine.tiles)):
                     exact_engine.import_tile(tile_index, engine.export_tile(tile_index))

@@ -108,7 +108,7 @@ def main() -> None:
     generate_round = partial(source.generate_round, arguments.round_steps)
     engine_settings = EngineSettings.from_job(settings, arguments.threads)
     engine = Engine(dataclasses.replace(engine_settings, uses_midpoint_gradient=True), load_base_arrays(job))
-    totals, optimizer_states, start_time = RunningTotals(), {}, time.monotonic()
+    totals, start_time = RunningTotals(), time.monotonic()
     with closing(engine), ThreadPoolExecutor(1) as executor:
         next_round = executor.submit(generate_round)
         for read_token_count in arguments.reads:
@@ -121,7 +121,7 @@ def main() -> None:
                 progress = build_round_progress(
                     totals, settings.training.get_token_budget(), sum(token_counts), step_numbers
                 )
-                scores = engine.train_round(payloads, optimizer_states, progress)
+                scores = engine.train_round(payloads, progress)
                 totals.add_round(sum(token_counts), step_numbers)
                 loss = np.average([score.loss for score in scores], weights=token_counts)
                 seconds = time.monotonic() - start_time

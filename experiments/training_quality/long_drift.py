@@ -78,7 +78,7 @@ def generate_era(era_index):
 
 class DriftTraining:
     def __init__(self, settings, base_weights, targets_by_rank):
-        self.engine, self.states, self.round_count = Engine(settings, base_weights), {}, 0
+        self.engine, self.round_count = Engine(settings, base_weights), 0
         self._targets = {
             name: base_weights[name] * (targets_by_rank[weight.ndim] == "base")
             for name, weight in self.engine.weights.items()
@@ -96,7 +96,7 @@ class DriftTraining:
                 token_budget=10**15,
                 update_count=self.round_count,
             )
-            losses += [score.loss for score in self.engine.train_round(steps, self.states, progress)]
+            losses += [score.loss for score in self.engine.train_round(steps, progress)]
             self.round_count += 1
             if self.round_count % DECAY_INTERVAL_ROUNDS == 0:
                 for name, target in self._targets.items():
@@ -134,7 +134,7 @@ def train_with_drift(job, probe_corpus, round_count, matrix_target, vector_targe
                 for engine, index in itertools.product((probe.engine, exact_engine), tile_indexes):
                     engine.import_tile(index, training.engine.export_tile(index))
                 scalars = [compute_scalars(engine, payloads[:400]) for engine in (probe.engine, exact_engine)]
-                probe.states, probe.round_count = dict(training.states), training.round_count
+                probe.round_count = training.round_count
                 probe.train_rounds(probe_payloads, PROBE_ROUND_COUNT)
                 score = scorer.compute_score(base | probe.engine.copy_weights(is_averaged=True))
                 weights = training.engine.weights

@@ -25,7 +25,7 @@ job = JobDirectory(pathlib.Path(sys.argv[1]))
 engine = load_engine(job, 2)
 payloads = build_calibration_steps(engine.settings.architecture, 2, load_base_arrays(job))
 progress = RoundProgress(round_token_count=64, trained_token_count=64, token_budget=999, update_count=1)
-engine.train_round(payloads, {}, progress)
+engine.train_round(payloads, progress)
 engine.close()
 assert count_signatures() == counts
 """

@@ -159,11 +159,9 @@ def test_cancelled_computation_raises():
 
 
 def test_training_lowers_loss_and_imported_tiles_reproduce_the_engine():
-    payloads, states = generate_payloads(ARCHITECTURES["neox"], 5), {}
+    payloads = generate_payloads(ARCHITECTURES["neox"], 5)
     with open_engine() as engine, open_engine() as replica:
-        losses = [
-            sum(score.loss for score in engine.train_round(payloads, states, PROGRESS)) for _ in range(4)
-        ]
+        losses = [sum(score.loss for score in engine.train_round(payloads, PROGRESS)) for _ in range(4)]
         assert losses == sorted(set(losses), reverse=True)
         assert replica.compute_digest() != engine.compute_digest()
 
@@ -190,7 +188,7 @@ def test_wrong_sizes_are_rejected():
         with pytest.raises(InvalidInputError, match="tile_index=0"):
             engine.import_tile(0, bytes(8))
         with pytest.raises(InvalidInputError, match="buffer of 3 bytes"):
-            engine.reduce_tile(0, [bytes(3)], b"", PROGRESS)
+            engine.reduce_tile(0, 0, [bytes(3)], PROGRESS)
         with pytest.raises(InvalidInputError, match="at least one step"):
             compute_round(engine, [])
 
@@ -200,7 +198,7 @@ def test_results_do_not_depend_on_thread_count(precision):
     payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
     for thread_count in (1, 2, 5):
         with open_engine("opt", precision=precision, thread_count=thread_count) as engine:
-            results.append((engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()))
+            results.append((engine.train_round(payloads, PROGRESS), engine.compute_digest()))
     assert results[0] == results[1] == results[2]
 
 
@@ -245,11 +243,11 @@ def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision
 def test_stage_boundaries_do_not_change_results(family, monkeypatch):
     payloads = generate_payloads(ARCHITECTURES[family], 20)
     with open_engine(family) as engine:
-        expected = engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()
+        expected = engine.train_round(payloads, PROGRESS), engine.compute_digest()
     monkeypatch.setattr(tracing, "_FORWARD_STAGE_WEIGHT_COUNT", 1)
     monkeypatch.setattr(tracing, "_BACKWARD_STAGE_WEIGHT_COUNT", 1)
     with open_engine(family, thread_count=3) as engine:
-        assert (engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()) == expected
+        assert (engine.train_round(payloads, PROGRESS), engine.compute_digest()) == expected
 
 
 def test_midpoint_gradient_approximates_the_loss_difference():

@@ -61,7 +61,7 @@ def rounds(use_small_stages):
             assert bool(compute_decay_fraction(progress, engine.settings.training)) == version % 2
             gradients = {}
             scores = engine.compute_steps(PAYLOADS, gradients.__setitem__)
-            updates = [engine.reduce_tile(i, [gradients[i]], b"", progress)[0] for i in sorted(gradients)]
+            updates = [engine.reduce_tile(0, i, [gradients[i]], progress) for i in sorted(gradients)]
             results.append(Round(engine.compute_digest(), (scores, gradients), updates))
             engine.apply_updates(dict(enumerate(updates)))
     assert results[0].result[0] != results[1].result[0]

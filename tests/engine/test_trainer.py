@@ -25,16 +25,16 @@ def test_round_equals_the_synchronous_round(trainer):
 
         def start_reduction(tile_index, gradient):
             reductions[tile_index] = asyncio.create_task(
-                trainer.reduce_tile(tile_index, [gradient], b"", PROGRESS)
+                trainer.reduce_tile(0, tile_index, [gradient], PROGRESS)
             )
 
         scores = await trainer.compute_steps(0, payloads, start_reduction)
         assert len(reductions) == len(trainer.tile_sizes)
-        await trainer.apply_updates({index: (await task)[0] for index, task in reductions.items()})
+        await trainer.apply_updates({index: await task for index, task in reductions.items()})
         return scores, await trainer.compute_digest()
 
     with closing(Engine(build_settings(), generate_weights(ARCHITECTURE))) as engine:
-        expected = engine.train_round(payloads, {}, PROGRESS), engine.compute_digest()
+        expected = engine.train_round(payloads, PROGRESS), engine.compute_digest()
     assert asyncio.run(run_round()) == expected
 
 

@@ -5,8 +5,9 @@ import pytest
 import xxhash
 
 from splittune.common.errors import InvalidInputError
-from splittune.engine.codecs import build_update
+from splittune.engine.codecs import build_state_update, build_update
 from splittune.engine.engine import Engine
+from splittune.engine.weight_store import split_exported_tile
 from splittune.job.training_settings import TensorEncoding
 from tests.support.engines import ARCHITECTURES, build_settings, encode_values, generate_weights
 
@@ -23,7 +24,7 @@ def engine():
 
 def read_tile(engine, index):
     """Return the tile's weights, followed by its average if it has one."""
-    return np.frombuffer(engine.export_tile(index), "<f4").reshape(-1, *engine.tiles[index].shape)
+    return split_exported_tile(engine.export_tile(index), engine.tiles[index])[0]
 
 
 def add_random_values(engine, index, average_weight, seed=0, decay_fraction=0.0):
@@ -103,3 +104,32 @@ def test_invalid_fraction_changes_nothing(engine, name, value):
     with pytest.raises(InvalidInputError, match=f"{name}={value}"):
         add_random_values(engine, 0, **{"average_weight": 0.5, name: value})
     assert engine.compute_digest() == digest
+
+
+def test_optimizer_state_is_the_last_non_empty_update_of_a_committed_or_staged_version(engine):
+    matrix = encode_values(np.ones(engine.tiles[0].shape, np.float32), TensorEncoding.FLOAT32)
+    first, second = (build_update(matrix, 0.5, state=state) for state in (b"1111", b"2222"))
+    store = engine.store
+    for version, update in enumerate([first, b"", second], 1):
+        for index in range(len(engine.tiles)):
+            store.stage_update(version, index, b"" if index else update)
+
+    for committed_version in range(3):
+        updates = [store.get_last_update(version, 0) for version in range(committed_version, 4)]
+        assert updates == [b"", first, first, second][committed_version:]
+        store.commit_version(committed_version + 1)
+    assert store.get_last_update(3, 0) == second
+
+
+def test_export_and_digest_include_the_optimizer_state(engine):
+    add_random_values(engine, 0, 0.25)
+    digest, weights = engine.compute_digest(), read_tile(engine, 0)
+
+    engine.apply_updates({0: build_state_update(b"1111")})
+
+    assert engine.compute_digest() != digest
+    assert np.array_equal(read_tile(engine, 0), weights)
+    with open_engine() as other:
+        other.import_tile(0, engine.export_tile(0))
+        assert other.store.get_last_update(0, 0) == build_state_update(b"1111")
+        assert other.compute_digest() == engine.compute_digest()

@@ -6,9 +6,7 @@ import time
 
 from splittune.cli.main import main
 from splittune.common.secrets import SecretsDirectory
-from splittune.engine.tiles import build_tiles
 from splittune.operations.recovery.backup import create_backup
-from splittune.protocol.status import WarningKind
 
 
 def test_large_pool_acks_with_two_copies_only_after_shrink(create_deployment, capsys) -> None:
@@ -67,12 +65,5 @@ def test_all_disks_of_a_tile_are_lost(create_deployment, tmp_path) -> None:
         assert client.get_status().copy_count == 0
         deployment.wait_for_members(range(5))
         status = client.get_status()
-    [reset] = status.optimizer_resets
-    assert reset.version == backup.version
-    settings = deployment.job.load_settings()
-    assert reset.tile_indexes == list(range(len(build_tiles(settings.architecture, settings.cut_layer))))
-    assert set(reset.tile_indexes) > set(backup.reset_tiles) > set()
     assert status.copy_count == 3
-    assert WarningKind.OPTIMIZER_RESET in [warning.kind for warning in status.warnings]
-    assert "no server had the optimizer state" in pool.servers[3].log_path.read_text()
     deployment.assert_promises_hold()

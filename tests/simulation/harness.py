@@ -8,7 +8,6 @@ from collections import Counter, deque
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayload
 from splittune.protocol.step_records import build_ack
-from splittune.replication.formats.placement import place_tiles
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
@@ -164,8 +163,6 @@ class Simulation:
         self.metadata_write_count = 0
         self.errors = []
         self.peak_member_count = 0
-        self.round_members = {}  # The members of each committed round, by version.
-        self.live_members = {}  # The processes that ran when each version was committed.
         self.committed_version = 0  # The highest that the store has held.
         # Faults in force.
         self.cut_links = Counter()  # (sender, receiver or "metadata")
@@ -271,9 +268,6 @@ class Simulation:
         """Check, at the moment of each compare-and-swap, that every holder has synced the committed log."""
         record = self.record
         self.committed_version = max(self.committed_version, record.version)
-        self.live_members.setdefault(record.version, {p.info for p in self.processes.values() if p.is_alive})
-        if record.commit_epoch == record.epoch:
-            self.round_members[record.version] = record.members
         self.fault_counts["swaps with a demotion"] += any(p.demotion for p in self.processes.values())
         self.peak_member_count = max(self.peak_member_count, len(record.members))
         if self.peak_member_count >= 5 and len(record.members) < 3:
@@ -291,7 +285,7 @@ class Simulation:
                         AssertionError(f"committed {entry.file_name} is not durable on {name}")
                     )
 
-    async def check_promises(self, expects_reset=None, *, may_isolate_holders=False):
+    async def check_promises(self):
         """Check progress, stop the clients, and compare every member with a reference."""
         await self.wait_for_full_pool()
         await self.wait_for_acks()
@@ -315,34 +309,15 @@ class Simulation:
                 "P1: repeated step"
             )
             assert committed[: len(acks)] == acks, "P1: an acked step is lost or changed"
-        resets = processes[0].member.ledger.optimizer_resets
-        assert expects_reset in (None, bool(resets)), f"optimizer_resets={resets}"
-        self._check_resets(resets, may_isolate_holders)
-        expected_weights = self._replay_records(records, version, resets)
+        expected_weights = self._replay_records(records, version)
         assert all(weights == expected_weights[version] for weights in final_weights), "P1: wrong weights"
         assert all(weights == expected_weights[v] for v, weights in self.checkpoints), "P4: torn checkpoint"
 
-    def _check_resets(self, resets, may_isolate_holders):
-        """Check that an optimizer state was reset only if every process that held it had exited.
-
-        With may_isolate_holders, faults may instead have excluded such a process from the pool.
-        """
-        for reset in resets:
-            members, next_members = (self.round_members[reset.version + offset] for offset in (0, 1))
-            placement = place_tiles(SimulatedTrainer.tile_sizes, [member.zone for member in members])
-            holders = {members[rank] for index in reset.tile_indexes for rank in placement[index]}
-            assert holders.isdisjoint(next_members), f"needless {reset}"
-            assert may_isolate_holders or holders.isdisjoint(self.live_members[reset.version + 1]), (
-                f"a running process held the state of {reset}"
-            )
-
-    def _replay_records(self, records, final_version, resets):
+    def _replay_records(self, records, final_version):
         """Return the expected weights of every version, checking each scalar on the way."""
         weights_by_version = [[(0, 0)] * TILE_COUNT]
         states = [0] * TILE_COUNT
-        reset_tiles = {reset.version: reset.tile_indexes for reset in resets}
         for version in range(final_version):
-            states = [0 if i in reset_tiles.get(version, ()) else state for i, state in enumerate(states)]
             weights, gradients = weights_by_version[-1], [0] * TILE_COUNT
             for record in records[records["scored_version"] == version]:
                 activations, ticket_version = self.uploads[record["payload_hash"].tobytes()]

@@ -113,11 +113,11 @@ class SimulatedTrainer:
             return self.weights[tile_index]
         return add_update((self._old_weights or self.weights)[tile_index], self.staged_updates[tile_index])
 
-    async def reduce_tile(self, tile_index, gradients, optimizer_state, progress):
+    async def reduce_tile(self, version, tile_index, gradients, progress):
+        state, _ = await self._read_tile(version, tile_index)
         await self.process.sleep(0.01)
         gradient = sum(int.from_bytes(value, "little") for value in gradients)
-        state = int.from_bytes(optimizer_state, "little") + gradient
-        return _PAIR.pack(gradient, state), state.to_bytes(8, "little")
+        return _PAIR.pack(gradient, state + gradient)
 
     async def apply_updates(self, updates):
         assert not self._computed_versions

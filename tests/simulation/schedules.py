@@ -210,7 +210,7 @@ def run_schedule(seed):
                 p.is_alive and not p.member._lifecycle.state.is_leaving for p in simulation.processes.values()
             )
         )
-        await simulation.check_promises(may_isolate_holders=True)
+        await simulation.check_promises()
 
     simulation.run(inject_faults)
     return simulation

@@ -8,10 +8,8 @@ import pytest
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
-from splittune.replication.formats.placement import place_tiles
 from splittune.replication.interface import PoolUnavailableError
 from tests.simulation.harness import Simulation
-from tests.simulation.ports import SimulatedTrainer
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
 
 
@@ -93,9 +91,7 @@ def test_shrunk_pool_acks_with_two_copies_until_it_grows_again():
     ("server_count", "lost_names", "is_replaced"),
     [(5, ["s0", "s1", "s2"], True), (6, ["s0", "s2", "s4"], False), (6, ["s1", "s3", "s5"], True)],
 )
-def test_pool_resets_the_optimizer_state_of_tiles_without_a_holder(
-    server_count, lost_names, is_replaced, seed
-):
+def test_pool_restores_the_copies_of_tiles_without_a_holder(server_count, lost_names, is_replaced, seed):
     simulation = Simulation(seed, server_count=server_count)
 
     async def lose_disks():
@@ -103,55 +99,27 @@ def test_pool_resets_the_optimizer_state_of_tiles_without_a_holder(
         await simulation.wait_for_acks(4)
         for name in lost_names:
             simulation.replace_disk(name)
-        await assert_no_commit(simulation, 0.5)
-        assert get_copy_counts(simulation) == {0}
+        await simulation.wait_until(lambda: get_copy_counts(simulation) == {0}, 1)
         version = simulation.record.version
         survivor = simulation.processes[min(set(simulation.names) - set(lost_names))].member
-        holders = simulation.record.holders
-        placement = place_tiles(SimulatedTrainer.tile_sizes, [holder.zone for holder in holders])
-        lost_tiles = [
-            index
-            for index, ranks in enumerate(placement)
-            if all(holders[rank].member_id in lost_names for rank in ranks)
-        ]
         if server_count == 5:  # The two survivors cannot commit.
-            header = (await survivor.export_state()).header
-            assert (header.version, header.reset_tiles) == (version, lost_tiles)
+            assert (await survivor.export_state()).header.version == version
         for name in lost_names if is_replaced else ():
             simulation.start_server(name)
 
         await simulation.wait_until(lambda: simulation.record.version > version, 5)
         await simulation.wait_for_acks()
-        [reset] = survivor.ledger.optimizer_resets
-        assert (reset.version, reset.tile_indexes) == (version, lost_tiles)
-        assert 0 < len(reset.tile_indexes) < len(placement)
         assert get_copy_counts(simulation) == {3}
         restart_pool(simulation)
-        await simulation.check_promises(expects_reset=True)
+        await simulation.check_promises()
 
     simulation.run(lose_disks)
-
-
-def test_optimizer_state_is_kept_while_a_holder_is_live_but_silent():
-    simulation = Simulation(23, server_count=6)
-
-    async def isolate_holders():
-        await simulation.wait_for_full_pool()
-        await simulation.wait_for_acks(4)
-        simulation.cut_links.update(("s2", name) for name in simulation.names)
-        simulation.cut_power(["s0", "s4"])
-        await assert_no_commit(simulation, 15)
-        assert get_member_ids(simulation) == ["s1", "s3", "s5"]
-        simulation.cut_links.clear()
-        await simulation.check_promises(expects_reset=False)
-
-    simulation.run(isolate_holders)
 
 
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("server_count", [1, 3, 7])
 @pytest.mark.parametrize("is_planned", [False, True])
-def test_optimizer_state_survives_only_a_planned_stop_of_the_pool(is_planned, server_count, seed):
+def test_optimizer_state_survives_any_stop_of_the_pool(is_planned, server_count, seed):
     simulation = Simulation(seed, server_count=server_count)
 
     async def restart_servers():
@@ -164,27 +132,9 @@ def test_optimizer_state_survives_only_a_planned_stop_of_the_pool(is_planned, se
         version = simulation.record.version
         restart_pool(simulation)
         await simulation.wait_until(lambda: simulation.record.version > version + 1, 6)
-        await simulation.check_promises(expects_reset=not is_planned)
+        await simulation.check_promises()
 
     simulation.run(restart_servers)
-
-
-def test_damaged_saved_optimizer_state_is_read_from_another_holder():
-    simulation = Simulation(26)
-
-    async def damage_saved_states():
-        await simulation.wait_for_full_pool()
-        await simulation.wait_for_acks(4)
-        for process in simulation.processes.values():
-            process.member.leave()
-        await simulation.wait_until(lambda: not any(p.is_alive for p in simulation.processes.values()))
-        for disk in (simulation.disks["s0"], simulation.disks["s1"]):
-            [name] = [name for name in disk.files if name.startswith("optimizer")]
-            disk.files[name] = disk.synced_files[name] = disk.files[name][:-32] + bytes([0xFF] * 32)
-        restart_pool(simulation)
-        await simulation.check_promises(expects_reset=False)
-
-    simulation.run(damage_saved_states)
 
 
 def test_state_export_outlasts_commits():
@@ -198,10 +148,7 @@ def test_state_export_outlasts_commits():
                 states.append(await simulation.processes["s3"].member.export_state())
             await asyncio.sleep(0.1)
         assert len(states) >= 10
-        for state in states:
-            assert not state.header.reset_tiles
-            # A simulated tile starts with the sum of its gradients, which is also its optimizer state.
-            assert all(state.parts[index][:8] == value for index, value in state.optimizer_states.items())
+        assert len({state.header.version for state in states}) > 5
 
 
 def test_copy_count_includes_restarted_holders_only_if_their_disks_have_the_round():
@@ -229,7 +176,7 @@ def test_survivors_lose_power_before_the_pool_has_enough_members(seed):
             simulation.replace_disk(name)
         await asyncio.sleep(2)
         restart_pool(simulation)
-        await simulation.check_promises(expects_reset=True)
+        await simulation.check_promises()
 
     simulation.run(lose_disks_then_power)
     assert not [name for disk in simulation.disks.values() for name in disk.files if name.startswith("spill")]

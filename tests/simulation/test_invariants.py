@@ -17,8 +17,8 @@ from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.member import Member
 from splittune.replication.membership import decision as membership
-from splittune.replication.recovery.catch_up import StateTransfer
 from splittune.replication.rounds import attempt as transaction
+from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.replica import Replica
@@ -33,21 +33,11 @@ def wrap_method(monkeypatch, owner, name, wrapper):
     monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
 
 
-def change_optimizer_state_before_commit(monkeypatch):
-    async def run_attempt(original, attempt, optimizer_states):
-        try:
-            await original(attempt, optimizer_states)
-        finally:
-            optimizer_states.update(attempt.optimizer_states)
-
-    wrap_method(monkeypatch, transaction.RoundAttempt, "run", run_attempt)
-
-
 def identify_round_by_version(monkeypatch):
     def resolve_attempt(original, runner, record):
         attempt = runner._attempt
-        if attempt and attempt.manifest_hash and record.version >= attempt.version:
-            record = replace(record, manifest_hash=attempt.manifest_hash)
+        if attempt and attempt.commit.manifest_hash and record.version >= attempt.version:
+            record = replace(record, manifest_hash=attempt.commit.manifest_hash)
         return original(runner, record)
 
     wrap_method(monkeypatch, EpochRunner, "resolve_attempt", resolve_attempt)
@@ -92,9 +82,9 @@ def vote_before_round_is_durable(monkeypatch):
 
 
 def skip_snapshot_after_regrouping(monkeypatch):
-    def run_attempt(original, attempt, optimizer_states):
-        attempt._has_snapshot = attempt.version % 4 == 1
-        return original(attempt, optimizer_states)
+    def run_attempt(original, attempt):
+        attempt.commit._has_snapshot = attempt.version % 4 == 1
+        return original(attempt)
 
     wrap_method(monkeypatch, transaction.RoundAttempt, "run", run_attempt)
 
@@ -113,30 +103,24 @@ def trust_predicted_verdicts(monkeypatch):
 
 
 def ack_before_commit(monkeypatch):
-    async def commit_round(original, attempt, manifest):
+    async def stage_round(original, attempt):
+        result = await original(attempt)
         ledger = copy.deepcopy(attempt._context.replica.ledger)
-        ledger.apply_update(attempt.updates[LEDGER_PART])
+        ledger.apply_update(result.updates[LEDGER_PART])
         for step in attempt.admitted_steps:
             step.set_outcome(ledger.check_sequence(step.device_key, step.sequence, step.chain_hash))
-        await original(attempt, manifest)
+        return result
 
-    wrap_method(monkeypatch, transaction.RoundAttempt, "_commit_round", commit_round)
+    wrap_method(monkeypatch, transaction.RoundAttempt, "_stage_round", stage_round)
 
 
 def write_next_snapshot_before_commit(monkeypatch):
-    async def commit_round(original, attempt, manifest):
-        entry = LogEntry(EntryKind.SNAPSHOT, attempt.epoch, attempt.version + 1)
-        await attempt._context.log.write_entry(entry, {})
-        await original(attempt, manifest)
+    async def run_commit(original, commit, result):
+        entry = LogEntry(EntryKind.SNAPSHOT, commit._record.epoch, commit._record.version + 2)
+        await commit._context.log.write_entry(entry, {})
+        await original(commit, result)
 
-    wrap_method(monkeypatch, transaction.RoundAttempt, "_commit_round", commit_round)
-
-
-def reset_optimizer_state_without_asking(monkeypatch):
-    async def fetch_states(original, transfer, record, *arguments):
-        return bool(record.version) or await original(transfer, record, *arguments)
-
-    wrap_method(monkeypatch, StateTransfer, "fetch_optimizer_states", fetch_states)
+    wrap_method(monkeypatch, RoundCommit, "run", run_commit)
 
 
 def read_without_the_metadata_store(monkeypatch):
@@ -146,7 +130,6 @@ def read_without_the_metadata_store(monkeypatch):
 @pytest.mark.parametrize(
     "remove_mechanism",
     [
-        change_optimizer_state_before_commit,
         identify_round_by_version,
         share_mailboxes_between_epochs,
         omit_sessions_from_snapshot,
@@ -158,7 +141,6 @@ def read_without_the_metadata_store(monkeypatch):
         trust_predicted_verdicts,
         ack_before_commit,
         write_next_snapshot_before_commit,
-        reset_optimizer_state_without_asking,
         read_without_the_metadata_store,
     ],
 )

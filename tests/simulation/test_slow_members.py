@@ -82,7 +82,6 @@ def test_late_member_loses_its_tiles_and_regains_them_within_one_epoch(name):
         assert await collect_demoted_names(simulation, 5) == {name}
         assert not process.queue.last_report.is_demoted  # So small a pool needs its steps.
         assert process.member.get_status().copy_count == 3
-        assert process.member.get_status().coordinator_rank == (1 if name == "s0" else 0)
         process.send_delay_seconds = 0.0
         await asyncio.sleep(6)
         assert not await collect_demoted_names(simulation, 2)
@@ -172,6 +171,6 @@ def test_optimizer_state_of_a_moved_tile_survives_its_holders(killed_names):
         await asyncio.sleep(1)
         for name in killed_names:
             simulation.start_server(name)
-        await simulation.check_promises(expects_reset=False)
+        await simulation.check_promises()
 
     simulation.run(kill_holders)

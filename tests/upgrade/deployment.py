@@ -124,7 +124,7 @@ def assert_same_state(expected_directory: Path, actual_directory: Path) -> None:
 def _describe_ledger(state: ExportedState) -> dict[str, object]:
     ledger = Ledger(state.header.job_id, 1)
     ledger.import_state(state.parts[LEDGER_PART])
-    ledger_fields = "step_count token_count update_count device_count budget_changes optimizer_resets"
+    ledger_fields = "step_count token_count update_count device_count budget_changes"
     control_fields = "token_budget is_paused revoked_device_ids site_steps_per_second pinned_checkpoint"
     return {name: getattr(ledger, name) for name in ledger_fields.split()} | {
         name: getattr(ledger.control, name) for name in control_fields.split()

@@ -47,7 +47,6 @@ def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_n
 
     deployment.assert_promises_hold()
     status = deployment.run_operator_command(CURRENT, "status")
-    assert status["optimizer_resets"] == []
     assert "0.1.0" not in {server["release"] for server in status["servers"]}
     # The release reads a device's steps, but not a pool status with a kind of warning that it lacks.
     released_status, current_status = (

@@ -5,7 +5,6 @@ from datetime import timedelta
 
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.operator import DeviceStatus
-from splittune.protocol.optimizer_resets import count_resets
 from splittune.protocol.status import (
     Distribution,
     FirstPassFigures,
@@ -68,11 +67,6 @@ def format_pool_status(status: PoolStatus) -> str:
         f"{_format_bytes(counters.disk_written_bytes)} to disk",
         "Pinned": f"version {pinned.version:,}" if pinned else "none",
     }
-    if resets := status.optimizer_resets:
-        summary["Optimizer resets"] = (
-            f"{count_resets(resets):,}; the last of {len(resets[-1].tile_indexes)} tiles, "
-            f"at version {resets[-1].version:,}"
-        )
     sections = [
         _format_table(list(summary.items())),
         _format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),

@@ -27,9 +27,5 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"Saved version {manifest.version} ({manifest.step_count:,} steps) to {arguments.output_directory}. "
         "It contains the job's secrets."
     )
-    if manifest.reset_tiles:
-        text += (
-            f" No server had the optimizer state of {len(manifest.reset_tiles)} tiles; a restore resets it."
-        )
     print_result(arguments, manifest, text + manifest.describe_missing_data())
     return 0

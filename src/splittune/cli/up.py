@@ -81,5 +81,5 @@ def run_command(arguments: argparse.Namespace) -> int:
             while True:
                 time.sleep(0.5)
                 pool.restart_exited_servers()
-        pool.stop_servers()  # Only a planned stop saves the optimizer state. A second signal kills them.
+        pool.stop_servers()  # A second signal kills them.
     return 0

@@ -5,6 +5,9 @@ for int8 and int4 one float32 scale per row, then the row-major values, padded t
 
 An update is one matrix. 12 bytes may precede it: format version 2, two zero bytes, and the float32 average
 weight and decay fraction. Without them those are 1 and 0: the average equals the weights, which do not decay.
+
+An update of format version 3 also carries the tile's next optimizer state. Its header has one more field, the
+matrix's size in bytes (uint32), and the state follows the matrix. Without a matrix it changes only the state.
 """
 
 import struct
@@ -26,6 +29,8 @@ MatrixShape = tuple[int, int]
 _HEADER = struct.Struct("<HH")
 _UPDATE_PREFIX = _HEADER.pack(2, 0)
 _UPDATE_HEADER = struct.Struct("<4sff")
+_STATEFUL_PREFIX = _HEADER.pack(3, 0)
+_STATEFUL_HEADER = struct.Struct("<4sffI")
 _ELEMENT_TYPES = {
     TensorEncoding.INT8: ElementType.INT8,
     TensorEncoding.BFLOAT16: ElementType.BFLOAT16,
@@ -83,27 +88,41 @@ class UpdateView(NamedTuple):
     matrix: Matrix  # Absent if the update is empty.
     average_weight: float
     decay_fraction: float
-    buffer: Buffer  # Keeps the matrix's memory alive.
+    buffer: Buffer  # The whole update, which keeps the matrix's memory alive.
+    state: Buffer = b""  # The optimizer's. An update without one leaves the tile with the initial state.
 
 
-def build_update(matrix: Buffer, average_weight: float, decay_fraction: float = 0.0) -> Buffer:
+def build_update(
+    matrix: Buffer, average_weight: float, decay_fraction: float = 0.0, state: Buffer = b""
+) -> Buffer:
     """Return the update that decays the weights toward the base, adds matrix, then moves their average."""
+    if len(state):
+        header = _STATEFUL_HEADER.pack(_STATEFUL_PREFIX, average_weight, decay_fraction, len(matrix))
+        return b"".join([header, matrix, state])
     if average_weight == 1 and decay_fraction == 0:
         return matrix
     return _UPDATE_HEADER.pack(_UPDATE_PREFIX, average_weight, decay_fraction) + matrix
 
 
+def build_state_update(state: Buffer) -> Buffer:
+    """Return the update that installs an optimizer state that release 0.1.0 or 0.2.0 stored separately."""
+    return build_update(b"", 1.0, 0.0, state)
+
+
 def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     """Validate an update, which may be empty."""
-    if not update:
-        return UpdateView(ABSENT_MATRIX, 1.0, 0.0, update)
-    average_weight, decay_fraction, header_bytes = 1.0, 0.0, _UPDATE_HEADER.size
-    if len(update) > header_bytes and update[: _HEADER.size] == _UPDATE_PREFIX:
+    average_weight, decay_fraction, matrix, state = 1.0, 0.0, memoryview(update), memoryview(b"")
+    if len(update) > _UPDATE_HEADER.size and matrix[: _HEADER.size] == _UPDATE_PREFIX:
         _, average_weight, decay_fraction = _UPDATE_HEADER.unpack_from(update)
-        update = memoryview(update)[header_bytes:]
+        matrix = matrix[_UPDATE_HEADER.size :]
+    elif len(update) > _STATEFUL_HEADER.size and matrix[: _HEADER.size] == _STATEFUL_PREFIX:
+        _, average_weight, decay_fraction, matrix_bytes = _STATEFUL_HEADER.unpack_from(update)
+        state_offset = _STATEFUL_HEADER.size + matrix_bytes
+        matrix, state = matrix[_STATEFUL_HEADER.size : state_offset], matrix[state_offset:]
     if not (0 <= average_weight <= 1 and 0 <= decay_fraction <= 1):
         raise InvalidInputError(f"{average_weight=} and {decay_fraction=} must be from 0 to 1")
-    return UpdateView(view_matrices(update, shape, 1)[0], average_weight, decay_fraction, update)
+    view = view_matrices(matrix, shape, 1)[0] if len(matrix) else ABSENT_MATRIX
+    return UpdateView(view, average_weight, decay_fraction, update, state)
 
 
 def _get_layout(shape: MatrixShape, element_type: ElementType) -> tuple[int, int, int]:

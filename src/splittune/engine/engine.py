@@ -4,13 +4,13 @@ On one CPU type, results are a pure function of the base and current weights, th
 other than thread_count. `WeightStore` says which calls may overlap, and `EngineTrainer` enforces that.
 """
 
-from collections.abc import Callable, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.engine.codecs import build_update
+from splittune.engine.codecs import build_update, view_update
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
@@ -57,21 +57,13 @@ class Engine:
         self._scheduler.close()
         self.workers.shutdown()
 
-    def train_round(
-        self,
-        payloads: Sequence[StepPayload],
-        optimizer_states: MutableMapping[int, Buffer],
-        progress: RoundProgress,
-    ) -> list[StepScore]:
-        """Run a round as a pool of one member does. optimizer_states maps tile indexes and starts empty."""
+    def train_round(self, payloads: Sequence[StepPayload], progress: RoundProgress) -> list[StepScore]:
+        """Run a round as a pool of one member does."""
         gradients: dict[int, Buffer] = {}
         scores = self.compute_steps(payloads, gradients.__setitem__)
 
         def compute_tile_update(tile_index: int) -> Buffer:
-            state = optimizer_states.get(tile_index, b"")
-            update, state = self.reduce_tile(tile_index, [gradients.pop(tile_index)], state, progress)
-            optimizer_states[tile_index] = state
-            return update
+            return self.reduce_tile(self.store.version, tile_index, [gradients.pop(tile_index)], progress)
 
         updates = self.workers.run_tasks(compute_tile_update, range(len(self.tiles)))
         self.apply_updates(dict(enumerate(updates)))
@@ -95,24 +87,31 @@ class Engine:
             raise NonFiniteStepsError(step_indexes) from error
 
     def reduce_tile(
-        self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress
-    ) -> tuple[Buffer, Buffer]:
-        """See `Trainer.reduce_tile`. Runs on the calling thread and does not use the weights."""
+        self, version: int, tile_index: int, gradients: Sequence[Buffer], progress: RoundProgress
+    ) -> Buffer:
+        """See `Trainer.reduce_tile`. Runs on the calling thread."""
+        return self.compute_update(
+            tile_index, gradients, self.store.get_last_update(version, tile_index), progress
+        )
+
+    def compute_update(
+        self, tile_index: int, gradients: Sequence[Buffer], last_update: Buffer, progress: RoundProgress
+    ) -> Buffer:
+        """Return the update that follows last_update. Does not use the store."""
         tile, settings = self.tiles[tile_index], self.settings
         update, state = compute_update(
             tile.kind,
             tile.shape,
             gradients,
-            optimizer_state,
+            view_update(last_update, tile.shape).state,
             progress,
             settings.training,
             settings.product_types.float_type,
             tile.key_rows,
         )
         average_weight = compute_average_weight(progress, settings.training)
-        return build_update(
-            update, average_weight, compute_decay_fraction(progress, settings.training)
-        ), state
+        decay_fraction = compute_decay_fraction(progress, settings.training)
+        return build_update(update, average_weight, decay_fraction, state)
 
     def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
         self.store.apply_updates(updates)
@@ -135,7 +134,7 @@ class Engine:
         tokens = self._scheduler.run_round(payloads, lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
-        self.reduce_tile(0, [], b"", progress)
+        self.compute_update(0, [], b"", progress)
 
     def _score_steps(
         self,

@@ -107,11 +107,13 @@ class Trainer(Protocol):
         """
 
     async def reduce_tile(
-        self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress
-    ) -> tuple[Buffer, Buffer]:
-        """Sum gradients in order and return (update, new optimizer state), changing nothing.
+        self, version: int, tile_index: int, gradients: Sequence[Buffer], progress: RoundProgress
+    ) -> Buffer:
+        """Sum gradients in order and return the update from version to the next, changing nothing.
 
-        An empty optimizer_state is the initial one. Runs concurrently with compute_steps.
+        version is the committed one, or the caller has staged this tile of it. The tile's optimizer state is
+        a function of its last non-empty update, so any trainer can reduce any tile. Runs concurrently with
+        compute_steps and with the commit of version.
         """
 
     async def commit_version(self, version: int) -> None:
@@ -133,7 +135,7 @@ class Trainer(Protocol):
         """
 
     async def export_tile(self, tile_index: int) -> Buffer:
-        """Return a copy of one tile's committed state."""
+        """Return a copy of one tile's committed state, including its optimizer state."""
 
     async def import_tile(self, tile_index: int, weights: Buffer) -> None:
         """Replace one tile's committed state with the result of export_tile."""

@@ -1,13 +1,9 @@
 """The learning rate, weight decay and average, as functions of the tokens so far and of the round's size."""
 
 import math
-from collections.abc import Sequence
-
-import msgspec
 
 from splittune.engine.interface import RoundProgress
 from splittune.job.training_settings import Schedule, TrainingSettings
-from splittune.protocol.optimizer_resets import OptimizerReset
 
 _WARMUP_ROUND_COUNT = 4
 _DECAYS_PER_HORIZON = 1024
@@ -69,16 +65,3 @@ def _compute_linear_ramp(progress: RoundProgress, settings: TrainingSettings) ->
     if trained_fraction < settings.warmup_fraction:
         return trained_fraction / settings.warmup_fraction
     return max((1 - trained_fraction) / (1 - settings.warmup_fraction), settings.final_learning_rate_fraction)
-
-
-def compute_tile_progress(
-    progress: RoundProgress, resets: Sequence[OptimizerReset], tile_index: int
-) -> RoundProgress:
-    """Return progress with update_count counted from the tile's last reset, for Adam's bias correction."""
-    reset_counts = (
-        reset.update_count
-        for reset in reversed(resets)
-        if reset.update_count <= progress.update_count and tile_index in reset.tile_indexes
-    )
-    update_count = progress.update_count - next(reset_counts, 0)
-    return msgspec.structs.replace(progress, update_count=update_count)

@@ -110,9 +110,10 @@ class EngineTrainer:
             report.is_draining.set()
 
     async def reduce_tile(
-        self, tile_index: int, gradients: Sequence[Buffer], optimizer_state: Buffer, progress: RoundProgress
-    ) -> tuple[Buffer, Buffer]:
-        task = partial(self.engine.reduce_tile, tile_index, list(gradients), optimizer_state, progress)
+        self, version: int, tile_index: int, gradients: Sequence[Buffer], progress: RoundProgress
+    ) -> Buffer:
+        last_update = self.engine.store.get_last_update(version, tile_index)
+        task = partial(self.engine.compute_update, tile_index, list(gradients), last_update, progress)
         return await asyncio.wrap_future(self.engine.workers.submit(task))
 
     async def apply_updates(self, updates: Mapping[int, Buffer]) -> None:

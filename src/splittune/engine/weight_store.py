@@ -1,9 +1,11 @@
-"""The back's committed float32 weights, their running average, and the updates of staged versions.
+"""The back's committed float32 weights, their running average, the optimizer state, and staged updates.
 
 Staging only records an update. A round packs the version that it reads from the committed weights and the
-staged updates, so nothing uncommitted ever has to be undone.
+staged updates, so nothing uncommitted ever has to be undone. A tile's optimizer state is a function
+of its last non-empty update, so the store keeps that update.
 """
 
+import struct
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -24,6 +26,11 @@ from splittune.engine.optimizer import TileKind
 from splittune.engine.tiles import Tile, TiledTensors
 from splittune.engine.workers import WorkerPool
 from splittune.model.weight_arrays import WeightArrays, WeightSource
+
+# Of an exported tile that has an optimizer state: a float32 NaN, the format version and the matrix count.
+_EXPORT_HEADER = struct.Struct("<4sHH")
+_EXPORT_MAGIC = b"ST\xff\xff"
+_EXPORT_FORMAT_VERSION = 2
 
 
 class WeightStore:
@@ -47,6 +54,8 @@ class WeightStore:
         self._base_weights.load_tensors(weights)
         self._weights.load_tensors(weights)
         self._staged_updates: dict[int, dict[int, UpdateView]] = {}  # By version and tile index.
+        self._last_updates: list[Buffer] = [b""] * len(tiles)  # Empty if it carried no optimizer state.
+        self._last_update_hashes = np.zeros(len(tiles), np.uint64)
         hash_stops = np.cumsum([tile.shape[1] for tile in tiles])
         self._column_hashes = np.zeros((2, hash_stops[-1]), np.uint32)  # Of the weights and of the average.
         locations = map(self._locate_tile, tiles, np.split(self._column_hashes, hash_stops, axis=1))
@@ -89,6 +98,22 @@ class WeightStore:
         self.table.staged_decay_fractions[row] = view.decay_fraction
         self.events.publish_value(get_element_address(self.table.staged_versions, row), version)
 
+    def get_last_update(self, version: int, tile_index: int) -> Buffer:
+        """Return the update that defines the tile's optimizer state at a committed or staged version.
+
+        A concurrent commit stores its last updates before it drops the staged ones, so one of them is found.
+        """
+        if version < self.version:
+            raise AssertionError(f"{version=} precedes the committed version={self.version}")
+        for staged_version in range(version, self.version, -1):
+            if (view := self._staged_updates.get(staged_version, {}).get(tile_index)) is None:
+                if staged_version > self.version:
+                    raise AssertionError(f"{tile_index=} of version={staged_version} is not staged")
+                break
+            if len(view.buffer):
+                return _select_last_update(view)
+        return self._last_updates[tile_index]
+
     def commit_version(self, version: int) -> None:
         """See `Trainer.commit_version`."""
         updates = self._staged_updates.get(version, {})
@@ -113,25 +138,39 @@ class WeightStore:
         self._update_tiles(views, self.version)
 
     def export_tile(self, tile_index: int) -> Buffer:
-        """Return a copy of one tile's row-major float32 weights, followed by its average if it has one."""
+        """Return a copy of one tile's row-major float32 weights, followed by its average if it has one.
+
+        If the tile has an optimizer state, _EXPORT_HEADER precedes them, and its last update follows.
+        """
         sources = (self._weights, self._average)[: 1 + self.table.has_average[tile_index]]
         values = np.stack([source.get_tile(self._tiles[tile_index]) for source in sources])
-        return values.reshape(-1).view(np.uint8).data
+        matrices = values.reshape(-1).view(np.uint8).data
+        if not len(update := self._last_updates[tile_index]):
+            return matrices
+        header = _EXPORT_HEADER.pack(_EXPORT_MAGIC, _EXPORT_FORMAT_VERSION, len(sources))
+        return b"".join([header, matrices, update])
 
     def import_tile(self, tile_index: int, state: Buffer) -> None:
         """Replace one tile's committed state with a result of export_tile."""
         tile = self._tiles[tile_index]
-        if len(state) not in (sizes := (FLOAT32_BYTES * tile.size, 2 * FLOAT32_BYTES * tile.size)):
-            raise InvalidInputError(f"{tile_index=} needs {sizes[0]} or {sizes[1]} bytes, not {len(state)}")
-        matrices = np.frombuffer(state, "<f4").reshape(-1, *tile.shape)
+        matrices, update = split_exported_tile(state, tile)
+        view = view_update(bytes(update), tile.shape)
         for target, matrix in zip((self._weights, self._average), matrices, strict=False):
             target.get_tile(tile)[:] = matrix
         self.table.has_average[tile_index] = len(matrices) == 2
+        self._store_last_update(tile_index, view)
         self.apply_updates({tile_index: b""})
 
     def compute_digest(self) -> bytes:
-        """Return a hash of the committed state, from the column hashes that each write computes."""
-        return xxhash.xxh3_128_digest(self._column_hashes[: 1 + self.table.has_average.any()].data)
+        """Return a hash of the committed state, from the hashes that each write computes."""
+        digest = xxhash.xxh3_128(self._column_hashes[: 1 + self.table.has_average.any()].data)
+        if self._last_update_hashes.any():
+            digest.update(self._last_update_hashes.data)
+        return digest.digest()
+
+    def _store_last_update(self, tile_index: int, view: UpdateView) -> None:
+        update = self._last_updates[tile_index] = _select_last_update(view)
+        self._last_update_hashes[tile_index] = xxhash.xxh3_64_intdigest(update) if len(update) else 0
 
     def _locate_tile(self, tile: Tile, column_hashes: npt.NDArray[np.uint32]) -> list[int]:
         if tile.kind is TileKind.VECTOR:
@@ -152,9 +191,32 @@ class WeightStore:
                 np.array([updates[index].decay_fraction for index in indexes], np.float32),
                 version,
             )
+            for index in indexes:
+                if len(updates[index].buffer):
+                    self._store_last_update(index, updates[index])
 
         # One tile takes less time than passing the GIL to another thread, so each thread gets one task.
         task_count = min(len(updates), self._workers.thread_count)
         self._workers.run_tasks(
             update_share, [list(updates)[start::task_count] for start in range(task_count)]
         )
+
+
+def split_exported_tile(state: Buffer, tile: Tile) -> tuple[npt.NDArray[np.float32], Buffer]:
+    """Return views of the matrices and of the last update in a result of `WeightStore.export_tile`."""
+    values, update, matrix_bytes = memoryview(state), memoryview(b""), FLOAT32_BYTES * tile.size
+    if len(values) >= _EXPORT_HEADER.size and values[: len(_EXPORT_MAGIC)] == _EXPORT_MAGIC:
+        _, format_version, matrix_count = _EXPORT_HEADER.unpack_from(values)
+        if format_version != _EXPORT_FORMAT_VERSION:
+            raise InvalidInputError(f"unsupported tile {format_version=}")
+        update_offset = _EXPORT_HEADER.size + matrix_count * matrix_bytes
+        values, update = values[_EXPORT_HEADER.size : update_offset], values[update_offset:]
+    if len(values) not in (matrix_bytes, 2 * matrix_bytes):
+        raise InvalidInputError(
+            f"{tile.shape=} needs {matrix_bytes} or {2 * matrix_bytes} bytes, not {len(values)}"
+        )
+    return np.frombuffer(values, "<f4").reshape(-1, *tile.shape), update
+
+
+def _select_last_update(view: UpdateView) -> Buffer:
+    return view.buffer if len(view.state) else b""

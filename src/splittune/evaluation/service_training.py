@@ -4,7 +4,6 @@ import random
 from collections import Counter
 from collections.abc import Sequence
 
-from splittune.common.buffers import Buffer
 from splittune.device.notes.packer import NotePacker, PackedStep
 from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
@@ -53,7 +52,6 @@ class ServiceTraining:
         self._base_front_weights = load_front_arrays(job)
         self._cached_fronts: dict[int, Front] = {}
         self._engine = Engine(EngineSettings.from_job(settings, thread_count), load_base_arrays(job))
-        self._optimizer_states: dict[int, Buffer] = {}
         self._rehearsal = Rehearsal(job, settings.training, random.Random(f"rehearsal/{seed}"))
         self.acked_steps: list[list[tuple[int, float]]] = [[] for _ in device_texts]  # (seed, scalar)
         self._last_step_numbers: dict[int, int] = {}
@@ -148,7 +146,7 @@ class ServiceTraining:
         progress = build_round_progress(
             self.totals, self._settings.training.get_token_budget(), token_count, previous_step_numbers
         )
-        scores = self._engine.train_round(payloads, self._optimizer_states, progress)
+        scores = self._engine.train_round(payloads, progress)
         for offset, (index, step) in enumerate(steps.items()):
             sign = self._sign_rng.choice((-1, 1)) if self._sign_rng else 1
             self.acked_steps[index].append((self._derive_next_seed(index), sign * scores[offset].scalar))

@@ -35,7 +35,6 @@ import msgspec
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.arithmetic import ArithmeticHistory
 from splittune.protocol.messages import Ack
-from splittune.protocol.optimizer_resets import OptimizerReset
 
 OPERATOR_PREFIX = "/v1/operator"
 MAX_STEP_RECORDS_PER_REQUEST = 131_072
@@ -50,7 +49,6 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int  # The version contains exactly the steps numbered 1 to step_count.
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
-    optimizer_resets: list[OptimizerReset] = []
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
 
 

@@ -9,7 +9,6 @@ from enum import StrEnum
 import msgspec
 
 from splittune.protocol.control import PinnedCheckpoint
-from splittune.protocol.optimizer_resets import OptimizerReset
 
 
 class Distribution(msgspec.Struct, frozen=True, kw_only=True):
@@ -168,7 +167,6 @@ class WarningKind(StrEnum):
     LOW_COPY_COUNT = "low_copy_count"
     MISSING_HISTORY = "missing_history"
     MISSING_CHECKPOINT = "missing_checkpoint"
-    OPTIMIZER_RESET = "optimizer_reset"
     ACCESS_UNCONFIRMED = "access_unconfirmed"
 
 
@@ -201,7 +199,6 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     copy_count: int
     # If steps are missing from the history: the servers, also stopped ones, that are known to lack them.
     gap_confirming_member_ids: list[str] = []
-    optimizer_resets: list[OptimizerReset] = []
     serving_server_count: int
     tokens_per_second: float
     rounds_per_second: float

@@ -46,11 +46,6 @@ class MemberSettings:
     peer_timeout_seconds: float = 0.8  # Silence after which a peer counts as failed.
     lag_timeout_seconds: float = 4.0  # Duration after which one disk or model operation counts as lagging.
 
-    @property
-    def optimizer_state_timeout_seconds(self) -> float:
-        """How long a tile's owner asks a live but silent holder for the optimizer state (journal/0146)."""
-        return 5 * self.lag_timeout_seconds
-
 
 @dataclass(frozen=True, kw_only=True, eq=False)
 class PendingStep:
@@ -129,7 +124,6 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     snapshot_version: int
     members: list[MemberInfo]  # The epoch's members in rank order.
-    coordinator_rank: int = 0  # The first member that is not demoted.
     registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.
     copy_count: int  # Reachable disks that hold the last committed round, for the tile with the fewest.
     has_full_history: bool

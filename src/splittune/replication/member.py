@@ -34,16 +34,14 @@ from splittune.replication.membership.copies import count_tile_copies, shrink_po
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import COPYING_HISTORY_REASON, Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
-from splittune.replication.recovery.backup_state import collect_state
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.recovery.roll_forward import roll_record_forward
 from splittune.replication.recovery.spill import spill_tiles_forever
 from splittune.replication.recovery.startup import check_member_id_unused, fence_restored_store, open_pool
-from splittune.replication.recovery.state_export import ExportedState
+from splittune.replication.recovery.state_export import ExportedState, collect_state
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.ledger import Ledger
-from splittune.replication.state.optimizer_states import OptimizerStates
 from splittune.replication.state.replica import Replica
 
 _logger = logging.getLogger(__name__)
@@ -82,7 +80,6 @@ class Member:
             view=view,
             peers=peers,
             replica=Replica(trainer, self.ledger, signal),
-            optimizer_states=OptimizerStates(log, settings.lag_timeout_seconds),
             log=log,
             spilled_tiles=SpilledTiles(disk),
             history=self.history,
@@ -103,7 +100,6 @@ class Member:
         """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
         try:
             await run_until_first(self._run_tasks(), self._wait_until_released())
-            await self._context.optimizer_states.save_states(self._context.view.record)
             if not self._is_holder():
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
@@ -146,7 +142,6 @@ class Member:
             version=self.ledger.version,
             snapshot_version=record.snapshot_version,
             members=list(record.members),
-            coordinator_rank=runner.coordinator_rank if runner.logged_epoch == record.epoch else 0,
             registered_members=context.view.get_registered_members(),
             copy_count=min(self._count_tile_copies()),
             has_full_history=self._lifecycle.state.is_caught_up and self.history.is_complete,
@@ -202,11 +197,9 @@ class Member:
             yield version
 
     async def export_state(self) -> ExportedState:
-        """See `backup_state.collect_state`. The result includes every step acked before the call."""
+        """See `state_export.collect_state`. The result includes every step acked before the call."""
         await self.wait_until_current()
-        # A separate transfer, because a failure of the member's own would make it refuse steps.
-        transfer = StateTransfer(self._context, self._committed_log)
-        return await collect_state(self._context, transfer, self.hold_version())
+        return await collect_state(self._context, self.hold_version())
 
     async def shrink_pool(self, request: ShrinkRequest) -> PoolSize:
         """See `copies.shrink_pool`."""
@@ -272,7 +265,6 @@ class Member:
         truncated_at = None
         while True:
             record = self._context.view.record
-            self._context.optimizer_states.discard_obsolete_states(record)
             # A round that lacks copies may be lost with one disk, and its parent is acked.
             if not record.lacks_copies and truncated_at != (record.epoch, record.snapshot_version):
                 truncated_at = (record.epoch, record.snapshot_version)

@@ -84,6 +84,5 @@ class PoolReader:
             step_count=ledger.step_count,
             token_count=ledger.token_count,
             budget_changes=list(ledger.budget_changes),
-            optimizer_resets=ledger.optimizer_resets,
             arithmetic_history=ledger.arithmetic_history,
         )

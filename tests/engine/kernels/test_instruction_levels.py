@@ -49,7 +49,7 @@ def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
     with open_engine("opt") as engine:
         engine.compute_steps(generate_payloads(ARCHITECTURES["opt"], 5), gradients.__setitem__)
         updates = {
-            index: bytes(engine.reduce_tile(index, [gradient], b"", PROGRESS)[0])
+            index: bytes(engine.reduce_tile(0, index, [gradient], PROGRESS))
             for index, gradient in gradients.items()
         }
         engine.apply_updates(updates)

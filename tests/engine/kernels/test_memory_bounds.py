@@ -84,7 +84,7 @@ def test_random_architecture_stays_within_its_memory(seed, precision, tolerance,
             )
             scores, gradients = compute_round(engine, payloads)
         expected_scores, expected_gradients = compute_reference(settings, weights, payloads)
-        engine.train_round(payloads, {}, PROGRESS)
+        engine.train_round(payloads, PROGRESS)
 
     assert [score.loss for score in scores] == pytest.approx(
         [score.loss for score in expected_scores], abs=tolerance

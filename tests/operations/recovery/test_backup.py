@@ -38,11 +38,11 @@ def destroy_pool(deployment):
 def read_tiles(backup_directory):
     with (backup_directory / "state.bin").open("rb") as file:
         state = read_state(file)
-    return [(state.parts[index], state.optimizer_states[index]) for index in range(state.header.tile_count)]
+    return [state.parts[index] for index in range(state.header.tile_count)]
 
 
 def test_restored_pool_continues_as_if_it_had_not_stopped(create_deployment, tmp_path):
-    deployment = create_deployment(server_count=4, device_count=3)  # No server holds every optimizer state.
+    deployment = create_deployment(server_count=4, device_count=3)
     deployment.start_training()
     with deployment.create_client() as client:
         client.pin_checkpoint()
@@ -128,7 +128,7 @@ def test_restore_refuses_existing_data_and_damaged_backups(deployment, tmp_path,
     assert_refused("format_version", *arguments)
 
 
-def test_backup_without_the_optimizer_state_of_some_tiles_is_restored(create_deployment, tmp_path):
+def test_backup_of_a_pool_that_cannot_commit_is_restored(create_deployment, tmp_path):
     deployment = create_deployment(server_count=5, device_count=3)
     deployment.start_training()
     deployment.wait_for_members(range(5))
@@ -142,7 +142,6 @@ def test_backup_without_the_optimizer_state_of_some_tiles_is_restored(create_dep
     deployment.wait_for_members(range(2))
 
     with deployment.create_client([0]) as client:
-        [reset] = client.get_version().optimizer_resets
+        assert client.get_version().step_count == backup.step_count
         client.execute_command(SetAccessConfirmed())
-    assert (reset.version, reset.tile_indexes) == (backup.version, backup.reset_tiles)
     deployment.assert_promises_hold()

@@ -69,17 +69,6 @@ def test_much_slower_member_takes_over_the_demotion_of_another():
     assert sum(map(bool, policy.demotions)) == 3
 
 
-def test_member_that_waited_for_an_optimizer_state_is_not_late():
-    policy = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT)
-    delays = {Topic.DURABLE: [float(rank in (3, 4)) for rank in range(MEMBER_COUNT)]}
-    for _ in range(2):
-        policy.add_round(
-            [RoundDelays(2.0, delays, state_wait=0.9 * (rank == 3)) for rank in range(MEMBER_COUNT)]
-        )
-
-    assert policy.demotions[3:5] == [Demotion.NONE, Demotion.NO_TILES]
-
-
 def test_trials_of_a_member_that_stays_slow_become_rare():
     policy, late_round_numbers = DemotionPolicy(MEMBER_IDS, MEMBER_COUNT), []
     for round_number in range(4000):
@@ -105,9 +94,7 @@ def test_delays_are_relative_to_the_upper_quartile_and_to_a_full_computation():
         Topic.DURABLE: {0: 11.0, 1: 11.0, 2: 11.5, 3: 11.0},
     }
 
-    report = compute_delays(
-        times, 4, take_time=10.0, commit_time=11.6, state_wait_seconds=0.0, target_round_seconds=1.0
-    )
+    report = compute_delays(times, 4, take_time=10.0, commit_time=11.6, target_round_seconds=1.0)
 
     assert report.duration == pytest.approx(1.6)
     assert report.delays == {

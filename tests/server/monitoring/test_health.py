@@ -3,7 +3,6 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.job.pool_settings import PoolSettings
-from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.status import JobState, SiteStatus, TrainingHealth
 from splittune.protocol.step_records import REHEARSAL_SITE
 from splittune.server.monitoring.health import find_warnings
@@ -17,7 +16,6 @@ def list_warning_kinds(
     stalled_seconds=0,
     size_limited_fraction=0,
     copy_count=3,
-    reset_versions=(),
 ):
     health = TrainingHealth(
         loss=None, heldout_loss=None, scalar_rms=None, scalar_agreement=None, loss_curve=[], heldout_curve=[]
@@ -38,9 +36,6 @@ def list_warning_kinds(
         token_budget=1,
         copy_count=copy_count,
         version=2000,
-        optimizer_resets=[
-            OptimizerReset(version=v, update_count=v, tile_indexes=[0]) for v in reset_versions
-        ],
     )
     warnings = find_warnings(
         status,
@@ -64,8 +59,6 @@ def list_warning_kinds(
         ({"site_limits": (None, None, 0)}, []),
         ({"size_limited_fraction": 0.9}, ["round_size_limited"]),
         ({"copy_count": 2}, ["low_copy_count"]),
-        ({"reset_versions": (5, 1900)}, ["optimizer_reset"]),
-        ({"reset_versions": (5,)}, []),
     ],
 )
 def test_each_condition_gives_its_warning(changes, expected_kinds):

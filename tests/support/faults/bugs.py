@@ -62,14 +62,15 @@ def _replace_one_computation(injector: Injector, min_step_count: int = 1):
             finally:
                 report.is_draining.set()
 
-        @wrap_function(RoundAttempt, "_persist_round")
-        async def persist_round(original, attempt, *arguments):
+        @wrap_function(RoundAttempt, "_stage_round")
+        async def stage_round(original, attempt):
             nonlocal is_persisted
+            result = await original(attempt)
             payload = faulty_payloads.pop(attempt.computation.channel.version, None)
             if attempt.admitted_steps and attempt.admitted_steps[0].payload is payload:
                 is_persisted = True
                 injector.record_occurrence("bug", hash_payload(payload).hex())
-            return await original(attempt, *arguments)
+            return result
 
     return install_function
 
@@ -119,10 +120,11 @@ def lose_gradient(injector: Injector) -> None:
 def ack_before_fsync(injector: Injector) -> None:
     """Ack one step before its round's log entry is written, and so before the commit."""
 
-    @wrap_function(RoundAttempt, "_persist_round")
-    async def persist_round(original, attempt, *arguments):
+    @wrap_function(RoundAttempt, "_stage_round")
+    async def stage_round(original, attempt):
+        result = await original(attempt)
         if not attempt.admitted_steps or injector.faults.crash_point != "before_fsync":
-            return await original(attempt, *arguments)
+            return result
         ledger, step = copy.deepcopy(attempt._context.replica.ledger), attempt.admitted_steps[0]
         ledger.apply_update(attempt.updates[LEDGER_PART])
         step.set_outcome(ledger.check_sequence(step.device_key, step.sequence, step.chain_hash))

@@ -246,18 +246,6 @@ class Deployment:
         for server in self.pool.servers:
             log = server.log_path.read_text()
             assert "Traceback" not in log, log[log.index("Traceback") - 300 :][:4000]
-        self._assert_no_needless_reset()
-
-    def _assert_no_needless_reset(self) -> None:
-        """Deep verification accepts any reported optimizer reset, but one needs the exit of all holders."""
-        logs = "".join(server.log_path.read_text() for server in self.pool.servers)
-        start_count = logs.count(" listens at ")
-        exit_count = start_count - sum(server.process is not None for server in self.pool.servers)
-        assert exit_count >= 0, f"{start_count=} is below the number of running servers"
-        running_indexes = [index for index, server in enumerate(self.pool.servers) if server.process]
-        with self.create_client(running_indexes) as client:
-            resets = client.get_version().optimizer_resets
-        assert not resets or exit_count >= min(2, len(self.pool.servers)), f"{resets=} after {exit_count=}"
 
     def _describe_logs(self) -> str:
         paths = (server.log_path for server in self.pool.servers if server.log_path.exists())

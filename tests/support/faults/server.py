@@ -126,15 +126,16 @@ def inject_round_faults(injector: Injector) -> None:
             injector.record_occurrence("truncation")
         return scores
 
-    @wrap_function(RoundAttempt, "_commit_round")
-    async def commit_round(original, attempt, *arguments):
-        if attempt._record.commit_epoch != attempt.epoch:
+    @wrap_function(RoundAttempt, "_stage_round")
+    async def stage_round(original, attempt):
+        result = await original(attempt)
+        if attempt.commit._record.commit_epoch != attempt.epoch:
             injector.crash_at("during_regrouping")
         if injector.faults.crash_point == "during_overlap" and attempt.admitted_steps:
             await asyncio.sleep(0.5)  # Every member starts computing the next round meanwhile.
             if attempt.version in computed_versions:
                 injector.crash_at("during_overlap")
-        await original(attempt, *arguments)
+        return result
 
     @wrap_function(EtcdMetadataStore, "compare_and_swap")
     async def swap_value(original, store, key, expected, value):

@@ -45,7 +45,6 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     is_pinned_checkpoint_missing: bool = False
     created_at: datetime
     sha256_by_path: dict[str, str]
-    reset_tiles: list[int] = []  # Tiles whose optimizer state the pool had lost.
     heldout_curve: list[HeldoutPoint] = []
 
     def describe_missing_data(self) -> str:
@@ -96,7 +95,6 @@ def create_backup(
                 is_pinned_checkpoint_missing=pinned != header.pinned_checkpoint,
                 created_at=created_at,
                 sha256_by_path=_hash_files(directory),
-                reset_tiles=header.reset_tiles,
                 heldout_curve=[point for point in heldout_curve if point.version <= header.version],
             )
             if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.common.staging import check_directory_is_empty, stage_directory
+from splittune.engine.codecs import build_state_update
 from splittune.operations.recovery.backup import (
     HISTORY_NAME,
     PINNED_NAME,
@@ -37,7 +37,6 @@ from splittune.replication.formats.pool_record import (
     PoolRecord,
     decode_record,
     encode_record,
-    get_optimizer_blob_name,
     get_part_blob_name,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
@@ -94,12 +93,13 @@ async def _check_store_is_empty(metadata: MetadataStore) -> None:
 async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, member_id: str) -> Manifest:
     snapshot_blobs = {get_part_blob_name(part): content for part, content in state.parts.items()}
     await log.write_entry(entry._replace(kind=EntryKind.SNAPSHOT), snapshot_blobs)
-    blobs: dict[str, Buffer] = {}
-    for index, optimizer_state in state.optimizer_states.items():
-        blobs |= {get_part_blob_name(index): b"", get_optimizer_blob_name(index): optimizer_state}
+    blobs = {
+        get_part_blob_name(index): build_state_update(state.optimizer_states.get(index, b""))
+        for index in range(state.header.tile_count)
+    }
     # The backup lacks the revocations made after it.
     command = SetAccessConfirmed(False, after_version=state.header.version)
-    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command], state.header.reset_tiles))
+    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command]))
     manifest = Manifest(
         parent_hash=b"",
         epoch=entry.epoch,

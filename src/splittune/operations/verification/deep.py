@@ -28,7 +28,6 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import StepPayload
-from splittune.protocol.optimizer_resets import count_resets
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, StepRecords, is_uploaded
 
 _UNRECORDED_ARITHMETIC = Arithmetic(software="splittune 0.1.0")
@@ -91,15 +90,9 @@ class RoundChecker:
 
     def check_rounds(self) -> None:
         """Add to the findings of P1 (gradients), P2 (scalars) and P4 (the contents of checkpoints)."""
-        resets = self.pool.summary.optimizer_resets
-        if count_resets(resets) > len(resets):
-            self._mark_incomplete(
-                f"the pool lists {len(resets)} of its {count_resets(resets)} optimizer resets"
-            )
-            return
         with (
             closing(load_verification_engine(self.job)) as engine,
-            closing(Reference(self.job, engine, resets)) as reference,
+            closing(Reference(self.job, engine)) as reference,
         ):
             try:
                 self._compare_rounds(reference)

@@ -37,11 +37,14 @@ def score_batch(engine: Engine, batch: list[StepPayload]) -> tuple[list[StepScor
 
 
 def reduce_tiles(
-    engine: Engine, arguments: Sequence[tuple[int, list[bytes], bytes, RoundProgress]]
-) -> list[tuple[bytes, bytes]]:
-    """Call `Engine.reduce_tile` with each element of arguments."""
-    results = engine.workers.run_tasks(lambda item: engine.reduce_tile(*item), arguments)
-    return [(bytes(update), bytes(state)) for update, state in results]
+    engine: Engine, gradients: Mapping[int, list[bytes]], progress: RoundProgress
+) -> dict[int, bytes]:
+    """Return the update of each tile in gradients, from the committed version."""
+
+    def reduce_tile(index: int) -> bytes:
+        return bytes(engine.reduce_tile(engine.store.version, index, gradients[index], progress))
+
+    return dict(zip(gradients, engine.workers.run_tasks(reduce_tile, gradients), strict=True))
 
 
 def import_tiles(engine: Engine, tiles: Sequence[Buffer]) -> None:

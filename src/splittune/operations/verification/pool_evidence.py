@@ -16,7 +16,6 @@ from splittune.operations.verification.read_recorder import (
     get_pool_evidence_path,
 )
 from splittune.protocol.arithmetic import ArithmeticHistory
-from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 
 
@@ -27,7 +26,6 @@ class PoolSummary(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
-    optimizer_resets: list[OptimizerReset] = []
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
 
 
@@ -45,7 +43,6 @@ def fetch_pool_evidence(client: OperatorClient) -> PoolEvidence:
         step_count=version.step_count,
         token_count=version.token_count,
         budget_changes=version.budget_changes,
-        optimizer_resets=version.optimizer_resets,
         arithmetic_history=version.arithmetic_history,
     )
     return PoolEvidence(summary, client.read_steps(1, version.step_count))

@@ -13,7 +13,6 @@ from splittune.engine.arithmetic import build_environment, detect_arithmetic
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.rehearsal.teacher import load_step_generator
-from splittune.engine.schedule import compute_tile_progress
 from splittune.job.settings import JobDirectory
 from splittune.model.weight_arrays import WeightArrays
 from splittune.operations.verification.executors import (
@@ -26,7 +25,6 @@ from splittune.operations.verification.executors import (
 from splittune.operations.verification.read_recorder import digest_weights
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload
-from splittune.protocol.optimizer_resets import OptimizerReset
 from splittune.replication.formats.placement import place_tiles
 
 
@@ -50,17 +48,15 @@ class Reference:
     Each arithmetic other than this process's gets an engine in a child process, with a copy of the weights.
     """
 
-    def __init__(self, job: JobDirectory, engine: Engine, resets: Sequence[OptimizerReset] = ()) -> None:
+    def __init__(self, job: JobDirectory, engine: Engine) -> None:
         # Those for which this machine has substituted another, so that any later result may differ.
         self.substituted_arithmetics: list[Arithmetic] = []
         self._job = job
         self._engine = engine
-        self._resets = resets
         self._executors: dict[Arithmetic, LocalExecutor | ProcessExecutor] = {
             detect_arithmetic(): LocalExecutor(engine)
         }
         self._processes = ExitStack()
-        self._states = self._previous_states = [b""] * len(engine.tiles)
         self._previous_tiles: list[bytes] = []
 
     def close(self) -> None:
@@ -77,25 +73,18 @@ class Reference:
 
     def apply_gradients(self, scores: Scores, progress: RoundProgress, by_rank: Sequence[Arithmetic]) -> None:
         """Run each tile's optimizer step with the arithmetic of its owner, and apply the updates."""
-        arguments = defaultdict(list)
+        gradients: dict[Arithmetic, dict[int, list[bytes]]] = defaultdict(dict)
         placement = place_tiles([tile.size for tile in self._engine.tiles], [""] * len(by_rank))
         for index, (owner, *_) in enumerate(placement):
-            tile_progress = compute_tile_progress(progress, self._resets, index)
-            state = self._states[index] if tile_progress.update_count else b""
-            gradients = [gradient[index] for gradient in scores.gradients]
-            arguments[by_rank[owner]].append((index, gradients, state, tile_progress))
-        updates, states = {}, self._states.copy()
-        for arithmetic, items in arguments.items():
-            results = self._get_executor(arithmetic).call_function(reduce_tiles, items)
-            for (index, *_), result in zip(items, results, strict=True):
-                updates[index], states[index] = result
+            gradients[by_rank[owner]][index] = [gradient[index] for gradient in scores.gradients]
+        updates: dict[int, bytes] = {}
+        for arithmetic, items in gradients.items():
+            updates |= self._get_executor(arithmetic).call_function(reduce_tiles, items, progress)
         self._previous_tiles = self._export_tiles()
-        self._previous_states, self._states = self._states, states
         for executor in set(self._executors.values()):
             executor.call_function(Engine.apply_updates, updates)
 
     def undo_gradients(self) -> None:
-        self._states = self._previous_states
         for executor in set(self._executors.values()):
             executor.call_function(import_tiles, self._previous_tiles)
 

@@ -10,7 +10,6 @@ from splittune.replication.cluster.pool_view import PoolView
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.interface import MemberInfo, MemberSettings, StepSource
-from splittune.replication.state.optimizer_states import OptimizerStates
 from splittune.replication.state.replica import Replica
 
 
@@ -24,7 +23,6 @@ class MemberContext:
     view: PoolView
     peers: Peers
     replica: Replica
-    optimizer_states: OptimizerStates
     log: RoundLog
     spilled_tiles: SpilledTiles
     history: StepHistory

@@ -32,7 +32,6 @@ class Topic(IntEnum):
     GRADIENT = 1  # To the tile's owner; body: the gradient.
     SCORES = 2  # To all; value: (encode_scores, encode_observations).
     UPDATE = 3  # From the owner to all; body: the update.
-    OPTIMIZER_STATE = 4  # From the owner to the other holders; body: the state.
     DURABLE = 5  # To the coordinator; value: the manifest hash.
     COMMITTED = 6  # From the coordinator to all; value: the manifest hash.
     IDENTITIES = 7  # To all, possibly before the previous commit; value: planning.encode_identities.
@@ -53,13 +52,11 @@ class RoundDelays(msgspec.Struct, frozen=True, array_like=True):
 
     duration: float
     delays: dict[Topic, list[float]]  # Of each rank's last message, after those of most other ranks.
-    state_wait: float = 0.0  # For other owners' optimizer states, after the sender had synced its log.
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
     state_digest: bytes
     commands: list[Command]
-    reset_tiles: list[int]  # The sender's own tiles whose optimizer state is lost.
     arithmetic: Arithmetic
     parent_delays: RoundDelays | None  # None in an epoch's first round.
 
@@ -80,20 +77,12 @@ class PartDelta(msgspec.Struct, frozen=True, array_like=True):
     updates: list[memoryview]
 
 
-class FetchOptimizerState(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """Asks for a tile's state after a round. The answer is a MessagePack nil if the member has none."""
-
-    tile_index: int
-    epoch: int
-    version: int
-
-
 class FetchHistory(msgspec.Struct, frozen=True, array_like=True, tag=2):
     first_step_number: int
     count: int
 
 
-Query = FetchPart | FetchOptimizerState | FetchHistory
+Query = FetchPart | FetchHistory
 
 
 class Request(msgspec.Struct, frozen=True, array_like=True, tag=2):

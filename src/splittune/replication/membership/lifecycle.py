@@ -13,7 +13,7 @@ from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
-from splittune.replication.rounds.attempt import RoundAbortedError, StateDigestError
+from splittune.replication.rounds.commit import RoundAbortedError, StateDigestError
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.committed_log import CommittedLog
 

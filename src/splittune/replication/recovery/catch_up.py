@@ -5,7 +5,7 @@ One procedure serves a new member, a member that missed rounds, and a whole pool
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -14,7 +14,6 @@ from splittune.common.concurrency import run_all
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.peer_messages import (
     FetchHistory,
-    FetchOptimizerState,
     FetchPart,
     PartDelta,
     Query,
@@ -60,32 +59,6 @@ class StateTransfer:
         parts = [part for part in replica.part_versions if not replica.has_part(part, record.version)]
         return await self._fetch_all(record, parts, fetch_part)
 
-    async def fetch_optimizer_states(
-        self, record: PoolRecord, tile_indexes: Iterable[int], states: dict[int, Buffer]
-    ) -> bool:
-        """Try once to add the missing tiles' states at record.version.
-
-        Returns whether each is there or lost: every holder has answered that it has none, or has stopped.
-        """
-        context = self._context
-
-        async def fetch_state(tile_index: int, holder_ids: list[str]) -> bool:
-            if not record.version:
-                states[tile_index] = b""
-                return True
-            query = FetchOptimizerState(tile_index, record.commit_epoch, record.version)
-            answered_ids = set()
-            for source in self._order_sources(tile_index, holder_ids, None):
-                if source.member_id in holder_ids and (answer := await self._query_member(source, query)):
-                    if (state := msgspec.msgpack.decode(answer, type=bytes | None)) is not None:
-                        states[tile_index] = state
-                        return True
-                    answered_ids.add(source.member_id)
-            live_ids = {member.member_id for member in record.members} | context.view.get_live_member_ids()
-            return answered_ids >= live_ids.intersection(holder_ids)
-
-        return await self._fetch_all(record, [i for i in tile_indexes if i not in states], fetch_state)
-
     async def answer_query(self, query: Query) -> Buffer | None:
         """Return the committed data that query asks for, if this member has any of it."""
         context = self._context
@@ -94,8 +67,6 @@ class StateTransfer:
                 if not context.history.is_verified.is_set():
                     return None
                 return (await context.history.read_local_steps(first_step_number, count)).tobytes()
-            case FetchOptimizerState():
-                return msgspec.msgpack.encode(await context.optimizer_states.read_state(query))
             case FetchPart(part, held_version, target_version):
                 delta = None
                 if not context.replica.has_part(part, target_version):
@@ -157,7 +128,7 @@ class StateTransfer:
         self.missing_data = missing_data if self._context.view.is_settled else ""
         return not missing_holder_ids
 
-    def _order_sources(self, part: int, holder_ids: list[str], version: int | None) -> list[MemberInfo]:
+    def _order_sources(self, part: int, holder_ids: list[str], version: int) -> list[MemberInfo]:
         """Return reachable members: those with about version in memory, then holders, then the rest."""
         heartbeats = self._context.peers.get_heartbeats()
         peers = [heartbeat.info for heartbeat in heartbeats.values()]
@@ -166,7 +137,7 @@ class StateTransfer:
         def get_priority(source: MemberInfo) -> tuple[bool, bool]:
             heartbeat = heartbeats.get(source.member_id)
             state_version = heartbeat.state_version if heartbeat else None
-            is_current = version is not None and state_version is not None and state_version >= version - 1
+            is_current = state_version is not None and state_version >= version - 1
             return not is_current, source.member_id not in holder_ids
 
         return sorted([self._context.info, *peers[offset:], *peers[:offset]], key=get_priority)

@@ -1,11 +1,12 @@
 """The whole replicated state at one version, and its encoding as a stream of checksummed frames.
 
 A frame is its size (uint64), its checksum and its content. The stream holds a `StateHeader` as JSON, the
-ledger, and then each tile's weights and optimizer state.
+ledger, and then each tile. In format version 1, a frame with its optimizer state follows each tile.
 """
 
 import struct
 from collections.abc import Iterator
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from typing import BinaryIO, Literal
 
@@ -14,6 +15,7 @@ import msgspec
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import PinnedCheckpoint
+from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.pool_record import LEDGER_PART
 
@@ -22,7 +24,7 @@ _MAX_FRAME_SIZE_BYTES = 1 << 30
 
 
 class StateHeader(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     job_id: str
     base_digest: bytes
     version: int
@@ -30,25 +32,37 @@ class StateHeader(msgspec.Struct, frozen=True, kw_only=True):
     state_digest: bytes
     tile_count: int
     pinned_checkpoint: PinnedCheckpoint | None
-    reset_tiles: list[int] = []  # Tiles whose optimizer state was lost. The stream holds the initial one.
 
 
 @dataclass(frozen=True)
 class ExportedState:
     header: StateHeader
     parts: dict[int, Buffer]
-    optimizer_states: dict[int, Buffer]
+    optimizer_states: dict[int, Buffer]  # Only in format version 1; since then parts include them.
 
-    def reset_missing_optimizer_states(self) -> "ExportedState":
-        tiles = [index for index in range(self.header.tile_count) if index not in self.optimizer_states]
-        header = msgspec.structs.replace(self.header, reset_tiles=tiles)
-        return ExportedState(header, self.parts, self.optimizer_states | dict.fromkeys(tiles, b""))
+
+async def collect_state(
+    context: MemberContext, version_hold: AbstractAsyncContextManager[int]
+) -> ExportedState:
+    """Return the version that version_hold yields. Rounds wait only while it is copied in memory."""
+    replica = context.replica
+    async with version_hold as version:
+        header = StateHeader(
+            job_id=context.view.record.job_id,
+            base_digest=context.view.record.base_digest,
+            version=version,
+            step_count=replica.ledger.step_count,
+            state_digest=await replica.compute_digest(),
+            tile_count=len(replica.trainer.tile_sizes),
+            pinned_checkpoint=replica.ledger.control.pinned_checkpoint,
+        )
+        return ExportedState(
+            header, {part: await replica.export_part(part) for part in replica.part_versions}, {}
+        )
 
 
 def encode_state(state: ExportedState) -> Iterator[Buffer]:
-    contents = [msgspec.json.encode(state.header), state.parts[LEDGER_PART]]
-    for index in range(state.header.tile_count):
-        contents += [state.parts[index], state.optimizer_states[index]]
+    contents = [msgspec.json.encode(state.header), *(state.parts[part] for part in sorted(state.parts))]
     for content in contents:
         yield _FRAME_PREFIX.pack(len(content), compute_checksum(content))
         yield content
@@ -66,14 +80,15 @@ def read_state(file: BinaryIO) -> ExportedState:
     state = ExportedState(_read_header(file), {LEDGER_PART: _read_frame(file)}, {})
     for index in range(state.header.tile_count):
         state.parts[index] = _read_frame(file)
-        state.optimizer_states[index] = _read_frame(file)
+        if state.header.format_version == 1:
+            state.optimizer_states[index] = _read_frame(file)
     return state
 
 
 def verify_state(file: BinaryIO) -> StateHeader:
     """Like read_state, but hold only one frame in memory at a time."""
     header = _read_header(file)
-    for _ in range(1 + 2 * header.tile_count):
+    for _ in range(1 + (2 if header.format_version == 1 else 1) * header.tile_count):
         _read_frame(file)
     return header
 

@@ -5,32 +5,25 @@ its results, and `EpochRunner` applies them once the pool record holds the attem
 """
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time, run_all, run_until_first
-from splittune.common.errors import SplittuneError
+from splittune.common.concurrency import get_time, run_all
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress
 from splittune.engine.progress import build_round_progress
-from splittune.engine.schedule import compute_tile_progress
 from splittune.protocol.arithmetic import Arithmetic, collapse_arithmetics
 from splittune.protocol.control import Command
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.cluster.context import MemberContext
-from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.peer_messages import Proposal, Topic
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
-    MANIFEST_BLOB,
-    Holder,
-    Manifest,
     PoolRecord,
-    get_part_blob_name,
 )
-from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import PendingStep
+from splittune.replication.rounds.commit import RoundAbortedError, RoundCommit, RoundResult, StateDigestError
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.plan import (
     RoundPlan,
@@ -44,14 +37,6 @@ from splittune.replication.rounds.step_counts import announce_step_count, receiv
 from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy, compute_delays, select_owners
 from splittune.replication.state.ledger import LedgerUpdate
 from splittune.replication.state.step_observations import encode_observations
-
-
-class RoundAbortedError(SplittuneError):
-    """The attempt cannot commit; the pool must raise the epoch."""
-
-
-class StateDigestError(RoundAbortedError):
-    """No majority of the members has this member's state."""
 
 
 class RoundAttempt:
@@ -72,13 +57,9 @@ class RoundAttempt:
         self.admitted_steps: list[PendingStep] = []
         self.is_size_limited = False
         self.demotion = Demotion.NONE  # Of this member.
-        self.reset_tiles: list[int] = []  # Of all members.
         self.updates: dict[int, Buffer] = {}  # By part.
-        self.optimizer_states = context.optimizer_states.get_states(self.epoch, self.version)
-        self.manifest_hash: bytes | None = None
         self.phase_seconds: dict[str, float] = {}
         self._context = context
-        self._record = record
         self._placement = placement
         self._commands = commands
         self._channel = computation.channel
@@ -86,41 +67,24 @@ class RoundAttempt:
         self._policy = policy
         self._owners: list[int] = []  # By tile. The proposals determine these three.
         self._owned_tiles: list[int] = []
-        self.coordinator_rank = 0
-        self._held_tiles = [index for index, holders in enumerate(placement) if self._rank in holders]
         self._arithmetics: list[Arithmetic] = []
-        self._tile_checksums: dict[int, bytes] = {}
         self._phase_start_time = computation.take_time
         self._is_predictable = False
         self._final_plan: RoundPlan  # Valid once _has_final_plan is set.
         self._has_final_plan = asyncio.Event()
         self._has_update = asyncio.Event()
-        # A new epoch has new holders, so its first commit must restore every copy.
-        self._has_snapshot = (
-            record.commit_epoch != record.epoch
-            or self.version - record.snapshot_version >= context.settings.snapshot_interval_versions
-        )
+        self.commit = RoundCommit(context, self._channel, record)
 
-    async def run(self, optimizer_states: Mapping[int, Buffer]) -> None:
-        """Return once the round is committed. Resets this member's tiles that optimizer_states lacks."""
-        try:
-            manifest = await self._stage_round(optimizer_states)
-        finally:
-            await self.computation.cancel()
-        self.end_phase("reduce")
-        await self._persist_round(manifest)
-        sync_time = get_time()
-        await self._receive_optimizer_states()
-        state_wait_seconds = get_time() - sync_time
-        self.end_phase("persist")
-        await self._commit_round(manifest)
+    async def run(self) -> None:
+        """Return once the round is committed."""
+        await self.commit.run(self._stage_round())
+        self.end_phase("persist", self.commit.durable_time)
         self.end_phase("commit")
         self._policy.last_delays = compute_delays(
             self._channel.arrival_times,
             len(self._ranks),
             self.computation.take_time,
             get_time(),
-            state_wait_seconds,
             self._context.settings.target_round_seconds,
         )
 
@@ -144,23 +108,22 @@ class RoundAttempt:
             self._policy.add_round(reports)
         demotions = self._policy.demotions
         self.demotion = demotions[self._rank]
-        self.coordinator_rank = demotions.index(Demotion.NONE)
         self._owners = select_owners(
             self._placement, demotions, [proposal.arithmetic for proposal in proposals]
         )
         self._owned_tiles = [index for index, owner in enumerate(self._owners) if owner == self._rank]
 
-    async def _stage_round(self, optimizer_states: Mapping[int, Buffer]) -> Manifest:
+    async def _stage_round(self) -> RoundResult:
+        try:
+            return await self._compute_result()
+        finally:
+            await self.computation.cancel()
+
+    async def _compute_result(self) -> RoundResult:
         context = self._context
         digest = await context.activity.track_operation(context.replica.compute_digest())
-        # Only an epoch's first round can lack a state, and it has no demotion that changes the owners.
-        reset_tiles = [
-            index
-            for index, holders in enumerate(self._placement)
-            if holders[0] == self._rank and index not in optimizer_states
-        ]
         proposal = Proposal(
-            digest, self._commands, reset_tiles, context.replica.trainer.arithmetic, self._policy.last_delays
+            digest, self._commands, context.replica.trainer.arithmetic, self._policy.last_delays
         )
         self._channel.watch_arrivals(Topic.PROPOSAL, self._ranks)
         self._channel.send_message(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
@@ -168,27 +131,20 @@ class RoundAttempt:
         self.computation.confirm_steps(self.admitted_steps)
         self.end_phase("propose", self.computation.start_time)
         self._is_predictable = not commands and not self.is_size_limited
-        await self._exchange_results(plan, commands, optimizer_states)
-        return self._build_manifest(
-            digest, context.replica.ledger.step_count + len(self._final_plan.admitted)
-        )
-
-    async def _exchange_results(
-        self, plan: RoundPlan, commands: list[Command], optimizer_states: Mapping[int, Buffer]
-    ) -> None:
         await run_all(
             [
                 self._finish_computation(),
                 self._drop_late_steps(plan),
-                self._persist_parent_state(),
-                self._reduce_results(plan, commands, optimizer_states),
+                self._reduce_results(plan, commands),
                 self._stage_tiles(),
             ]
         )
+        self.end_phase("reduce")
+        return RoundResult(
+            digest, context.replica.ledger.step_count + len(self._final_plan.admitted), self.updates
+        )
 
-    async def _reduce_results(
-        self, plan: RoundPlan, commands: list[Command], optimizer_states: Mapping[int, Buffer]
-    ) -> None:
+    async def _reduce_results(self, plan: RoundPlan, commands: list[Command]) -> None:
         computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
         plan = self._final_plan = await receive_final_plan(self.computation, plan)
         self._has_final_plan.set()
@@ -196,16 +152,7 @@ class RoundAttempt:
         progress = build_round_progress(
             ledger, ledger.control.token_budget, plan.token_count, plan.previous_step_numbers.tolist()
         )
-        resets = ledger.list_resets_with(self.reset_tiles)
-        reductions = [
-            self._reduce_tile(
-                index,
-                computing_ranks,
-                b"" if index in self.reset_tiles else optimizer_states[index],
-                compute_tile_progress(progress, resets, index),
-            )
-            for index in self._owned_tiles
-        ]
+        reductions = [self._reduce_tile(index, computing_ranks, progress) for index in self._owned_tiles]
         await run_all([*reductions, self._collect_scores(plan, computing_ranks, commands)])
 
     async def _receive_proposals(self, digest: bytes) -> tuple[RoundPlan, list[Command]]:
@@ -215,7 +162,6 @@ class RoundAttempt:
         if agreeing_count < len(proposals):
             error_type = RoundAbortedError if 2 * agreeing_count > len(proposals) else StateDigestError
             raise error_type(f"{agreeing_count} of {len(proposals)} members have this member's state digest")
-        self.reset_tiles = sorted(index for proposal in proposals for index in proposal.reset_tiles)
         self._arithmetics = collapse_arithmetics([proposal.arithmetic for proposal in proposals])
         self._assign_duties(proposals)
         identities = await self._channel.receive_values(Topic.IDENTITIES, self._ranks)
@@ -254,7 +200,7 @@ class RoundAttempt:
         self.end_phase("compute")
 
     async def _reduce_tile(
-        self, tile_index: int, computing_ranks: list[int], state: Buffer, progress: RoundProgress
+        self, tile_index: int, computing_ranks: list[int], progress: RoundProgress
     ) -> None:
         update: Buffer = b""
         if computing_ranks:
@@ -263,20 +209,16 @@ class RoundAttempt:
             gradients = [(await self._channel.mailbox[key])[1] for key in keys]
             for key in keys:
                 del self._channel.mailbox[key]  # Releases the gradients' memory before the round ends.
-            reduction = self._context.replica.trainer.reduce_tile(tile_index, gradients, state, progress)
-            update, state = await self._context.activity.track_operation(reduction)
+            reduction = self._context.replica.trainer.reduce_tile(
+                self.version - 1, tile_index, gradients, progress
+            )
+            update = await self._context.activity.track_operation(reduction)
         # Starting after the own rank keeps all owners from sending to the same member at once.
         ranks = [*self._ranks[self._rank :], *self._ranks[: self._rank]]
-        self.optimizer_states[tile_index] = state
         self._channel.send_message(ranks, Topic.UPDATE, tile_index, body=update)
 
     async def _stage_tiles(self) -> None:
         await run_all(map(self._stage_tile, range(len(self._placement))))
-        # The next computation needs only the updates, so the states must not share the links with them.
-        for index in self._owned_tiles:
-            state = self.optimizer_states[index]
-            ranks = [rank for rank in self._placement[index] if rank != self._rank]
-            self._channel.send_message(ranks, Topic.OPTIMIZER_STATE, index, body=state)
 
     async def _stage_tile(self, tile_index: int) -> None:
         self._channel.watch_arrivals(Topic.UPDATE, [self._owners[tile_index]], tile_index)
@@ -284,14 +226,6 @@ class RoundAttempt:
         self._context.replica.trainer.stage_update(self.version, tile_index, update)
         self._has_update.set()
         self.updates[tile_index] = update
-        self._tile_checksums[tile_index] = compute_checksum(update)
-
-    async def _receive_optimizer_states(self) -> None:
-        for index in self._held_tiles:
-            if (owner := self._owners[index]) != self._rank:
-                _, self.optimizer_states[index] = await self._channel.mailbox[
-                    Topic.OPTIMIZER_STATE, owner, index
-                ]
 
     async def _collect_scores(
         self, plan: RoundPlan, computing_ranks: list[int], commands: list[Command]
@@ -303,66 +237,7 @@ class RoundAttempt:
         update = LedgerUpdate(
             build_sessions(plan, [scores for scores, _ in pairs], ledger),
             commands,
-            self.reset_tiles,
             [observations for _, observations in pairs],
             [] if is_recorded else self._arithmetics,
         )
         self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
-
-    async def _persist_parent_state(self) -> None:
-        """Write what depends only on the previous version, concurrently with the computation."""
-        context = self._context
-
-        async def write_files() -> None:
-            # The commit may move the watermark past the only other durable copy of these records.
-            await context.history.flush_records()
-            if self._has_snapshot:
-                parts = [LEDGER_PART, *self._held_tiles]
-                states = await run_all(context.replica.export_part(part) for part in parts)
-                blobs = dict(zip(map(get_part_blob_name, parts), states, strict=True))
-                await context.log.write_entry(LogEntry(EntryKind.SNAPSHOT, self.epoch, self.version), blobs)
-
-        await context.activity.track_operation(write_files())
-
-    def _build_manifest(self, parent_state_digest: bytes, step_count: int) -> Manifest:
-        return Manifest(
-            parent_hash=self._record.manifest_hash,
-            epoch=self.epoch,
-            version=self.version,
-            snapshot_version=self.version if self._has_snapshot else self._record.snapshot_version,
-            step_count=step_count,
-            parent_state_digest=parent_state_digest,
-            holders=tuple(Holder(member.member_id, member.zone) for member in self._record.members),
-            ledger_checksum=compute_checksum(self.updates[LEDGER_PART]),
-            tiles_checksum=compute_checksum(
-                b"".join(value for _, value in sorted(self._tile_checksums.items()))
-            ),
-            peak_member_count=max(self._record.get_peak_member_count(), len(self._ranks)),
-        )
-
-    async def _persist_round(self, manifest: Manifest) -> None:
-        blobs: dict[str, Buffer] = {MANIFEST_BLOB: msgspec.msgpack.encode(manifest)}
-        blobs |= {get_part_blob_name(part): self.updates[part] for part in (LEDGER_PART, *self._held_tiles)}
-        entry = LogEntry(EntryKind.ROUND, self.epoch, self.version)
-        await self._context.activity.track_operation(self._context.log.write_entry(entry, blobs))
-
-    async def _commit_round(self, manifest: Manifest) -> None:
-        context = self._context
-        committed_record = self._record.commit_round(manifest)
-        manifest_hash = self.manifest_hash = committed_record.manifest_hash
-        self._channel.send_message([self.coordinator_rank], Topic.DURABLE, value=manifest_hash)
-        if self._rank == self.coordinator_rank:
-            self._channel.watch_arrivals(Topic.DURABLE, self._ranks)
-            if set(await self._channel.receive_values(Topic.DURABLE, self._ranks)) != {manifest_hash}:
-                raise RoundAbortedError("members persisted different manifests; compare their job settings")
-            swap = context.view.swap_record(self._record, committed_record)
-            if not await context.activity.track_operation(swap):
-                raise RoundAbortedError("the epoch ended before the commit")
-            self._channel.send_message(self._ranks, Topic.COMMITTED, value=manifest_hash)
-        else:
-            # Polling the store reveals the commit even if the coordinator's message is lost.
-            await run_until_first(
-                self._channel.receive_values(Topic.COMMITTED, [self.coordinator_rank]),
-                context.signal.wait_until(lambda: context.view.record.manifest_hash == manifest_hash),
-            )
-            context.view.observe_record(committed_record)

@@ -5,7 +5,6 @@ computation runs on the staged weights. Before that commit it only announces its
 """
 
 import asyncio
-import logging
 from collections.abc import Sequence
 from functools import partial
 
@@ -30,7 +29,6 @@ _VERDICT_OUTCOMES: dict[int, RefusalCause | Rejection] = {
     Verdict.STALE: RefusalCause.STALE,
     Verdict.REVOKED: Rejection(cause=RejectionCause.REVOKED, message="the device is revoked"),
 }
-_logger = logging.getLogger(__name__)
 
 
 class EpochRunner:
@@ -42,11 +40,9 @@ class EpochRunner:
         self._context = context
         self._transfer = transfer
         self._is_suspended = False
-        self.coordinator_rank = 0  # In the last committed round of logged_epoch.
         self._attempt: RoundAttempt | None = None  # Kept until its outcome is known.
         self._next_computation: Computation | None = None  # Its round has not started.
         self._earliest_take_time = 0.0
-        self._optimizer_wait_seconds = 0.0  # Since this member last applied a round, over all epochs.
         # A command's future receives the version that contains it, or None if the outcome is unknown.
         self._commands: dict[asyncio.Future[int | None], list[Command]] = {}
         self._proposed_commands: list[asyncio.Future[int | None]] = []
@@ -101,7 +97,7 @@ class EpochRunner:
             DemotionPolicy([member.member_id for member in record.members], record.get_peak_member_count()),
         )
         try:
-            await self._load_state(record, placement)
+            await self._load_state(record)
             self._earliest_take_time = get_time()
             while record.epoch == epoch:
                 self.is_between_rounds = True
@@ -119,7 +115,7 @@ class EpochRunner:
         context, attempt = self._context, self._attempt
         if attempt is None:
             return
-        if attempt.manifest_hash == record.manifest_hash:
+        if attempt.commit.manifest_hash == record.manifest_hash:
             answer_steps = partial(self._answer_steps, attempt)
             commit = context.replica.commit_round(attempt.version, attempt.updates, answer_steps)
             await context.activity.track_operation(commit)
@@ -143,7 +139,7 @@ class EpochRunner:
         self._attempt, self._next_computation = attempt, None
         overlap = asyncio.create_task(self._overlap_next_round(record, attempt))
         try:
-            await attempt.run(self._context.optimizer_states.get_states(record.commit_epoch, record.version))
+            await attempt.run()
             record = self._context.view.record
             if record.epoch != attempt.epoch:
                 overlap.cancel()
@@ -183,33 +179,15 @@ class EpochRunner:
             self._return_unanswered_steps(computation.steps)
             await computation.cancel()
 
-    async def _load_state(self, record: PoolRecord, placement: Sequence[tuple[int, ...]]) -> None:
-        """Wait until the replica and the owned tiles' optimizer states are at record.version.
-
-        Weights are awaited without limit. An optimizer state is replaceable, so one that is lost, or that
-        does not arrive in time, is left out, and the next round resets it.
-        """
+    async def _load_state(self, record: PoolRecord) -> None:
+        """Wait, without limit, until the replica is at record.version."""
         context, transfer = self._context, self._transfer
-        rank = record.members.index(context.info)
-        owned_tiles = [index for index, holders in enumerate(placement) if holders[0] == rank]
         self.is_between_rounds = False
         context.activity.record_progress()
         # A later version means that the epoch has ended, and this task is about to be cancelled.
         while context.replica.version != record.version:
             if not await transfer.catch_up(record) or context.replica.version != record.version:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-        states = context.optimizer_states.get_states(record.commit_epoch, record.version)
-        start_time = get_time()
-        while not await transfer.fetch_optimizer_states(record, owned_tiles, states):
-            if self._optimizer_wait_seconds >= context.settings.optimizer_state_timeout_seconds:
-                transfer.missing_data = ""
-                return
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-            # Holders cannot start without the metadata store, and nobody was asked while this process paused.
-            if context.view.is_settled:
-                elapsed_seconds = get_time() - start_time
-                self._optimizer_wait_seconds += min(elapsed_seconds, context.settings.lag_timeout_seconds)
-            start_time = get_time()
 
     async def _wait_for_take_time(self) -> None:
         if self._earliest_take_time > get_time():
@@ -233,17 +211,9 @@ class EpochRunner:
         """Finish a committed attempt that the ledger has applied."""
         replica = self._context.replica
         self._attempt = None
-        self._optimizer_wait_seconds = 0.0
-        self.logged_epoch, self.coordinator_rank = attempt.epoch, attempt.coordinator_rank
+        self.logged_epoch = attempt.epoch
         if attempt.demotion is Demotion.EVICTED:
             self._eviction_deadline = get_time() + self._context.settings.lag_timeout_seconds
-        if attempt.reset_tiles:
-            _logger.warning(
-                "no server had the optimizer state of version=%d for tiles %s; they continue with a fresh "
-                "one, and no acked step is lost",
-                attempt.version - 1,
-                attempt.reset_tiles,
-            )
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
         verdicts = dict(zip(attempt.computation.proposed_steps, attempt.verdicts, strict=True))
         # If `roll_forward` committed the round without all copies, the next round answers its steps.

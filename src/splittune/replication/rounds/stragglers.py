@@ -29,7 +29,7 @@ _logger = logging.getLogger(__name__)
 
 class Demotion(IntEnum):
     NONE = 0
-    NO_TILES = 1  # It reduces no tile and does not coordinate, but keeps its copies.
+    NO_TILES = 1  # It reduces no tile, but keeps its copies.
     NO_STEPS = 2  # It also sends its devices to other members.
     EVICTED = 3  # It leaves at a round boundary, as in a planned stop, and joins again later.
 
@@ -42,7 +42,6 @@ def compute_delays(
     member_count: int,
     take_time: float,
     commit_time: float,
-    state_wait_seconds: float,
     target_round_seconds: float,
 ) -> RoundDelays:
     """arrival_times holds the time of each rank's last message of each topic."""
@@ -56,7 +55,7 @@ def compute_delays(
                 for rank in range(member_count)
             ]
     duration = (commit_time - take_time) / target_round_seconds
-    return RoundDelays(duration, delays, state_wait_seconds / target_round_seconds)
+    return RoundDelays(duration, delays)
 
 
 @dataclass
@@ -88,9 +87,8 @@ class DemotionPolicy:
         for topic in Topic:
             rows = [report.delays[topic] for report in reports if topic in report.delays]
             for rank, column in enumerate(zip(*rows, strict=True)):
-                # One slow receiver cannot move the median. A slow owner delays its tiles' other holders.
-                state_wait = reports[rank].state_wait if topic is Topic.DURABLE else 0.0
-                delays[rank] += max(0.0, median_low(column) - state_wait)
+                # One slow receiver cannot move the median.
+                delays[rank] += median_low(column)
         for rank in sorted(range(len(delays)), key=lambda rank: -delays[rank]):
             if duration > _SLOW_ROUND_DURATION and delays[rank] > _MAX_DELAY_FRACTION * duration:
                 self._add_late_round(self._states[rank], delays[rank], duration)
@@ -140,7 +138,7 @@ def select_owners(
 ) -> list[int]:
     """Return the rank that reduces each tile.
 
-    Only holders have its optimizer state, and deep verification assumes the first holder's arithmetic.
+    Deep verification assumes the first holder's arithmetic.
     """
     owners = [holders[0] for holders in placement]
     max_tile_count = math.ceil(_MAX_TILE_LOAD * len(owners) / len(demotions))

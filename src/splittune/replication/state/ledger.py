@@ -15,7 +15,6 @@ from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
 from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
 from splittune.protocol.identifiers import derive_device_key, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
-from splittune.protocol.optimizer_resets import OptimizerReset, append_reset
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
@@ -30,7 +29,6 @@ _RAW_SESSION_DTYPE = np.dtype(
 class LedgerUpdate(msgspec.Struct, frozen=True):
     sessions: bytes  # SESSION_DTYPE rows of the round's steps, by step number.
     commands: list[Command]
-    reset_tiles: list[int] = []  # Tiles whose optimizer state is the initial one before this round.
     observations: list[bytes] = []  # Each computing member's `encode_observations`, in rank order.
     arithmetics: list[Arithmetic] = []  # See `collapse_arithmetics`. Empty if they have not changed.
 
@@ -42,7 +40,6 @@ class _Summary(msgspec.Struct, kw_only=True):
     update_count: int = 0
     encoded_control: bytes
     budget_changes: list[tuple[int, int]]
-    optimizer_resets: list[OptimizerReset] = []
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
 
 
@@ -93,10 +90,6 @@ class Ledger:
         return self._summary.budget_changes
 
     @property
-    def optimizer_resets(self) -> list[OptimizerReset]:
-        return self._summary.optimizer_resets
-
-    @property
     def arithmetic_history(self) -> ArithmeticHistory:
         return self._summary.arithmetic_history
 
@@ -137,18 +130,12 @@ class Ledger:
             cause, reason = RejectionCause.DIVERGED, "the device's acked list is not a prefix of the pool's"
         return Rejection(cause=cause, message=f"sequence={sequence}, last_sequence={last_sequence}: {reason}")
 
-    def list_resets_with(self, reset_tiles: list[int]) -> list[OptimizerReset]:
-        """Return what optimizer_resets will be once the next round commits with reset_tiles."""
-        reset = OptimizerReset(version=self.version, update_count=self.update_count, tile_indexes=reset_tiles)
-        return append_reset(self.optimizer_resets, reset) if reset_tiles else self.optimizer_resets
-
     def apply_update(self, encoded_update: Buffer) -> StepRecords:
         """Advance by one committed round and return its step records. Acks wait for this call."""
         update = msgspec.msgpack.decode(encoded_update, type=LedgerUpdate)
         sessions = np.frombuffer(update.sessions, SESSION_DTYPE)
         records: StepRecords = sessions.view(_RAW_SESSION_DTYPE)["record"].copy().view(STEP_RECORD_DTYPE)
         summary = self._summary
-        summary.optimizer_resets = self.list_resets_with(update.reset_tiles)
         if update.arithmetics:
             history = summary.arithmetic_history
             summary.arithmetic_history = history.append_assignment(summary.version, update.arithmetics)

@@ -10,7 +10,6 @@ from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberState
 from splittune.server.monitoring.training_warnings import find_training_warnings, join_names
 
-_RESET_WARNING_VERSION_COUNT = 1000
 _MIN_REFUSAL_COUNT = 20
 _MAX_REFUSED_FRACTION = 1 / 3
 
@@ -46,13 +45,6 @@ def find_warnings(
     if status.step_count and status.copy_count < expected_copy_count:
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, message)
-    for reset in status.optimizer_resets[-1:]:
-        if status.version - reset.version <= _RESET_WARNING_VERSION_COUNT:
-            message = (
-                f"{len(reset.tile_indexes)} tiles lost all copies of their optimizer state at "
-                f"version={reset.version}, and continue with a fresh one; no acked step is lost"
-            )
-            yield PoolWarning(WarningKind.OPTIMIZER_RESET, message)
     yield from _find_missing_data(status)
 
 

@@ -109,7 +109,6 @@ class StatusCollector:
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
             copy_count=member_status.copy_count,
             gap_confirming_member_ids=self._roster.list_servers_with_same_gaps(self._member),
-            optimizer_resets=ledger.optimizer_resets,
             serving_server_count=sum(server.state == MemberState.SERVING for server in servers),
             tokens_per_second=observer.window.pool_token_count / observer.window_seconds,
             rounds_per_second=observer.window.round_count / observer.window_seconds,
