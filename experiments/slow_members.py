@@ -196,7 +196,7 @@ class ModelledTrainer:
 
 
 class ModelledNetwork(ports.SimulatedNetwork):
-    def send(self, address, header, body=b""):
+    def send(self, address, header, body=b"", priority=0):
         simulation, receiver = self.simulation, self.simulation.processes[address]
 
         def deliver_at(time):

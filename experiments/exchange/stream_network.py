@@ -61,7 +61,7 @@ class StreamNetwork:
     def set_receiver(self, receive: Callable[[bytes, Buffer], None]) -> None:
         self.receive = receive
 
-    def send(self, address: str, header: bytes, body: Buffer = b"") -> None:
+    def send(self, address: str, header: bytes, body: Buffer = b"", priority: int = 0) -> None:
         self._transports[address, bool(body)].writelines(
             [_PREFIX.pack(len(header), len(body)) + header, body]
         )

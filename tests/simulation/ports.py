@@ -227,7 +227,7 @@ class SimulatedNetwork:
     def set_failure_handler(self, handle):
         self.handle_failure = handle
 
-    def send(self, address, header, body=b""):
+    def send(self, address, header, body=b"", priority=0):
         simulation, rng = self.simulation, self.process.rng
         if isinstance(message := _decoder.decode(header).message, RoundMessage):
             open_round_count = 1 + (message.topic is Topic.IDENTITIES)

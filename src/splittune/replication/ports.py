@@ -54,8 +54,11 @@ class Network(Protocol):
     def set_failure_handler(self, handle: Callable[[str], None]) -> None:
         """Register handle(address), which is called soon after no process listens at a peer's address."""
 
-    def send(self, address: str, header: bytes, body: Buffer = b"") -> None:
-        """Queue a message without blocking. One with no body never waits behind one with a body."""
+    def send(self, address: str, header: bytes, body: Buffer = b"", priority: int = 0) -> None:
+        """Queue a message without blocking. One with a small body or none never waits behind a large one.
+
+        Large bodies leave in the order of priority, lowest first, across all addresses.
+        """
 
 
 class MetadataUnavailableError(SplittuneError):

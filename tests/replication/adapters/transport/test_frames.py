@@ -17,12 +17,8 @@ KEY = bytes(range(32))
 
 def encode_frames(messages, key=KEY):
     """Return the bytes of each message's frame."""
-    frames = []
-    writer = FrameWriter(key, make_async(lambda content: frames[-1].extend(content)))
-    for header, body in messages:
-        frames.append(bytearray())
-        run_without_loop(writer.write_frame(header, body))
-    return [bytes(frame) for frame in frames]
+    writer = FrameWriter(key)
+    return [b"".join(map(bytes, writer.encode_frame(header, body))) for header, body in messages]
 
 
 def decode_stream(stream, rng):

@@ -5,7 +5,9 @@ import random
 import socket
 import ssl
 import threading
+import time
 import weakref
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,7 +15,7 @@ import pytest
 from splittune.common.credentials import create_client_context
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import create_secrets
-from splittune.replication.adapters.transport import listener, sender
+from splittune.replication.adapters.transport import listener, sender, uplink
 from splittune.replication.adapters.transport.frames import FrameReader
 from splittune.replication.adapters.transport.handshake import Authenticator
 from splittune.replication.adapters.transport.network import TcpNetwork
@@ -181,10 +183,92 @@ def test_slow_peer_loses_nothing_while_it_makes_progress(secrets, monkeypatch):
     asyncio.run(run_scenario())
 
 
+def test_bodies_leave_in_the_order_of_priority_across_peers(secrets, monkeypatch):
+    monkeypatch.setattr(uplink, "WINDOW_BYTES", 1)
+    monkeypatch.setattr(uplink, "MAX_AGE_SECONDS", 60)
+    sent_headers, encode_frame = [], sender.FrameWriter.encode_frame
+
+    def record_header(writer, header, body):
+        sent_headers.append(header)
+        return encode_frame(writer, header, body)
+
+    monkeypatch.setattr(sender.FrameWriter, "encode_frame", record_header)
+
+    async def run_scenario():
+        rng, body = random.Random(4), bytes(100_000)
+        async with contextlib.AsyncExitStack() as stack:
+            source, *targets = [await stack.enter_async_context(RecordingNetwork(secrets)) for _ in range(4)]
+            for target in targets:
+                source.send(target.address, b"connect", body)
+            await wait_until(lambda: all(target.messages for target in targets))
+            for priority in rng.sample(range(1, 30), 29):
+                source.send(rng.choice(targets).address, bytes([priority]), body, priority)
+            async with asyncio.timeout(60):
+                while len(sent_headers) < 13:
+                    await asyncio.sleep(0)
+            sent_count = len(sent_headers) - 3
+            source.send(targets[0].address, bytes([0]), body, 0)
+            await wait_until(lambda: sum(len(target.messages) for target in targets) == 33)
+        priorities = [header[0] for header in sent_headers[3:]]
+        assert priorities.index(0) <= sent_count + 1 < 29  # One turn may have been granted.
+        assert [priority for priority in priorities if priority] == list(range(1, 30))
+
+    asyncio.run(run_scenario())
+
+
+def test_urgent_bodies_for_paused_peers_do_not_block_another_peer(secrets):
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as source, RecordingNetwork(secrets) as target:
+            with contextlib.ExitStack() as stack:
+                for peer in [stack.enter_context(ManualPeer(secrets)) for _ in range(8)]:
+                    source.send(peer.address, b"urgent", bytes(1 << 24), 0)
+                    await peer.accept_connection()
+                await wait_until(lambda: source.sent_bytes > uplink.WINDOW_BYTES)
+                for _ in range(50):
+                    source.send(target.address, b"late", bytes(200_000), 1)
+                await wait_until(lambda: len(target.messages) == 50)
+                assert source.dropped_message_count == 0
+
+    asyncio.run(run_scenario())
+
+
+def test_wait_for_a_turn_does_not_expire_a_message(secrets, monkeypatch):
+    async def run_scenario():
+        async with (
+            RecordingNetwork(secrets, stall_timeout_seconds=100) as source,
+            RecordingNetwork(secrets) as target,
+        ):
+            source.send(target.address, b"first", bytes(100_000))
+            await wait_until(lambda: target.messages)
+            with monkeypatch.context() as patch:
+                patch.setattr(uplink, "WINDOW_BYTES", 0)
+                source.send(target.address, b"second", bytes(100_000))
+                await asyncio.sleep(0.01)
+                assert len(target.messages) == 1
+                monkeypatch.setattr(sender, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 200))
+            await wait_until(lambda: len(target.messages) == 2 or source.dropped_message_count)
+            assert source.dropped_message_count == 0
+
+    asyncio.run(run_scenario())
+
+
+def test_unreachable_addresses_are_forgotten(secrets):
+    async def run_scenario():
+        async with RecordingNetwork(secrets, stall_timeout_seconds=0.1) as source:
+            with socket.socket() as closed_port:
+                closed_port.bind(("127.0.0.1", 0))
+                for body in (b"", bytes(100_000)):
+                    source.send(f"127.0.0.1:{closed_port.getsockname()[1]}", b"header", body)
+                await wait_until(lambda: not source._peers)
+            assert source.dropped_message_count == 2
+
+    asyncio.run(run_scenario())
+
+
 def test_key_rotation_loses_no_message(secrets, monkeypatch):
     keys = []
     create_writer = sender.FrameWriter
-    monkeypatch.setattr(sender, "FrameWriter", lambda key, send: keys.append(key) or create_writer(key, send))
+    monkeypatch.setattr(sender, "FrameWriter", lambda key: keys.append(key) or create_writer(key))
     monkeypatch.setattr(sender, "_MAX_BYTES_PER_KEY", 1_000_000)
 
     async def run_scenario():

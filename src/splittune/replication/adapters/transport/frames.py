@@ -10,7 +10,7 @@ guarantees, but they cost a library call per 16 KiB (journal/0045).
 """
 
 import struct
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
@@ -43,15 +43,16 @@ def _split_records(content: memoryview) -> list[memoryview]:
 
 
 class FrameWriter:
-    def __init__(self, key: bytes, send_all: Callable[[memoryview], Awaitable[None]]) -> None:
-        """send_all must consume its argument before it returns, since the buffer is reused."""
+    def __init__(self, key: bytes) -> None:
         self._cipher = AESGCM(key)
-        self._send_all = send_all
         self._buffer = _allocate_buffer(_BUFFER_SIZE_BYTES)
         self._record_count = 0
 
-    async def write_frame(self, header: bytes, body: Buffer) -> None:
-        """Send one message. If send_all raises, the message is incomplete and the writer is unusable."""
+    def encode_frame(self, header: bytes, body: Buffer) -> Iterator[memoryview]:
+        """Yield the frame in chunks of about one record, each valid until the next is requested.
+
+        If the caller stops early, the frame is incomplete and the writer is unusable.
+        """
         prefix = _PREFIX.pack(len(header), len(body))
         self._buffer[: _PREFIX.size] = prefix
         offset = _PREFIX.size
@@ -59,13 +60,13 @@ class FrameWriter:
         for plaintext in (*header_records, *_split_records(memoryview(body))):
             size_bytes = len(plaintext) + _TAG_SIZE_BYTES
             if offset + size_bytes > _BUFFER_SIZE_BYTES:
-                await self._send_all(self._buffer[:offset])
+                yield self._buffer[:offset]
                 offset = 0
             nonce = self._record_count.to_bytes(_NONCE_SIZE_BYTES, "little")
             self._record_count += 1
             self._cipher.encrypt_into(nonce, plaintext, prefix, self._buffer[offset : offset + size_bytes])
             offset += size_bytes
-        await self._send_all(self._buffer[:offset])
+        yield self._buffer[:offset]
 
 
 class FrameReader:

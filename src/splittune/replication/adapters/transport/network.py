@@ -1,8 +1,9 @@
 """Messages between the servers of one job.
 
 Each peer gets two outbound connections, opened on first use: a control connection for messages with a
-small body or none, and a bulk connection for the rest. The event loop does all socket I/O and encryption,
-at most a few records at a time; only handshakes use threads (journal/0006, journal/0151).
+small body or none, and a bulk connection for the rest. Bulk connections take turns (see `uplink`), and
+control connections never wait for them. The event loop does all socket I/O and encryption, at most a few
+records at a time; only handshakes use threads (journal/0006, journal/0151).
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import contextlib
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple, Self
 
 from splittune.common.buffers import Buffer
@@ -17,8 +19,9 @@ from splittune.common.secrets import SecretsDirectory
 from splittune.replication.adapters.transport.frames import MAX_BODY_SIZE_BYTES, MAX_HEADER_SIZE_BYTES
 from splittune.replication.adapters.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Authenticator
 from splittune.replication.adapters.transport.listener import Listener
-from splittune.replication.adapters.transport.sender import Sender
+from splittune.replication.adapters.transport.sender import Sender, SenderCounters
 from splittune.replication.adapters.transport.sockets import parse_address
+from splittune.replication.adapters.transport.uplink import Uplink
 
 __all__ = ["TcpNetwork", "parse_address"]
 
@@ -52,7 +55,9 @@ class TcpNetwork:
         self._authenticator = Authenticator(secrets, job_id)
         self._link_timeout_seconds = link_timeout_seconds
         self._stall_timeout_seconds = stall_timeout_seconds
-        self._peers: dict[str, _PeerSenders] = {}
+        self._peers: dict[str, _PeerSenders] = {}  # Those with a connection or a queued message.
+        self._uplink = Uplink()
+        self._counters = SenderCounters()
         self._listener: Listener | None = None
         self._receive: Callable[[bytes, Buffer], None] | None = None
         self._handle_failure: Callable[[str], None] = lambda address: None
@@ -92,12 +97,12 @@ class TcpNetwork:
 
     @property
     def sent_bytes(self) -> int:
-        return sum(sender.sent_bytes for sender in self._list_senders())
+        return self._counters.sent_bytes
 
     @property
     def dropped_message_count(self) -> int:
         """Messages that expired in the queue of an unresponsive peer."""
-        return sum(sender.dropped_message_count for sender in self._list_senders())
+        return self._counters.dropped_message_count
 
     @property
     def rejected_connection_count(self) -> int:
@@ -135,7 +140,7 @@ class TcpNetwork:
     def get_client_context(self) -> ssl.SSLContext:
         return self._authenticator.client_context
 
-    def send(self, address: str, header: bytes, body: Buffer = b"") -> None:
+    def send(self, address: str, header: bytes, body: Buffer = b"", priority: int = 0) -> None:
         if isinstance(body, memoryview):
             body = body.cast("B") if body.nbytes else b""
         if len(header) > MAX_HEADER_SIZE_BYTES or len(body) > MAX_BODY_SIZE_BYTES:
@@ -148,26 +153,31 @@ class TcpNetwork:
         if address not in self._peers:
             self._peers[address] = self._create_senders(address)
         senders = self._peers[address]
-        (senders.bulk if len(body) >= _MIN_BULK_BODY_BYTES else senders.control).queue_message(header, body)
+        sender = senders.bulk if len(body) >= _MIN_BULK_BODY_BYTES else senders.control
+        sender.queue_message(header, body, priority)
 
     def _create_senders(self, address: str) -> _PeerSenders:
-        bulk = Sender(
+        create_sender = partial(
+            Sender,
             address=address,
             authenticator=self._authenticator,
-            user_timeout_seconds=self._stall_timeout_seconds,
+            counters=self._counters,
             stall_timeout_seconds=self._stall_timeout_seconds,
+            on_idle=partial(self._remove_peer_if_idle, address),
         )
+        bulk = create_sender(user_timeout_seconds=self._stall_timeout_seconds, uplink=self._uplink)
         # Heartbeats make the control connection notice a failure first. The bulk connection may then be
         # half-open or in retransmission backoff.
-        control = Sender(
-            address=address,
-            authenticator=self._authenticator,
+        control = create_sender(
             user_timeout_seconds=self._link_timeout_seconds,
-            stall_timeout_seconds=self._stall_timeout_seconds,
             on_connection_lost=bulk.request_reconnect,
             on_connection_refused=lambda: self._handle_failure(address),
         )
         return _PeerSenders(control, bulk)
+
+    def _remove_peer_if_idle(self, address: str) -> None:
+        if all(sender.is_idle for sender in self._peers.get(address, ())):
+            self._peers.pop(address, None)
 
     def _list_senders(self) -> list[Sender]:
         return [sender for senders in self._peers.values() for sender in senders]

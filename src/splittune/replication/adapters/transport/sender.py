@@ -1,18 +1,20 @@
 """One outbound connection, with its queue and its task."""
 
 import asyncio
+import heapq
+import itertools
 import logging
 import select
 import socket
 import ssl
 import time
-from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
 from splittune.common.buffers import Buffer
-from splittune.replication.adapters.transport.frames import FrameWriter
+from splittune.replication.adapters.transport.frames import RECORD_SIZE_BYTES, FrameWriter
 from splittune.replication.adapters.transport.handshake import Authenticator, IncompatiblePeerError
 from splittune.replication.adapters.transport.sockets import (
     RETRY_INTERVAL_SECONDS,
@@ -22,20 +24,28 @@ from splittune.replication.adapters.transport.sockets import (
     run_in_thread,
     wait_until_ready,
 )
+from splittune.replication.adapters.transport.uplink import Demand, Uplink
 
 _IDLE_TIMEOUT_SECONDS = 120.0
 # The security margin of AES-GCM shrinks with the data under one key; a new connection has a new key.
 _MAX_BYTES_PER_KEY = 1 << 37
 # A dying process may still accept a connection after it has closed the previous one.
 _PROBE_COUNT = 3
-_MAX_BYTES_PER_ITERATION = 1 << 18  # A fast peer must not keep the event loop from other work.
 _logger = logging.getLogger(__name__)
 
 
 class _Message(NamedTuple):
+    priority: int
+    sequence: int  # Messages of equal priority leave in the order of their arrival.
     queued_at_seconds: float
     header: bytes
     body: Buffer
+
+
+@dataclass
+class SenderCounters:
+    sent_bytes: int = 0
+    dropped_message_count: int = 0
 
 
 class Sender:
@@ -50,22 +60,31 @@ class Sender:
         *,
         address: str,
         authenticator: Authenticator,
+        counters: SenderCounters,
         user_timeout_seconds: float,
         stall_timeout_seconds: float,
+        on_idle: Callable[[], None],
+        uplink: Uplink | None = None,
         on_connection_lost: Callable[[], None] = lambda: None,
         on_connection_refused: Callable[[], None] | None = None,
     ) -> None:
-        """With on_connection_refused, a lost connection is replaced at once, even if nothing is queued."""
+        """With on_connection_refused, a lost connection is replaced at once, even if nothing is queued.
+
+        on_idle is called when `is_idle` may have become true. With an uplink, each write waits for its turn.
+        """
         self._on_connection_refused = on_connection_refused
-        self.sent_bytes = 0
-        self.dropped_message_count = 0
         self._address = address
         self._host, self._port = parse_address(address)
         self._authenticator = authenticator
+        self._counters = counters
         self._user_timeout_seconds = user_timeout_seconds
         self._stall_timeout_seconds = stall_timeout_seconds
+        self._on_idle = on_idle
+        self._uplink = uplink
         self._on_connection_lost = on_connection_lost
-        self._messages: deque[_Message] = deque()
+        self._messages: list[_Message] = []  # A heap.
+        self._current_message: _Message | None = None  # Partly written, and not in the heap.
+        self._message_sequences = itertools.count()
         self._has_changed = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
         self._is_closed = False
@@ -73,11 +92,13 @@ class Sender:
         self._progress_at_seconds = 0.0
         self._logged_failure = ""
 
-    def queue_message(self, header: bytes, body: Buffer) -> None:
-        self._messages.append(_Message(time.monotonic(), header, body))
+    def queue_message(self, header: bytes, body: Buffer, priority: int) -> None:
+        sequence = next(self._message_sequences)
+        heapq.heappush(self._messages, _Message(priority, sequence, time.monotonic(), header, body))
         self._has_changed.set()
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._run_connections())
+            self._task.add_done_callback(lambda _: self._on_idle())
 
     def request_reconnect(self) -> None:
         """Continue on a new connection. This loses nothing if the current one is healthy."""
@@ -93,7 +114,12 @@ class Sender:
 
     @property
     def has_queued_messages(self) -> bool:
-        return bool(self._messages)
+        return bool(self._messages) or self._current_message is not None
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether it has no connection and makes no attempt to connect."""
+        return self._task is None or self._task.done()
 
     async def _run_connections(self) -> None:
         probe_count = 0  # Remaining attempts that need no queued message and no delay.
@@ -131,55 +157,82 @@ class Sender:
 
     async def _write_messages(self, connection: socket.socket, key: bytes) -> None:
         """Return once the connection is idle or its key is used up."""
-
         loop, descriptor = asyncio.get_running_loop(), connection.fileno()
         poller = select.poll()
         poller.register(connection, select.POLLIN)
-        bytes_since_yield = 0
 
         def wake_on_close() -> None:
             loop.remove_reader(descriptor)
             self._has_changed.set()
 
-        async def send_all(content: memoryview) -> None:
-            nonlocal bytes_since_yield
-            bytes_since_yield += len(content)
-            while content:
-                if self._should_reconnect or self._is_expired(self._messages[0].queued_at_seconds):
-                    raise ConnectionAbortedError("the connection was abandoned")
-                try:
-                    sent_bytes = connection.send(content)
-                except BlockingIOError:
-                    await wait_until_ready(connection, for_write=True, timeout_seconds=RETRY_INTERVAL_SECONDS)
-                    continue
-                self.sent_bytes += sent_bytes
-                self._progress_at_seconds = time.monotonic()
-                content = content[sent_bytes:]
-            if bytes_since_yield >= _MAX_BYTES_PER_ITERATION:
-                bytes_since_yield = 0
-                await asyncio.sleep(0)
-
-        writer = FrameWriter(key, send_all)
-        max_sent_bytes = self.sent_bytes + _MAX_BYTES_PER_KEY
+        writer, key_bytes = FrameWriter(key), 0
         loop.add_reader(descriptor, wake_on_close)
         try:
-            while self.sent_bytes < max_sent_bytes:
+            while key_bytes < _MAX_BYTES_PER_KEY:
                 if not self._messages and not poller.poll(0):
                     self._has_changed.clear()
                     timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._has_changed.set)
                     await self._has_changed.wait()
                     timer.cancel()
-                    bytes_since_yield = 0
+                if self._messages:
+                    await self._wait_for_turn()
                 # The peer never writes, so any event means that it is gone. One more send would still
                 # succeed, and lose the first message to a restarted peer.
                 if poller.poll(0):
                     raise ConnectionResetError("the peer closed the connection")
                 if not self._messages:
                     return
-                await writer.write_frame(self._messages[0].header, self._messages[0].body)
-                self._messages.popleft()
+                key_bytes += await self._write_next_message(connection, writer)
+                if self._messages and self._uplink is None:  # Otherwise the next turn yields.
+                    await asyncio.sleep(0)
         finally:
             loop.remove_reader(descriptor)
+
+    async def _write_next_message(self, connection: socket.socket, writer: FrameWriter) -> int:
+        """Return the size of its frame. After an exception, the message is queued again."""
+        message = self._current_message = heapq.heappop(self._messages)
+        frame_bytes = 0
+        try:
+            for chunk in writer.encode_frame(message.header, message.body):
+                if frame_bytes:
+                    await self._wait_for_turn()
+                frame_bytes += len(chunk)
+                await self._write_chunk(connection, chunk, message.queued_at_seconds)
+        except BaseException:
+            heapq.heappush(self._messages, message)
+            raise
+        finally:
+            self._current_message = None
+        return frame_bytes
+
+    async def _write_chunk(
+        self, connection: socket.socket, chunk: memoryview, queued_at_seconds: float
+    ) -> None:
+        while chunk:
+            if self._should_reconnect or self._is_expired(queued_at_seconds):
+                raise ConnectionAbortedError("the connection was abandoned")
+            try:
+                sent_bytes = connection.send(chunk)
+            except BlockingIOError:
+                await wait_until_ready(connection, for_write=True, timeout_seconds=RETRY_INTERVAL_SECONDS)
+                continue
+            self._counters.sent_bytes += sent_bytes
+            self._progress_at_seconds = time.monotonic()
+            if self._uplink is not None:
+                self._uplink.record_write(connection, sent_bytes)
+            chunk = chunk[sent_bytes:]
+
+    async def _wait_for_turn(self) -> None:
+        if self._uplink is not None:
+            await self._uplink.wait_for_turn(self._get_demand)
+            self._progress_at_seconds = time.monotonic()  # The peer did not cause this wait.
+
+    def _get_demand(self) -> Demand:
+        """The rest of the current message takes the priority of a more urgent one that waits behind it."""
+        next_message = self._current_message or self._messages[0]
+        urgent_message = min([next_message, *self._messages[:1]])
+        size_bytes = min(len(next_message.body), RECORD_SIZE_BYTES)
+        return Demand(urgent_message.priority, urgent_message.queued_at_seconds, size_bytes)
 
     def _is_expired(self, queued_at_seconds: float) -> bool:
         stalled_seconds = time.monotonic() - max(queued_at_seconds, self._progress_at_seconds)
@@ -187,9 +240,9 @@ class Sender:
 
     def _drop_expired_messages(self) -> bool:
         """Return whether any message remains."""
-        while self._messages and self._is_expired(self._messages[0].queued_at_seconds):
-            self._messages.popleft()
-            self.dropped_message_count += 1
+        remaining = sorted(item for item in self._messages if not self._is_expired(item.queued_at_seconds))
+        self._counters.dropped_message_count += len(self._messages) - len(remaining)
+        self._messages = remaining
         return bool(self._messages)
 
     def _log_connect_failure(self, error: OSError) -> None:

@@ -18,6 +18,7 @@ from splittune.common.errors import InvalidInputError
 
 RETRY_INTERVAL_SECONDS = 0.1
 _MAX_OPEN_ATTEMPT_COUNT = 10
+_MAX_UNSENT_BYTES = 1 << 18  # An urgent message cannot overtake them. One system call still sends a tile.
 _Result = TypeVar("_Result")
 
 
@@ -141,6 +142,7 @@ def configure_connection(connection: socket.socket, user_timeout_seconds: float)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     options = {
         "TCP_NODELAY": 1,
+        "TCP_NOTSENT_LOWAT": _MAX_UNSENT_BYTES,
         "TCP_KEEPIDLE": 2,
         "TCP_KEEPINTVL": 1,
         "TCP_USER_TIMEOUT": round(user_timeout_seconds * 1000),
