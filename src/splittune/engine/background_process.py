@@ -1,4 +1,4 @@
-"""Runs a function of the model's weights in a process of its own, at the lowest CPU priority.
+"""Runs a function of the model's weights in a process of its own, by default at the lowest CPU priority.
 
 A thread would either preempt a compute thread, and so delay the round of every member, or be preempted
 while it holds the GIL (journal/0227).
@@ -28,17 +28,24 @@ PROCESS_ERRORS = EOFError, OSError  # An end of file within a message is a plain
 class BackgroundProcess(Generic[_Request, _Result]):
     """Starts at the first request. Methods block, and raise PROCESS_ERRORS if the process has ended.
 
-    load_function must be picklable, and weights must not change. Call close() when done.
+    load_function must be picklable, and weights must not change. Call close() when done. A caller whose own
+    work waits for the results must set keeps_priority: on a busy core, the lowest priority gets 1% of the time.
     """
 
     def __init__(
-        self, load_function: Callable[[WeightSource], Callable[[_Request], _Result]], weights: WeightSource
+        self,
+        load_function: Callable[[WeightSource], Callable[[_Request], _Result]],
+        weights: WeightSource,
+        *,
+        keeps_priority: bool = False,
     ) -> None:
+        self._keeps_priority = keeps_priority
         self._load_function = load_function
         self._weights: WeightSource | None = weights
         context = multiprocessing.get_context("spawn")
         self._connection, self._child_connection = context.Pipe()
-        self._process = context.Process(target=_serve_requests, args=(self._child_connection,), daemon=True)
+        arguments = self._child_connection, keeps_priority
+        self._process = context.Process(target=_serve_requests, args=arguments, daemon=True)
         self._lock = threading.Lock()  # Orders the start and close().
 
     @property
@@ -68,7 +75,8 @@ class BackgroundProcess(Generic[_Request, _Result]):
         with self._lock, self._child_connection:  # Raises OSError after close().
             self._process.start()
             assert self._process.pid is not None
-            os.setpriority(os.PRIO_PROCESS, self._process.pid, os.nice(0) + _START_NICENESS_INCREMENT)
+            if not self._keeps_priority:
+                os.setpriority(os.PRIO_PROCESS, self._process.pid, os.nice(0) + _START_NICENESS_INCREMENT)
         self._connection.send(
             (self._load_function, {name: np.shape(array) for name, array in weights.items()})
         )
@@ -76,7 +84,7 @@ class BackgroundProcess(Generic[_Request, _Result]):
             self._connection.send_bytes(np.ascontiguousarray(array, np.float32).reshape(-1).data)
 
 
-def _serve_requests(connection: Connection) -> None:
+def _serve_requests(connection: Connection, keeps_priority: bool) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     try:
         load_function, shapes = connection.recv()
@@ -86,7 +94,8 @@ def _serve_requests(connection: Connection) -> None:
     except PROCESS_ERRORS:  # The parent has exited.
         return
     function = load_function(weights)
-    os.nice(_MAX_NICENESS)
+    if not keeps_priority:
+        os.nice(_MAX_NICENESS)
     with contextlib.suppress(*PROCESS_ERRORS):
         while True:
             connection.send(function(connection.recv()))

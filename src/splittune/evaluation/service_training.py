@@ -52,7 +52,9 @@ class ServiceTraining:
         self._base_front_weights = load_front_arrays(job)
         self._cached_fronts: dict[int, Front] = {}
         self._engine = Engine(EngineSettings.from_job(settings, thread_count), load_base_arrays(job))
-        self._rehearsal = Rehearsal(job, settings.training, random.Random(f"rehearsal/{seed}"))
+        self._rehearsal = Rehearsal(
+            job, settings.training, random.Random(f"rehearsal/{seed}"), keeps_priority=True
+        )
         self.acked_steps: list[list[tuple[int, float]]] = [[] for _ in device_texts]  # (seed, scalar)
         self._last_step_numbers: dict[int, int] = {}
         self.totals = RunningTotals()

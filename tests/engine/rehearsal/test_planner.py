@@ -11,7 +11,7 @@ from splittune.protocol.step_records import REHEARSAL_SITE
 
 
 class FakeTeacher:
-    def __init__(self, job, version, back, rng):
+    def __init__(self, job, version, back, rng, keeps_priority):
         self.version = version
 
     def close(self):

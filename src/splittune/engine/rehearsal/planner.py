@@ -77,7 +77,16 @@ class SiteShares:
 class Rehearsal:
     """One member's part. Not thread-safe, except that close() interrupts take_step. Call it when done."""
 
-    def __init__(self, job: JobDirectory, settings: TrainingSettings, rng: random.Random) -> None:
+    def __init__(
+        self,
+        job: JobDirectory,
+        settings: TrainingSettings,
+        rng: random.Random,
+        *,
+        keeps_priority: bool = False,
+    ) -> None:
+        """Set keeps_priority if rounds wait for take_step; see `BackgroundProcess`."""
+        self._keeps_priority = keeps_priority
         self.due_token_count = 0.0
         self._job = job
         self._max_ratio = settings.get_rehearsal_ratio()
@@ -119,7 +128,7 @@ class Rehearsal:
             replaced = min(self._teachers, key=lambda teacher: self._sum_shares(self._teachers[teacher]))
             sites |= self._teachers[replaced]
             self._remove_teacher(replaced)
-        self._teachers[Teacher(self._job, version, back, self._rng)] = sites
+        self._teachers[Teacher(self._job, version, back, self._rng, self._keeps_priority)] = sites
 
     def take_step(self) -> tuple[StepOrigin, StepPayload]:
         """Block until a step is generated. Requires due_token_count > 0."""

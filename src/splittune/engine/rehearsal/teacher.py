@@ -37,11 +37,15 @@ class StepOrigin(NamedTuple):
 class Teacher:
     """Takes no CPU time before its first step. back must not change. Call close() when done."""
 
-    def __init__(self, job: JobDirectory, version: int, back: WeightSource, rng: random.Random) -> None:
+    def __init__(
+        self, job: JobDirectory, version: int, back: WeightSource, rng: random.Random, keeps_priority: bool
+    ) -> None:
         self._version = version
         self._rng = rng
         self._steps = deque[tuple[StepOrigin, StepPayload]]()
-        self._process = BackgroundProcess(partial(load_step_generator, job), back)
+        self._process = BackgroundProcess(
+            partial(load_step_generator, job), back, keeps_priority=keeps_priority
+        )
         self._seed = rng.getrandbits(32)  # Of the next batch.
 
     def close(self) -> None:
