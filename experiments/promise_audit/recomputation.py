@@ -163,12 +163,24 @@ class RoundChecker:
     def _decode_update(self, index: int, update: bytes) -> Tensor:
         return decode_matrices(update[12:] if update[0] == 2 else update, self._tiles[index].shape)[0]
 
+    def _compute_average_fraction(self, start_token_count: int, stop_token_count: int) -> float:
+        if not start_token_count:
+            return 1
+        exponent, window = self._settings["average_power"] + 1, self._settings["average_window_tokens"]
+        start_count, stop_count = (
+            math.floor(
+                1024
+                * (exponent * math.log(min(count, exponent * window)) + max(count / window - exponent, 0))
+            )
+            for count in (start_token_count, stop_token_count)
+        )
+        return 1 - math.exp((start_count - stop_count) / 1024)
+
     def _apply_updates(self, tiles: dict, token_count: int) -> None:
         if not token_count:
             return
         horizon = self._settings["horizon_tokens"]
-        earlier_fraction = 1 - token_count / min(self._token_count, horizon)
-        fraction = 1 - earlier_fraction ** (self._settings["average_power"] + 1)
+        fraction = self._compute_average_fraction(self._token_count - token_count, self._token_count)
         interval = math.ceil(horizon / _DECAYS_PER_HORIZON)
         decay_count = self._token_count // interval - (self._token_count - token_count) // interval
         decay_fraction = np.float32(1 - math.exp(-decay_count * interval / horizon))

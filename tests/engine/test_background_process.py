@@ -59,3 +59,10 @@ def test_process_exits_silently_if_its_parent_dies_within_a_message(monkeypatch,
     [child] = children
     child.join(120)
     assert (child.exitcode, capfd.readouterr().err) == (0, "")
+
+
+def test_process_can_keep_its_callers_priority():
+    with contextlib.closing(BackgroundProcess(load_function, WEIGHTS, keeps_priority=True)) as process:
+        process.send_request(0)
+
+        assert process.receive_result() == ([0, 1, 2], os.nice(0))

@@ -88,14 +88,21 @@ def test_average_does_not_depend_on_the_round_size(round_token_count):
         for token_count in range(5000 + round_token_count, 10_001, round_token_count)
     )
 
-    assert first_half_weight == pytest.approx(1 / 8)
+    assert first_half_weight == pytest.approx(1 / 8, rel=1 / 1024)
     assert compute_average_weight(build_progress(round_token_count, round_token_count), settings) == 1
 
 
-def test_average_window_stops_growing_at_the_horizon():
-    settings = TrainingSettings(average_power=0, horizon_tokens=1000)
+@pytest.mark.parametrize("round_token_count", [32, 200_000])
+@pytest.mark.parametrize("age_tokens", [10**7, 10**10, 10**13])
+def test_average_window_stops_growing(age_tokens, round_token_count):
+    settings = TrainingSettings(average_power=9, average_window_tokens=10**6)
+    fractions = [
+        compute_average_weight(build_progress(round_token_count, age_tokens + token_count), settings)
+        for token_count in range(round_token_count, 2_000_001, round_token_count)
+    ]
 
-    assert compute_average_weight(build_progress(10, 10**9), settings) == pytest.approx(0.01)
+    assert math.prod(1 - fraction for fraction in fractions) == pytest.approx(math.exp(-2), rel=1 / 1024)
+    assert min(filter(None, fractions)) > 9e-4
 
 
 @pytest.mark.parametrize("round_token_count", [10, 1280, 102_400])

@@ -29,7 +29,7 @@ class BackgroundProcess(Generic[_Request, _Result]):
     """Starts at the first request. Methods block, and raise PROCESS_ERRORS if the process has ended.
 
     load_function must be picklable, and weights must not change. Call close() when done. A caller whose own
-    work waits for the results must set keeps_priority: on a busy core, the lowest priority gets 1% of the time.
+    work waits for the results must set keeps_priority: the lowest priority gets 1% of a busy core.
     """
 
     def __init__(

@@ -7,6 +7,7 @@ from splittune.job.training_settings import Schedule, TrainingSettings
 
 _WARMUP_ROUND_COUNT = 4
 _DECAYS_PER_HORIZON = 1024
+_AVERAGE_INTERVALS_PER_WINDOW = 1024
 
 
 def compute_round_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:
@@ -33,14 +34,28 @@ def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSett
 
 
 def compute_average_weight(progress: RoundProgress, settings: TrainingSettings) -> float:
-    """Return the fraction in (0, 1] by which the average moves toward the weights that the round produces.
+    """Return the fraction in [0, 1] by which the average moves toward the weights that the round produces.
 
-    It depends on tokens alone, so the average does not depend on how they are divided into rounds.
+    It depends on tokens alone, so the average does not depend on how they are divided into rounds. It
+    moves at intervals, because a small round's share would be lost in float32 rounding (journal/0271).
     """
-    if settings.schedule is Schedule.LINEAR:
+    if settings.schedule is Schedule.LINEAR or not progress.trained_token_count:
         return 1.0
-    earlier_fraction = max(1 - progress.round_token_count / _count_effective_tokens(progress, settings), 0)
-    return 1 - math.pow(earlier_fraction, settings.average_power + 1)
+    start_count, stop_count = (
+        _count_average_intervals(progress.trained_token_count + token_count, settings)
+        for token_count in (0, progress.round_token_count)
+    )
+    return -math.expm1((start_count - stop_count) / _AVERAGE_INTERVALS_PER_WINDOW)
+
+
+def _count_average_intervals(token_count: int, settings: TrainingSettings) -> int:
+    """The window, or time constant, is min(token_count / (average_power + 1), average_window_tokens)."""
+    exponent, max_window_tokens = settings.average_power + 1, settings.average_window_tokens
+    growing_token_count = min(token_count, exponent * max_window_tokens)
+    window_count = (
+        exponent * math.log(growing_token_count) + (token_count - growing_token_count) / max_window_tokens
+    )
+    return math.floor(window_count * _AVERAGE_INTERVALS_PER_WINDOW)
 
 
 def compute_decay_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:

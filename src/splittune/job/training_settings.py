@@ -37,7 +37,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     schedule: Schedule = Schedule.OPEN_ENDED
     # A token's weight in the average grows with this power of its position in the job.
     average_power: float = 3.0
-    # After this many tokens, the rate and the average's window stay constant, so the job keeps adapting.
+    # The longest time constant of the average. It bounds the average's lag at any age (journal/0271).
+    average_window_tokens: int = 5_000_000
+    # After this many tokens, the rate stays constant, so the job keeps adapting.
     # It is also the time constant of the weights' decay toward the base (journal/0224).
     horizon_tokens: int = 10_000_000_000
 
@@ -81,6 +83,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         if self.get_token_budget() < 1:
             raise InvalidInputError(f"training.token_budget={self.token_budget} must be at least 1")
         for name in (
+            "average_window_tokens",
             "horizon_tokens",
             "min_round_count",
             "reference_round_tokens",

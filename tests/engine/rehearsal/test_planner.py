@@ -9,6 +9,8 @@ from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.step_records import REHEARSAL_SITE
 
+WINDOW_TOKENS = TrainingSettings().average_window_tokens
+
 
 class FakeTeacher:
     def __init__(self, job, version, back, rng, keeps_priority):
@@ -51,7 +53,7 @@ def run_turns(monkeypatch):
 @pytest.mark.parametrize("site_count", [2, 12, 500])
 @pytest.mark.parametrize("round_step_count", [1, 32, 6000])
 def test_no_site_of_an_uneven_mix_is_absent_by_chance(site_count, round_step_count):
-    rng, shares, counts = random.Random(0), SiteShares(10**10), Counter()
+    rng, shares, counts = random.Random(0), SiteShares(WINDOW_TOKENS), Counter()
     weights = [1 / rank for rank in range(1, site_count + 1)]
 
     for _ in range(max(30_000 // round_step_count, 20)):
@@ -99,20 +101,19 @@ def test_teacher_continues_for_its_other_sites_when_one_returns(monkeypatch):
     assert rehearsal.take_step()[0] == "c"
 
 
-def test_absence_is_noticed_long_before_the_average_forgets_in_a_job_older_than_its_horizon():
-    horizon_tokens = 10**10
-    shares, counts = SiteShares(horizon_tokens), Counter(day=10**12, night=10**12)
+def test_absence_is_noticed_long_before_the_average_forgets_in_an_old_job():
+    shares, counts = SiteShares(WINDOW_TOKENS), Counter(day=10**12, night=10**12)
     shares.update_counts(counts)
 
     for _ in range(20):
-        counts["night"] += horizon_tokens // 1000
+        counts["night"] += WINDOW_TOKENS // 250
         shares.update_counts(counts)
 
     assert list(shares.absent_shares) == ["day"]
 
 
 def test_site_at_the_threshold_stays_absent():
-    rng, shares, counts, states = random.Random(0), SiteShares(10**7), Counter(a=10**9, b=10**9), []
+    rng, shares, counts, states = random.Random(0), SiteShares(2_500_000), Counter(a=10**9, b=10**9), []
 
     for _ in range(100):
         counts.update(a=rng.randint(20_000, 30_000), b=175_000)
@@ -123,7 +124,7 @@ def test_site_at_the_threshold_stays_absent():
 
 
 def test_excluding_a_large_site_makes_no_other_site_absent_and_hides_no_later_absence():
-    shares, counts = SiteShares(10**10), Counter(large=10**8, day=10**6, night=10**6)
+    shares, counts = SiteShares(WINDOW_TOKENS), Counter(large=10**8, day=10**6, night=10**6)
     shares.update_counts(counts)
 
     for present_sites, expected_shares in (

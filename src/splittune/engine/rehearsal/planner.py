@@ -16,7 +16,10 @@ from splittune.protocol.messages import StepPayload
 from splittune.protocol.step_records import REHEARSAL_SITE
 
 _MIN_WINDOW_TOKENS = 2048
-_WINDOW_FRACTION = 0.01  # Of the tokens that the average covers.
+_WINDOW_FRACTION = 0.01  # Of all tokens.
+_MAX_WINDOW_FRACTION = (
+    0.04  # Of average_window_tokens, so that a teacher is frozen before the average forgets.
+)
 _MIN_SITE_TOKENS = 10_000
 _MIN_EXPECTED_TOKENS = 400  # In one window. With fewer, chance alone would make a site absent.
 # Between these ratios a site keeps its state, so that noise does not restart its teacher.
@@ -28,10 +31,10 @@ _MAX_TEACHER_COUNT = 2
 class SiteShares:
     """Compares each site's share of the recent tokens with its share of all tokens."""
 
-    def __init__(self, horizon_tokens: int) -> None:
+    def __init__(self, average_window_tokens: int) -> None:
         self.absent_shares: dict[str, float] = {}  # Of all tokens, by absent site.
         self.window_tokens = float(_MIN_WINDOW_TOKENS)
-        self._horizon_tokens = horizon_tokens
+        self._max_window_tokens = _MAX_WINDOW_FRACTION * average_window_tokens
         self._token_counts: dict[str, int] = {}
         self._recent_shares: dict[str, float] = {}
 
@@ -54,7 +57,7 @@ class SiteShares:
         if not new_count:
             return 0
         self.window_tokens = max(
-            _MIN_WINDOW_TOKENS, _WINDOW_FRACTION * min(total_count, self._horizon_tokens)
+            _MIN_WINDOW_TOKENS, min(_WINDOW_FRACTION * total_count, self._max_window_tokens)
         )
         recent_total = math.fsum(self._recent_shares.get(site, 0) for site in counts)
         # One round never decides, however large: a site's devices may all miss it.
@@ -91,7 +94,7 @@ class Rehearsal:
         self._job = job
         self._max_ratio = settings.get_rehearsal_ratio()
         self._rng = rng
-        self._shares = SiteShares(settings.horizon_tokens)
+        self._shares = SiteShares(settings.average_window_tokens)
         self._teachers: dict[Teacher, set[str]] = {}  # With the absent sites for which each generates.
 
     @property
