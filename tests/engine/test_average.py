@@ -1,13 +1,22 @@
 """The weights' average in a job of 10 billion tokens."""
 
+from contextlib import closing
+
 import numpy as np
 import pytest
 
 from splittune.engine.codecs import build_update
+from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.schedule import compute_average_weight
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
-from tests.support.engines import ARCHITECTURES, encode_values, generate_payloads, open_engine
+from tests.support.engines import (
+    ARCHITECTURES,
+    encode_values,
+    generate_payloads,
+    generate_weights,
+    open_engine,
+)
 
 AGE_TOKENS = 10**10
 
@@ -22,25 +31,19 @@ def iterate_progress(round_token_count, token_count):
         )
 
 
-def read_tile(engine, index):
-    """Return the tile's live weights and their average."""
-    return np.frombuffer(engine.export_tile(index), "<f4").reshape(2, *engine.tiles[index].shape)
-
-
 def compute_loss(engine, payloads):
     return np.mean([score.loss for score in engine.compute_steps(payloads, lambda *_: None)])
 
 
 @pytest.mark.parametrize("round_token_count", [100_000, 500_000])
 def test_average_has_nine_tenths_of_the_live_gain_within_30m_tokens(round_token_count):
-    payloads, optimizer_states = generate_payloads(ARCHITECTURES["neox"], 2), {}
+    payloads = generate_payloads(ARCHITECTURES["neox"], 2)
     with open_engine(training=TrainingSettings(learning_rate=6e-3, head_learning_rate=3e-3)) as engine:
         base_loss = compute_loss(engine, payloads)
         for progress in iterate_progress(round_token_count, 30_000_000):
-            engine.train_round(payloads, optimizer_states, progress)
-        live_loss = compute_loss(engine, payloads)
-        for index in range(len(engine.tiles)):
-            engine.import_tile(index, read_tile(engine, index)[1].tobytes())
+            engine.train_round(payloads, progress)
+        live_loss, average = compute_loss(engine, payloads), engine.copy_weights(is_averaged=True)
+    with closing(Engine(engine.settings, generate_weights(ARCHITECTURES["neox"]) | average)) as engine:
         average_loss = compute_loss(engine, payloads)
 
     assert base_loss - live_loss > 1
@@ -50,13 +53,16 @@ def test_average_has_nine_tenths_of_the_live_gain_within_30m_tokens(round_token_
 def test_rounds_of_one_step_are_not_lost_to_rounding():
     settings, token_count, distance = TrainingSettings(), 320_000, 2e-4
     with open_engine() as engine:
-        index = len(engine.tiles) - 1  # Norm weights near 1 have a float32 spacing of 1e-7.
-        shape, base = engine.tiles[index].shape, np.ones(engine.tiles[index].shape, np.float32)
-        engine.import_tile(index, (base + np.float32(distance)).tobytes() + base.tobytes())
-        zeros = encode_values(np.zeros(shape, np.float32), TensorEncoding.FLOAT32)
+        index = len(engine.tiles) - 1  # Its norm weights are near 1, where float32's spacing is 1e-7.
+        base = engine.copy_weights()["final_norm.weight"]
+        update, zeros = (
+            encode_values(np.full(engine.tiles[index].shape, value, np.float32), TensorEncoding.FLOAT32)
+            for value in (distance, 0)
+        )
         for progress in iterate_progress(32, token_count):
-            engine.apply_updates({index: build_update(zeros, compute_average_weight(progress, settings))})
-        _, average = read_tile(engine, index)
+            engine.apply_updates({index: build_update(update, compute_average_weight(progress, settings))})
+            update = zeros
+        average = engine.copy_weights(is_averaged=True)["final_norm.weight"]
 
     expected_change = distance * -np.expm1(-token_count / settings.average_window_tokens)
     np.testing.assert_allclose(average - base, expected_change, rtol=0.3)
