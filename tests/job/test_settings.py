@@ -66,7 +66,7 @@ def test_missing_job_suggests_prepare(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("content", "message"), [('{"format_version": 2}', "format_version=2 must be 1"), ("{", "truncated")]
+    ("content", "message"), [('{"format_version": 3}', "format_version=3 must be one"), ("{", "truncated")]
 )
 def test_invalid_manifest_names_the_file_and_the_cause(tmp_path, content, message):
     (tmp_path / "bundle.json").write_text(content)

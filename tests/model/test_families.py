@@ -33,6 +33,12 @@ SUPPORTED_MODELS = [
     ("llama", {"num_key_value_heads": 1, "head_dim": 24, "tie_word_embeddings": True}),
     ("llama", {"attention_bias": True, "mlp_bias": True, "hidden_act": "gelu_pytorch_tanh"}),
     ("llama", {"num_key_value_heads": 4, "rope_parameters": LLAMA3_ROPE}),
+    ("mistral", {"sliding_window": None, "head_dim": 24}),
+    ("mistral", {"sliding_window": 40}),
+    ("qwen2", {"tie_word_embeddings": True, "rope_parameters": {"rope_type": "default", "rope_theta": 1e6}}),
+    ("qwen2", {"use_sliding_window": True, "sliding_window": 40, "max_window_layers": 2}),
+    ("qwen3", {"tie_word_embeddings": True, "rope_parameters": {"rope_type": "default", "rope_theta": 1e6}}),
+    ("qwen3", {"attention_bias": True, "num_key_value_heads": 1, "head_dim": 128, "rms_norm_eps": 0.01}),
 ]
 
 
@@ -77,6 +83,7 @@ def test_conversion_round_trips_every_used_weight(model_type, options):
         ("opt", {"is_causal": False}, "is_causal=False"),
         ("gpt_neox", {"hidden_act": "mish"}, "hidden_act='mish'"),
         ("llama", {"rope_parameters": {"rope_type": "dynamic", "factor": 2.0}}, "rope_type='dynamic'"),
+        ("qwen3", {"rope_parameters": {"rope_type": "yarn", "factor": 4.0}}, "rope_type='yarn'"),
         ("llama", {"quantization_config": {"quant_method": "gptq"}}, "quantization_config"),
     ],
 )
@@ -85,6 +92,20 @@ def test_unsupported_option_is_named(model_type, options, message):
         read_architecture(build_config(model_type, **options))
 
 
+@pytest.mark.parametrize(
+    ("model_type", "options", "expected_count"),
+    [
+        ("mistral", {"sliding_window": 40}, 40),
+        ("mistral", {"sliding_window": 4096}, 256),
+        ("qwen2", {"sliding_window": 40, "max_window_layers": 2}, 256),
+        ("qwen2", {"use_sliding_window": True, "sliding_window": 40, "max_window_layers": 4}, 256),
+        ("qwen3", {"use_sliding_window": True, "sliding_window": 40, "max_window_layers": 3}, 40),
+    ],
+)
+def test_sliding_window_limits_the_positions(model_type, options, expected_count):
+    assert read_architecture(build_config(model_type, **options)).max_position_count == expected_count
+
+
 def test_unsupported_family_lists_the_supported_ones():
-    with pytest.raises(UnsupportedModelError, match=r"model_type='gpt2'.*'gpt_neox' or 'llama' or 'opt'"):
+    with pytest.raises(UnsupportedModelError, match=r"model_type='gpt2'.*'gpt_neox' or 'llama' or .*'qwen3'"):
         read_architecture(transformers.GPT2Config())

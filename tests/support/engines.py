@@ -72,6 +72,14 @@ ARCHITECTURES = {
         rotary_frequencies=tuple(0.3**index for index in range(6)),
     ),
 }
+# Both additions of the Qwen families: Qwen2's biases and Qwen3's norms.
+ARCHITECTURES["qwen"] = msgspec.structs.replace(
+    ARCHITECTURES["llama"],
+    head_size=20,
+    has_attention_bias=True,
+    omits_attention_output_bias=True,
+    has_head_norm=True,
+)
 
 
 def build_settings(family: str = "neox", **overrides) -> EngineSettings:

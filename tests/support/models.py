@@ -5,7 +5,7 @@ from typing import Any
 
 import torch
 import transformers
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors, trainers
 
 END_OF_TEXT = "<|endoftext|>"
 VOCABULARY_SIZE = 320
@@ -16,10 +16,14 @@ SAMPLE_NOTES = (
     "wrong item in slot, olive oil, count requested, told inventory",
     "leaking bleach on the pallet, called cleanup, area blocked",
 )
+_LLAMA_OPTIONS = {"intermediate_size": 96, "num_key_value_heads": 2, "initializer_range": 0.05}
 FAMILY_OPTIONS: dict[str, dict[str, Any]] = {
     "gpt_neox": {"intermediate_size": 128, "initializer_range": 0.05},
-    "llama": {"intermediate_size": 96, "num_key_value_heads": 2, "initializer_range": 0.05},
+    "llama": _LLAMA_OPTIONS,
+    "mistral": _LLAMA_OPTIONS,
     "opt": {"ffn_dim": 128, "init_std": 0.05},
+    "qwen2": _LLAMA_OPTIONS,
+    "qwen3": _LLAMA_OPTIONS | {"head_dim": 24},
 }
 
 
@@ -71,4 +75,20 @@ def save_model(model: Any, directory: Path) -> str:
         tokenizer_object=build_tokenizer(), eos_token=END_OF_TEXT
     )
     tokenizer.save_pretrained(directory)
+    return str(directory)
+
+
+def save_model_with_bos(
+    directory: Path, model_type: str = "llama", dtype: torch.dtype = torch.float32, **tokenizer_options: Any
+) -> str:
+    """Like save_model, with a tokenizer that starts each text with `<s>`, whose id is VOCABULARY_SIZE."""
+    build_model(model_type, vocab_size=VOCABULARY_SIZE + 2).to(dtype).save_pretrained(directory)
+    tokenizer = build_tokenizer()
+    tokenizer.add_special_tokens(["<s>", "<|user|>"])
+    tokenizer.post_processor = processors.TemplateProcessing(
+        single="<s> $A", special_tokens=[("<s>", tokenizer.token_to_id("<s>"))]
+    )
+    transformers.PreTrainedTokenizerFast(
+        tokenizer_object=tokenizer, bos_token="<s>", eos_token=END_OF_TEXT, **tokenizer_options
+    ).save_pretrained(directory)
     return str(directory)

@@ -11,6 +11,7 @@ export interface Manifest {
   job_id: string;
   base_digest: string;
   hidden_size: number;
+  start_of_text_id?: number;
   end_of_text_id: number;
   device: RuleSettings & {
     mean_step_tokens: number;
@@ -43,7 +44,9 @@ export async function loadBundle(pool: Pool, job: Job, directory: string): Promi
   }
 
   const manifest: Manifest = JSON.parse((await loadFile("bundle.json")).toString());
-  if (manifest.format_version !== 1) throw new Error(`bundle format_version=${manifest.format_version} is not 1`);
+  if (![1, 2].includes(manifest.format_version)) {
+    throw new Error(`bundle format_version=${manifest.format_version} is not 1 or 2`);
+  }
   return {
     manifest,
     graph: await loadFile("front.onnx"),
@@ -66,8 +69,13 @@ function parseSafetensors(bytes: Buffer, manifest: Manifest): BaseTensor[] {
 function createRowReader(npyBytes: Buffer, hiddenSize: number): (tokenId: number) => number[] {
   const dataOffset = 10 + npyBytes.readUInt16LE(8);
   const data = new DataView(npyBytes.buffer, npyBytes.byteOffset + dataOffset, npyBytes.length - dataOffset);
-  const readValue = npyBytes.toString("latin1", 10, dataOffset).includes("'<f2'")
-    ? (index: number) => getFloat16(data, 2 * index, true)
-    : (index: number) => data.getFloat32(4 * index, true);
+  const header = npyBytes.toString("latin1", 10, dataOffset);
+  const word = new DataView(new ArrayBuffer(4));
+  function readValue(index: number): number {
+    if (header.includes("'<f4'")) return data.getFloat32(4 * index, true);
+    if (header.includes("'<f2'")) return getFloat16(data, 2 * index, true);
+    word.setUint16(0, data.getUint16(2 * index, true)); // bfloat16 is the upper half of a float32.
+    return word.getFloat32(0);
+  }
   return (tokenId) => Array.from({ length: hiddenSize }, (_, column) => readValue(tokenId * hiddenSize + column));
 }

@@ -20,7 +20,7 @@ export type Batch = Note[];
 
 /** Tokenizes `texts` and packs them, in order, into batches with a mean of `mean_step_tokens`. */
 export function packBatches(bundle: Bundle, texts: string[]): Batch[] {
-  const { device, end_of_text_id: endOfTextId } = bundle.manifest;
+  const { device, end_of_text_id: endOfTextId, start_of_text_id: startOfTextId = endOfTextId } = bundle.manifest;
   // Without the special entries of added_tokens, text that spells a special token is plain text.
   const addedTokens = bundle.tokenizerJson.added_tokens.filter((token) => !token.special);
   const tokenizer = new Tokenizer({ ...bundle.tokenizerJson, added_tokens: addedTokens }, {});
@@ -28,7 +28,7 @@ export function packBatches(bundle: Bundle, texts: string[]): Batch[] {
   let batchTokenCount = Infinity;
   let totalTokenCount = 0;
   for (const text of texts) {
-    const tokens = [endOfTextId, ...tokenizer.encode(text, { add_special_tokens: false }).ids, endOfTextId];
+    const tokens = [startOfTextId, ...tokenizer.encode(text, { add_special_tokens: false }).ids, endOfTextId];
     for (let start = 0; start < tokens.length - 1; start += device.max_step_tokens) {
       const piece = tokens.slice(start, start + device.max_step_tokens + 1);
       const tokenCount = piece.length - 1;

@@ -20,7 +20,9 @@ _SIZE_UNITS = {"mb": 10**6, "gb": 10**9, "mib": 2**20, "gib": 2**30}
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "--model", required=True, help="Hugging Face name or directory of a GPT-NeoX, OPT or Llama model"
+        "--model",
+        required=True,
+        help="Hugging Face name or directory of a GPT-NeoX, Llama, Mistral, OPT, Qwen2 or Qwen3 model",
     )
     parser.add_argument("--job-directory", type=Path, required=True, help="a new or empty directory")
     parser.add_argument(
@@ -67,6 +69,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="URL",
         help="read the revocations and site limits from this server, not as of the job's last export",
     )
+    parser.add_argument(
+        "--bundle-format-1",
+        action="store_true",
+        help="for devices of release 0.2.0: start notes with the end-of-text token, not the model's own BOS, "
+        "and store a bfloat16 embedding as float32",
+    )
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
     add_notes_arguments(parser)
 
@@ -93,6 +101,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         overrides=overrides,
         access_rules=access_rules,
         device_memory_bytes=arguments.device_memory,
+        uses_bundle_format_1=arguments.bundle_format_1,
         previous_job=arguments.previous_job_directory and JobDirectory(arguments.previous_job_directory),
     )
     _print_summary(prepare_job(options, arguments.job_directory), as_json=arguments.json)
@@ -163,6 +172,7 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
             "token_budget": token_budget,
             "back_parameter_count": back_parameter_count,
             "bundle_bytes": bundle_bytes,
+            "bundle_format_version": settings.bundle_format_version,
             "device": msgspec.to_builtins(cost),
         }
         print(json.dumps(summary))
@@ -181,3 +191,5 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
         f"  Device upload   {cost.mean_upload_bytes / 1e3:,.0f} kB per step, "
         f"at most {cost.max_upload_bytes / 1e3:,.0f} kB"
     )
+    if settings.bundle_format_version > 1:
+        print("  Device release  0.3.0 or later; for older devices, prepare with --bundle-format-1")

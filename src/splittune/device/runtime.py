@@ -65,7 +65,7 @@ class FrontRuntime:
         self.manifest = bundle.load_manifest(directory)
         self.thread_count = thread_count
         self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME
-        self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.end_of_text_id)
+        self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.delimiters)
         self._embedding = np.asarray(np.load(directory / bundle.EMBEDDING_FILE_NAME, mmap_mode="r"))
         self._sign_count = self.manifest.sign_count
         self._float_graph = _Graph(directory / bundle.GRAPH_FILE_NAME, thread_count)
@@ -155,7 +155,7 @@ class FrontRuntime:
     def _build_token_inputs(self, input_ids: npt.NDArray[np.integer], note_lengths: list[int]) -> GraphInputs:
         positions = [position for length in note_lengths for position in range(length)]
         return {
-            bundle.EMBEDDED_INPUT_NAME: self._embedding[input_ids].astype(np.float32),
+            bundle.EMBEDDED_INPUT_NAME: bundle.decode_embedding(self._embedding[input_ids]),
             bundle.POSITIONS_INPUT_NAME: np.array(positions, np.int64),
         }
 

@@ -197,7 +197,7 @@ class JobSession:
         token_ids = list(prompt_ids)
         while len(token_ids) < min(len(prompt_ids) + max_token_count, max_input_count):
             activations = self.runtime.compute_activations(
-                state.front, [tokenizer.end_of_text_id, *token_ids]
+                state.front, [tokenizer.start_of_text_id, *token_ids]
             )
             request = PredictRequest(job_id=self.job_id, activations=activations.tobytes())
             token_id = self._client.predict_token(request).token_id

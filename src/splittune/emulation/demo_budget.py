@@ -5,11 +5,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from splittune.device.notes.packer import NoteTokenizer
 from splittune.emulation.fleet.assignment import DeviceNotes
 from splittune.emulation.fleet.workload import distribute_total, sample_steps
-from splittune.job.bundle import TOKENIZER_FILE_NAME
 from splittune.job.settings import JobDirectory
+from splittune.model.scoring import load_tokenizer
 
 _SAMPLED_STEP_COUNT = 20_000
 _MIN_SAMPLED_STEPS_PER_DEVICE = 50
@@ -25,7 +24,7 @@ class BudgetPlanner:
 
     def __init__(self, job: JobDirectory, devices: Sequence[DeviceNotes]) -> None:
         settings = job.load_settings()
-        tokenizer = NoteTokenizer(job.bundle_directory / TOKENIZER_FILE_NAME, settings.end_of_text_id)
+        tokenizer = load_tokenizer(job)
         sample_size = max(_MIN_SAMPLED_STEPS_PER_DEVICE, _SAMPLED_STEP_COUNT // len(devices))
         # [device_count, sample_size]
         self._token_counts = np.array(

@@ -26,6 +26,6 @@ def score_exported_model(model: str, texts: Sequence[str]) -> NoteTotals:
     with tempfile.TemporaryDirectory() as directory:
         tokenizer_path = Path(directory) / TOKENIZER_FILE_NAME
         source.tokenizer.save(str(tokenizer_path))
-        tokenizer = NoteTokenizer(tokenizer_path, source.get_special_token_id("eos_token"))
+        tokenizer = NoteTokenizer(tokenizer_path, source.get_delimiters())
     weights = source_model.load_weights(model, original_ids=None)
     return NoteScorer(architecture, tokenizer, texts, count_usable_cores()).compute_totals(weights)

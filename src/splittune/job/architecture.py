@@ -6,6 +6,7 @@
 | `position_embedding`             | [max_position_count, hidden_size]; row 0 is position 0           |
 | `blocks.N.attention_norm`        | [hidden_size]                                                    |
 | `blocks.N.attention_input`       | [all query heads, then key heads, then value heads; hidden_size] |
+| `blocks.N.head_norm`             | [2 * head_size]: for every query head, then for every key head   |
 | `blocks.N.attention_output`      | [hidden_size, head_count * head_size]                            |
 | `blocks.N.mlp_norm`              | [hidden_size]                                                    |
 | `blocks.N.mlp_input`             | [mlp_size, hidden_size]; if gated, gate rows and then up rows    |
@@ -36,7 +37,7 @@ class ActivationKind(StrEnum):
 
 
 class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Describes a GPT-NeoX, OPT or Llama model."""
+    """Describes a model of any family in `model.families`."""
 
     vocabulary_size: int
     hidden_size: int
@@ -51,6 +52,8 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     activation_kind: ActivationKind = ActivationKind.GELU
     has_gated_mlp: bool = False
     has_attention_bias: bool = True
+    omits_attention_output_bias: bool = False  # Limits has_attention_bias to queries, keys and values.
+    has_head_norm: bool = False  # An RMS norm of each query head and key head precedes the rotation.
     has_mlp_bias: bool = True
     has_parallel_residual: bool = False
     # Radians per position. With n frequencies, features i and n + i of each query and key head rotate as
@@ -89,10 +92,12 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         projection_size = (self.head_count + 2 * self.key_value_head_count) * self.head_size
         context_size = self.head_count * self.head_size
         expanded_size = self.mlp_size * (2 if self.has_gated_mlp else 1)
+        has_output_bias = self.has_attention_bias and not self.omits_attention_output_bias
         block_shapes = (
             self._get_norm_shapes("attention_norm")
             | _get_layer_shapes("attention_input", (projection_size, hidden_size), self.has_attention_bias)
-            | _get_layer_shapes("attention_output", (hidden_size, context_size), self.has_attention_bias)
+            | ({"head_norm.weight": (2 * self.head_size,)} if self.has_head_norm else {})
+            | _get_layer_shapes("attention_output", (hidden_size, context_size), has_output_bias)
             | self._get_norm_shapes("mlp_norm")
             | _get_layer_shapes("mlp_input", (expanded_size, hidden_size), self.has_mlp_bias)
             | _get_layer_shapes("mlp_output", (hidden_size, self.mlp_size), self.has_mlp_bias)

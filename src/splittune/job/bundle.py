@@ -6,8 +6,11 @@
 | `front.onnx`        | The front's blocks, without their weights                                  |
 | `front-int8.onnx`   | Optional: the same with int8 products; see `device.int8_front`             |
 | `front.safetensors` | The float32 base value of each tensor in `BundleManifest.tensors`          |
-| `embedding.npy`     | Frozen `[vocabulary_size, hidden_size]`; float16 if lossless, else float32 |
+| `embedding.npy`     | Frozen `[vocabulary_size, hidden_size]`; see `decode_embedding`            |
 | `tokenizer.json`    | Encode with `add_special_tokens=False`                                     |
+
+Format 2 adds `start_of_text_id` and bfloat16 embeddings. A bundle that needs neither has format 1, which is
+the only one that release 0.2.0 reads.
 
 One run of `front.onnx` computes both perturbed passes, so each weight is read once.
 
@@ -29,13 +32,16 @@ The only output is `activations`, float32 `[2, token_count, hidden_size]`: the f
 """
 
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
+import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
 from splittune.job.device_settings import DeviceSettings
 
-BUNDLE_FORMAT_VERSION = 1
+BUNDLE_FORMAT_VERSIONS = (1, 2)
 
 MANIFEST_FILE_NAME = "bundle.json"
 GRAPH_FILE_NAME = "front.onnx"
@@ -65,6 +71,21 @@ def list_file_names(bundle_directory: Path) -> list[str]:
     return [name for name in BUNDLE_FILE_NAMES if has_int8_graph or name != INT8_GRAPH_FILE_NAME]
 
 
+def decode_embedding(rows: npt.NDArray[Any]) -> npt.NDArray[np.float32]:
+    """Convert rows of embedding.npy exactly. They are float32, float16, or the bits of bfloat16 as uint16."""
+    if rows.dtype == np.uint16:
+        bits: npt.NDArray[np.uint32] = np.left_shift(rows, 16, dtype=np.uint32)
+        return bits.view(np.float32)
+    return rows.astype(np.float32)
+
+
+class NoteDelimiters(NamedTuple):
+    """The ids of the tokens before and after each note."""
+
+    start_id: int
+    end_id: int
+
+
 class TensorSpecification(msgspec.Struct, frozen=True):
     """One trainable tensor of the front: a vector, or a matrix [output_size, input_size]."""
 
@@ -73,15 +94,21 @@ class TensorSpecification(msgspec.Struct, frozen=True):
 
 
 class BundleManifest(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = BUNDLE_FORMAT_VERSION
+    format_version: int = 1
     job_id: str
     base_digest: str  # Opaque; identifies the base front, the embedding and the tokenizer.
     hidden_size: int
     vocabulary_size: int
     max_position_count: int  # Every element of `positions` must be below it.
+    start_of_text_id: int | msgspec.UnsetType = msgspec.UNSET  # Absent if it equals end_of_text_id.
     end_of_text_id: int
     device: DeviceSettings
     tensors: tuple[TensorSpecification, ...]
+
+    @property
+    def delimiters(self) -> NoteDelimiters:
+        start_id = self.end_of_text_id if self.start_of_text_id is msgspec.UNSET else self.start_of_text_id
+        return NoteDelimiters(start_id, self.end_of_text_id)
 
     @property
     def sign_count(self) -> int:
@@ -98,8 +125,10 @@ def load_manifest(bundle_directory: Path) -> BundleManifest:
     content = path.read_bytes()
     try:
         format_version = msgspec.json.decode(content, type=_FormatHeader).format_version
-        if format_version != BUNDLE_FORMAT_VERSION:
-            raise InvalidInputError(f"format_version={format_version} must be {BUNDLE_FORMAT_VERSION}")
+        if format_version not in BUNDLE_FORMAT_VERSIONS:
+            raise InvalidInputError(
+                f"format_version={format_version} must be one of {BUNDLE_FORMAT_VERSIONS}; upgrade splittune"
+            )
         return msgspec.json.decode(content, type=BundleManifest)
     except (msgspec.DecodeError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from error

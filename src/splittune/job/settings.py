@@ -40,6 +40,8 @@ class JobSettings(TunableSettings, frozen=True, kw_only=True):
     job_id: str
     base_digest: str
     cut_layer: int  # The number of blocks in the front.
+    bundle_format_version: int = 1
+    start_of_text_id: int | msgspec.UnsetType = msgspec.UNSET  # Absent if it equals end_of_text_id.
     end_of_text_id: int
     max_activation: float  # Servers reject a step in which an activation's magnitude exceeds it.
     architecture: Architecture
@@ -53,11 +55,13 @@ class JobSettings(TunableSettings, frozen=True, kw_only=True):
         """Return the part of these settings that devices receive."""
         shapes = self.architecture.get_block_shapes(range(self.cut_layer))
         return BundleManifest(
+            format_version=self.bundle_format_version,
             job_id=self.job_id,
             base_digest=self.base_digest,
             hidden_size=self.architecture.hidden_size,
             vocabulary_size=self.architecture.vocabulary_size,
             max_position_count=self.architecture.max_position_count,
+            start_of_text_id=self.start_of_text_id,
             end_of_text_id=self.end_of_text_id,
             device=self.device,
             tensors=tuple(TensorSpecification(name, shape) for name, shape in shapes.items()),
@@ -76,7 +80,8 @@ def validate_split(architecture: Architecture, cut_layer: int, device: DeviceSet
     if device.max_step_tokens > architecture.max_position_count:
         raise InvalidInputError(
             f"device.max_step_tokens={device.max_step_tokens} must not exceed the model's "
-            f"max_position_count={architecture.max_position_count}"
+            f"max_position_count={architecture.max_position_count}, which is its context length or its "
+            "sliding_window"
         )
 
 

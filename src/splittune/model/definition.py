@@ -25,6 +25,9 @@ class Operations(Protocol[Value]):
     def apply_norm(self, name: str, inputs: Value) -> Value:
         """Normalize each token, then apply the weight, and the bias if the layer has one."""
 
+    def apply_head_norm(self, name: str, projections: Value) -> Value:
+        """Apply an RMS norm to each query head and each key head. The values are unchanged."""
+
     def apply_attention(self, projections: Value) -> Value:
         """Rotate queries and keys, then attend causally within each note."""
 
@@ -40,8 +43,12 @@ def run_blocks(operations: Operations[Value], hidden: Value, layer_indexes: rang
     for layer_index in layer_indexes:
         prefix = f"blocks.{layer_index}"
         normalized = operations.apply_norm(f"{prefix}.attention_norm", hidden)
-        context = operations.apply_attention(operations.apply_linear(f"{prefix}.attention_input", normalized))
-        branch = operations.apply_linear(f"{prefix}.attention_output", context)
+        projections = operations.apply_linear(f"{prefix}.attention_input", normalized)
+        if operations.architecture.has_head_norm:
+            projections = operations.apply_head_norm(f"{prefix}.head_norm", projections)
+        branch = operations.apply_linear(
+            f"{prefix}.attention_output", operations.apply_attention(projections)
+        )
         attended = operations.add_residual(hidden, branch)
 
         mlp_source = hidden if operations.architecture.has_parallel_residual else attended

@@ -88,6 +88,18 @@ def convert_from_canonical(config: ModelConfig, weights: Weights) -> dict[str, T
     return state
 
 
+def list_transformers_4_options(config: ModelConfig) -> dict[str, Any]:
+    """Return the options of config under their former names. Transformers 4 ignores `rope_parameters`."""
+    if not (rope := getattr(config, "rope_parameters", None)):
+        return {}
+    options = {"rope_theta": rope["rope_theta"]}
+    if rope["rope_type"] != "default":
+        options["rope_scaling"] = rope
+    if config.model_type == "gpt_neox":
+        options |= {"rotary_emb_base": rope["rope_theta"], "rotary_pct": rope["partial_rotary_factor"]}
+    return options
+
+
 def _get_family(config: ModelConfig) -> _Family:
     _check_option("model_type", config.model_type, *_FAMILIES)
     return _FAMILIES[config.model_type]
@@ -118,9 +130,17 @@ def _read_common_fields(config: ModelConfig, activation_option: str) -> dict[str
         "hidden_size": config.hidden_size,
         "layer_count": config.num_hidden_layers,
         "head_count": config.num_attention_heads,
-        "max_position_count": config.max_position_embeddings,
+        "max_position_count": min(config.max_position_embeddings, _read_window_size(config)),
         "activation_kind": _ACTIVATION_KINDS[activation_name],
     }
+
+
+def _read_window_size(config: ModelConfig) -> int:
+    """Return the longest note within which every token attends to all earlier ones."""
+    has_window = config.model_type == "mistral" or "sliding_attention" in (
+        getattr(config, "layer_types", None) or ()
+    )
+    return int((has_window and getattr(config, "sliding_window", None)) or config.max_position_embeddings)
 
 
 def _read_rotary_frequencies(config: ModelConfig, embedding_class: Callable[..., Any]) -> tuple[float, ...]:
@@ -159,20 +179,41 @@ def _read_opt_architecture(config: ModelConfig) -> Architecture:
     )
 
 
-def _read_llama_architecture(config: ModelConfig) -> Architecture:
+def _read_llama_layout(config: ModelConfig, block_options: Mapping[str, Any]) -> Architecture:
+    """Read Llama, or a family whose blocks differ from Llama's only by block_options."""
+    # The Mistral and Qwen classes are generated from this one.
     from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding
 
     return Architecture(
         **_read_common_fields(config, "hidden_act"),
         key_value_head_count=config.num_key_value_heads,
-        head_size=config.head_dim,
+        head_size=getattr(config, "head_dim", config.hidden_size // config.num_attention_heads),
         mlp_size=config.intermediate_size,
         norm_kind=NormKind.RMS,
         norm_epsilon=config.rms_norm_eps,
         has_gated_mlp=True,
-        has_attention_bias=config.attention_bias,
-        has_mlp_bias=config.mlp_bias,
         rotary_frequencies=_read_rotary_frequencies(config, LlamaRotaryEmbedding),
+        **block_options,
+    )
+
+
+def _define_llama_family(read_block_options: Callable[[ModelConfig], dict[str, bool]]) -> _Family:
+    return _Family(
+        read_architecture=lambda config: _read_llama_layout(
+            config, {"has_mlp_bias": False} | read_block_options(config)
+        ),
+        layer_names={
+            "embedding": ("model.embed_tokens",),
+            "attention_norm": ("model.layers.{}.input_layernorm",),
+            "attention_input": tuple(f"model.layers.{{}}.self_attn.{part}_proj" for part in "qkv"),
+            "head_norm": ("model.layers.{}.self_attn.q_norm", "model.layers.{}.self_attn.k_norm"),
+            "attention_output": ("model.layers.{}.self_attn.o_proj",),
+            "mlp_norm": ("model.layers.{}.post_attention_layernorm",),
+            "mlp_input": ("model.layers.{}.mlp.gate_proj", "model.layers.{}.mlp.up_proj"),
+            "mlp_output": ("model.layers.{}.mlp.down_proj",),
+            "final_norm": ("model.norm",),
+            "head": ("lm_head",),
+        },
     )
 
 
@@ -192,19 +233,15 @@ _FAMILIES = {
             "head": ("lm_head",),
         },
     ),
-    "llama": _Family(
-        read_architecture=_read_llama_architecture,
-        layer_names={
-            "embedding": ("model.embed_tokens",),
-            "attention_norm": ("model.layers.{}.input_layernorm",),
-            "attention_input": tuple(f"model.layers.{{}}.self_attn.{part}_proj" for part in "qkv"),
-            "attention_output": ("model.layers.{}.self_attn.o_proj",),
-            "mlp_norm": ("model.layers.{}.post_attention_layernorm",),
-            "mlp_input": ("model.layers.{}.mlp.gate_proj", "model.layers.{}.mlp.up_proj"),
-            "mlp_output": ("model.layers.{}.mlp.down_proj",),
-            "final_norm": ("model.norm",),
-            "head": ("lm_head",),
-        },
+    "llama": _define_llama_family(
+        lambda config: {"has_attention_bias": config.attention_bias, "has_mlp_bias": config.mlp_bias}
+    ),
+    "mistral": _define_llama_family(lambda _: {"has_attention_bias": False}),
+    "qwen2": _define_llama_family(
+        lambda _: {"has_attention_bias": True, "omits_attention_output_bias": True}
+    ),
+    "qwen3": _define_llama_family(
+        lambda config: {"has_attention_bias": config.attention_bias, "has_head_norm": True}
     ),
     "opt": _Family(
         read_architecture=_read_opt_architecture,

@@ -42,9 +42,10 @@ class _DecodingOperations(NumpyOperations):
 
 def sample_notes(settings: JobSettings, weights: WeightSource, note_count: int, seed: int) -> list[TokenIds]:
     """Return notes in the format of `NoteTokenizer.encode_segments`. A long one lacks its end."""
-    architecture, end_of_text_id = settings.architecture, settings.end_of_text_id
+    architecture = settings.architecture
+    start_of_text_id, end_of_text_id = settings.build_manifest().delimiters
     rng = np.random.RandomState(seed)  # Its stream is the same in every NumPy version.
-    open_notes = notes = [[end_of_text_id] for _ in range(note_count)]
+    open_notes = notes = [[start_of_text_id] for _ in range(note_count)]
     shape = 2, architecture.key_value_head_count, note_count, 0, architecture.head_size
     caches: list[Array] = [np.zeros(shape, np.float32)] * architecture.layer_count
     for _ in range(min(_MAX_NOTE_TOKENS, settings.device.max_step_tokens)):

@@ -12,8 +12,19 @@ from splittune.model.transformer import Weights
 from splittune.model.weight_arrays import WeightSource, load_base_arrays, load_front_arrays
 
 
+def select_embedding_dtype(embedding: Tensor, *, allows_bfloat16: bool) -> torch.dtype:
+    """Return the smallest type that holds the float32 embedding exactly."""
+    dtypes = (torch.float16, torch.bfloat16) if allows_bfloat16 else (torch.float16,)
+    exact_dtypes = (dtype for dtype in dtypes if torch.equal(embedding.to(dtype).float(), embedding))
+    return next(exact_dtypes, torch.float32)
+
+
 def save_base_weights(
-    job: JobDirectory, architecture: Architecture, cut_layer: int, weights: Weights
+    job: JobDirectory,
+    architecture: Architecture,
+    cut_layer: int,
+    weights: Weights,
+    embedding_dtype: torch.dtype,
 ) -> None:
     """Write the unsplit model's weights. The bundle directory must exist."""
     names_by_path = {
@@ -25,10 +36,8 @@ def save_base_weights(
     for path, names in names_by_path.items():
         save_file({name: weights[name].contiguous() for name in names}, path)
 
-    embedding = weights["embedding.weight"]
-    if torch.equal(embedding.half().float(), embedding):
-        embedding = embedding.half()
-    array = embedding.contiguous().numpy()
+    embedding = weights["embedding.weight"].to(embedding_dtype).contiguous()
+    array = (embedding.view(torch.uint16) if embedding_dtype == torch.bfloat16 else embedding).numpy()
     # np.save writes through C stdio and does not report the errno of a failed write.
     with (job.bundle_directory / EMBEDDING_FILE_NAME).open("wb") as file:
         np.lib.format.write_array_header_1_0(file, np.lib.format.header_data_from_array_1_0(array))

@@ -70,8 +70,14 @@ class NumpyOperations:
     def apply_norm(self, name: str, inputs: Array) -> Array:
         if self.architecture.norm_kind == NormKind.LAYER:
             inputs = inputs - inputs.mean(1, keepdims=True)
-        deviations = np.sqrt(np.square(inputs).mean(1, keepdims=True) + self.architecture.norm_epsilon)
-        return self._add_bias(name, inputs / deviations * self._get_weight(f"{name}.weight"))
+        return self._add_bias(name, self._divide_by_rms(inputs) * self._get_weight(f"{name}.weight"))
+
+    def apply_head_norm(self, name: str, projections: Array) -> Array:
+        head_count, group_count = self.architecture.head_count, self.architecture.key_value_head_count
+        heads = projections.reshape(len(projections), -1, self.architecture.head_size).copy()
+        weights = self._get_weight(f"{name}.weight").reshape(2, -1).repeat([head_count, group_count], 0)
+        heads[:, :-group_count] = self._divide_by_rms(heads[:, :-group_count]) * weights
+        return heads.reshape(projections.shape)
 
     def split_heads(self, projections: Array) -> tuple[Array, Array, Array]:
         """Return the rotated and scaled queries, the rotated keys, and the values.
@@ -106,6 +112,10 @@ class NumpyOperations:
 
     def add_residual(self, hidden: Array, branch: Array) -> Array:
         return hidden + branch
+
+    def _divide_by_rms(self, inputs: Array) -> Array:
+        rms: Array = np.sqrt(np.square(inputs).mean(-1, keepdims=True) + self.architecture.norm_epsilon)
+        return inputs / rms
 
     def _get_weight(self, name: str) -> Array:
         return np.asarray(self._weights[name])

@@ -1,4 +1,4 @@
-"""Held-out loss and next-token accuracy, computed in float32 with each note between two end-of-text tokens.
+"""Held-out loss and next-token accuracy, computed in float32 with each note between its two delimiters.
 
 Every token of a note and its final end-of-text token is a label. A note longer than the model's context
 is split.
@@ -15,7 +15,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.machine import count_usable_cores
 from splittune.device.notes.packer import NoteTokenizer, TokenIds
 from splittune.job.architecture import Architecture
-from splittune.job.bundle import TOKENIZER_FILE_NAME
+from splittune.job.bundle import TOKENIZER_FILE_NAME, load_manifest
 from splittune.job.settings import JobDirectory
 from splittune.model.definition import run_back
 from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
@@ -105,7 +105,9 @@ def evaluate_job(
 
 def load_tokenizer(job: JobDirectory) -> NoteTokenizer:
     """Return the tokenizer that the job's devices use."""
-    return NoteTokenizer(job.bundle_directory / TOKENIZER_FILE_NAME, job.load_settings().end_of_text_id)
+    return NoteTokenizer(
+        job.bundle_directory / TOKENIZER_FILE_NAME, load_manifest(job.bundle_directory).delimiters
+    )
 
 
 def group_segments(segments: Iterable[TokenIds], max_token_count: int) -> Iterator[list[TokenIds]]:

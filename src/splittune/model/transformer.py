@@ -61,8 +61,17 @@ class TorchOperations:
     def apply_norm(self, name: str, inputs: Tensor) -> Tensor:
         weight, epsilon = self.weights[f"{name}.weight"], self.architecture.norm_epsilon
         if self.architecture.norm_kind == NormKind.RMS:
-            return inputs * torch.rsqrt(inputs.square().mean(-1, keepdim=True) + epsilon) * weight
+            return self._divide_by_rms(inputs) * weight
         return functional.layer_norm(inputs, weight.shape, weight, self.weights[f"{name}.bias"], epsilon)
+
+    def apply_head_norm(self, name: str, projections: Tensor) -> Tensor:
+        head_count, group_count = self.architecture.head_count, self.architecture.key_value_head_count
+        head_size = self.architecture.head_size
+        heads = projections.reshape(-1, head_count + 2 * group_count, head_size)
+        weights = self._get_vector(f"{name}.weight").reshape(-1, 2, head_size)
+        query = self._divide_by_rms(heads[:, :head_count]) * weights[:, :1]
+        key = self._divide_by_rms(heads[:, head_count:-group_count]) * weights[:, 1:]
+        return torch.cat([query, key, heads[:, -group_count:]], 1).flatten(1)
 
     def apply_attention(self, projections: Tensor) -> Tensor:
         head_count, group_count = self.architecture.head_count, self.architecture.key_value_head_count
@@ -85,6 +94,13 @@ class TorchOperations:
 
     def add_residual(self, hidden: Tensor, branch: Tensor) -> Tensor:
         return hidden + branch
+
+    def _get_vector(self, name: str) -> Tensor:
+        """Return a weight of shape [size]. A subclass may return [token_count, size]."""
+        return self.weights[name]
+
+    def _divide_by_rms(self, inputs: Tensor) -> Tensor:
+        return inputs * torch.rsqrt(inputs.square().mean(-1, keepdim=True) + self.architecture.norm_epsilon)
 
     def _add_bias(self, name: str, outputs: Tensor) -> Tensor:
         bias = self.weights.get(f"{name}.bias")

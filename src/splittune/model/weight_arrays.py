@@ -6,7 +6,7 @@ import numpy as np
 import numpy.typing as npt
 from safetensors.numpy import load_file
 
-from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME
+from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME, decode_embedding
 from splittune.job.settings import JobDirectory
 
 WeightArrays = dict[str, npt.NDArray[np.float32]]
@@ -16,7 +16,7 @@ WeightSource = Mapping[str, npt.ArrayLike]  # Arrays, or PyTorch tensors that re
 def load_front_arrays(job: JobDirectory) -> WeightArrays:
     """Return the float32 embeddings and the base front's blocks."""
     weights = load_file(job.bundle_directory / WEIGHTS_FILE_NAME)
-    weights["embedding.weight"] = np.load(job.bundle_directory / EMBEDDING_FILE_NAME).astype(np.float32)
+    weights["embedding.weight"] = decode_embedding(np.load(job.bundle_directory / EMBEDDING_FILE_NAME))
     if job.load_settings().architecture.has_learned_positions:
         weights |= load_file(job.position_weights_path)
     return weights

@@ -16,7 +16,9 @@ from tests.support.jobs import copy_tiny_job
 @pytest.fixture(scope="module")
 def tokenizer(tmp_path_factory):
     job = copy_tiny_job(tmp_path_factory.mktemp("job"))
-    return NoteTokenizer(job.bundle_directory / "tokenizer.json", job.load_settings().end_of_text_id)
+    return NoteTokenizer(
+        job.bundle_directory / "tokenizer.json", job.load_settings().build_manifest().delimiters
+    )
 
 
 def pack_all_steps(packer):

@@ -36,7 +36,7 @@ def reserve_guarded_bytes(arena, size_bytes):
     return arena.guarded_address
 
 
-def generate_architecture(rng):
+def generate_architecture(rng, has_head_norm):
     def choose_size(*sizes):
         return int(rng.choice([*sizes, rng.integers(8, 100)]))
 
@@ -57,6 +57,7 @@ def generate_architecture(rng):
             for name in ("has_gated_mlp", "has_attention_bias", "has_mlp_bias", "has_parallel_residual")
         },
         rotary_frequencies=tuple(0.8**index for index in range(rng.integers(head_size // 2 + 1))),
+        has_head_norm=has_head_norm,
     )
 
 
@@ -71,7 +72,7 @@ def test_random_architecture_stays_within_its_memory(seed, precision, tolerance,
         RoundResources, "reserve_shared_bytes", lambda _, __, size: shared_arena.reserve_bytes(size)
     )
     rng = np.random.default_rng(seed)
-    architecture = generate_architecture(rng)
+    architecture = generate_architecture(rng, has_head_norm=seed % 3 == 0)
     # With 1 byte, each microbatch is a chunk, and its saved activations end at the inaccessible page.
     settings = build_settings(
         architecture=architecture, precision=precision, max_activation_bytes=1 if seed % 2 else 1 << 30

@@ -2,17 +2,20 @@
 
 import json
 import re
+from unittest import mock
 
 import pytest
 import torch
 import transformers
 from huggingface_hub import ModelCard
 from safetensors.torch import load_file
-from tokenizers import Tokenizer, processors
+from tokenizers import Tokenizer
 
+from splittune.common.errors import InvalidInputError
 from splittune.evaluation.models import score_exported_model
 from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
+from splittune.model.preparation.source_model import update_json_file
 from splittune.model.scoring import Score, evaluate_job
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import (
@@ -22,23 +25,11 @@ from tests.support.models import (
     VOCABULARY_SIZE,
     build_model,
     build_tokenizer,
+    save_model,
+    save_model_with_bos,
 )
 
 CHAT_TEMPLATE = "{{ bos_token }}{% for message in messages %}<|user|>{{ message.content }}{% endfor %}"
-
-
-def save_source_model(directory, model_type, **tokenizer_options):
-    """Write a model whose tokenizer, like Llama's, starts each text with a token other than eos_token."""
-    build_model(model_type, vocab_size=VOCABULARY_SIZE + 2).save_pretrained(directory)
-    tokenizer = build_tokenizer()
-    tokenizer.add_special_tokens(["<s>", "<|user|>"])
-    tokenizer.post_processor = processors.TemplateProcessing(
-        single="<s> $A", special_tokens=[("<s>", tokenizer.token_to_id("<s>"))]
-    )
-    transformers.PreTrainedTokenizerFast(
-        tokenizer_object=tokenizer, bos_token="<s>", eos_token=END_OF_TEXT, **tokenizer_options
-    ).save_pretrained(directory)
-    return str(directory)
 
 
 def export_base_model(job, directory):
@@ -60,13 +51,13 @@ def assert_transformers_score_matches(job, directory):
     for score in (evaluate_job(job, SAMPLE_NOTES), exported_score):
         assert score.token_count == len(token_losses)
         assert score.loss == pytest.approx(token_losses.mean().item(), rel=1e-6)
-    assert model.generation_config.bos_token_id == tokenizer.bos_token_id == tokenizer.eos_token_id
+    assert model.generation_config.bos_token_id == tokenizer.bos_token_id == tokenizer("a").input_ids[0]
 
 
 @pytest.mark.parametrize("vocabulary_size", [None, 280])
 @pytest.mark.parametrize("model_type", FAMILY_OPTIONS)
 def test_default_tokenizer_call_scores_like_evaluate(tmp_path, model_type, vocabulary_size):
-    source = save_source_model(tmp_path / "source", model_type)
+    source = save_model_with_bos(tmp_path / "source", model_type)
     job = prepare_job(PrepareOptions(model=source, vocabulary_size=vocabulary_size), tmp_path / "job")
 
     assert_transformers_score_matches(job, export_base_model(job, tmp_path / "model"))
@@ -96,15 +87,72 @@ def test_job_prepared_by_version_0_1_0_exports_the_model_that_it_trained(tmp_pat
 
 @pytest.mark.parametrize("vocabulary_size", [None, 280])
 def test_chat_template_and_length_limit_are_kept(tmp_path, vocabulary_size):
-    source = save_source_model(tmp_path / "source", "llama", chat_template=CHAT_TEMPLATE, model_max_length=99)
+    source = save_model_with_bos(
+        tmp_path / "source", "llama", chat_template=CHAT_TEMPLATE, model_max_length=99
+    )
     job = prepare_job(PrepareOptions(model=source, vocabulary_size=vocabulary_size), tmp_path / "job")
 
     tokenizer = transformers.AutoTokenizer.from_pretrained(export_base_model(job, tmp_path / "model"))
 
     token_ids = tokenizer.apply_chat_template([{"role": "user", "content": "a"}])["input_ids"]
     assert tokenizer.convert_ids_to_tokens(token_ids) == ["<s>", "<|user|>", "a"]
-    assert tokenizer.convert_ids_to_tokens(tokenizer("a").input_ids) == [END_OF_TEXT, "a"]
+    assert tokenizer.convert_ids_to_tokens(tokenizer("a").input_ids) == ["<s>", "a"]
     assert tokenizer.model_max_length == 99
+
+
+@pytest.mark.parametrize("vocabulary_size", [None, 280])
+def test_every_stop_token_and_generation_option_is_kept(tmp_path, vocabulary_size):
+    source = save_model_with_bos(tmp_path / "source", "llama")
+    start_id, user_id, word_id = VOCABULARY_SIZE, VOCABULARY_SIZE + 1, VOCABULARY_SIZE - 1
+    update_json_file(tmp_path / "source/config.json", {"eos_token_id": [user_id, start_id]})
+    options = {"eos_token_id": [word_id], "bad_words_ids": [[user_id, word_id]], "temperature": 0.6}
+    update_json_file(tmp_path / "source/generation_config.json", options)
+    job = prepare_job(PrepareOptions(model=source, vocabulary_size=vocabulary_size), tmp_path / "job")
+
+    directory = export_base_model(job, tmp_path / "model")
+
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory)
+    get_tokens = transformers.AutoTokenizer.from_pretrained(directory).convert_ids_to_tokens
+    word = build_tokenizer().id_to_token(word_id)
+    assert get_tokens(model.config.eos_token_id) == ["<|user|>", "<s>", END_OF_TEXT]
+    assert get_tokens(model.generation_config.eos_token_id) == [word, "<|user|>", "<s>", END_OF_TEXT]
+    assert get_tokens(*model.generation_config.bad_words_ids) == ["<|user|>", word]
+    assert model.generation_config.temperature == 0.6
+
+
+@pytest.mark.parametrize("model_type", ["gpt_neox", "llama"])
+def test_rotation_is_described_under_the_names_of_transformers_4_too(tmp_path, model_type):
+    rope = {"rope_type": "linear", "factor": 2.0, "rope_theta": 50.0, "partial_rotary_factor": 1.0}
+    source = save_model(build_model(model_type, rope_parameters=rope), tmp_path / "source")
+    job = prepare_job(PrepareOptions(model=source), tmp_path / "job")
+    directory = export_base_model(job, tmp_path / "model")
+
+    config = json.loads((directory / "config.json").read_text())
+    del config["rope_parameters"]  # Transformers 4 ignores it.
+    (directory / "config.json").write_text(json.dumps(config))
+
+    assert_transformers_score_matches(job, directory)
+    tokenizer_config = json.loads((directory / "tokenizer_config.json").read_text())
+    assert tokenizer_config["tokenizer_class"] == "PreTrainedTokenizerFast"
+
+
+def test_model_that_outputs_attentions_exports(tmp_path):
+    source = save_model_with_bos(tmp_path / "source", "llama")
+    update_json_file(tmp_path / "source/config.json", {"output_attentions": True})
+    job = prepare_job(PrepareOptions(model=source), tmp_path / "job")
+
+    assert_transformers_score_matches(job, export_base_model(job, tmp_path / "model"))
+
+
+def test_prepare_refuses_what_export_would_refuse(tmp_path, monkeypatch):
+    source = save_model_with_bos(tmp_path / "source", "llama")
+    refuse_options = mock.Mock(side_effect=ValueError("invalid\ntop_p"))
+    monkeypatch.setattr(transformers.GenerationConfig, "save_pretrained", refuse_options)
+
+    with pytest.raises(InvalidInputError, match=r"could not export the trained model: invalid top_p"):
+        prepare_job(PrepareOptions(model=source), tmp_path / "job")
+
+    assert list(tmp_path.glob("job/*")) == []
 
 
 def test_example_in_the_model_card_reproduces_evaluate(tmp_path):

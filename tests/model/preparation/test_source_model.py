@@ -3,7 +3,9 @@
 from unittest import mock
 
 import pytest
+import torch
 import transformers
+from safetensors.torch import load_file, save_file
 from tokenizers import normalizers
 
 from splittune.common.errors import InvalidInputError
@@ -20,6 +22,31 @@ def test_tokenizer_that_drops_spaces_is_refused(tmp_path):
     wrapper.save_pretrained(model)
 
     with pytest.raises(InvalidInputError, match=r"the tokenizer decodes 'short pick .*' as 'shortpick"):
+        prepare_job(PrepareOptions(model=model), tmp_path / "job")
+
+
+@pytest.mark.parametrize("has_base_model", [True, False])
+def test_adapter_is_refused(tmp_path, has_base_model):
+    if has_base_model:
+        save_model(build_model("llama"), tmp_path)
+    (tmp_path / "adapter_config.json").write_text('{"peft_type": "LORA", "base_model_name_or_path": "base"}')
+
+    with pytest.raises(InvalidInputError, match=r"has adapter_config.json; merge .* merge_and_unload"):
+        prepare_job(PrepareOptions(model=str(tmp_path)), tmp_path / "job")
+
+
+def test_adapter_among_the_weights_is_refused(tmp_path):
+    model, path = save_model(build_model("llama"), tmp_path), tmp_path / "model.safetensors"
+    save_file(load_file(path) | {"model.layers.0.self_attn.q_proj.lora_A.weight": torch.ones(2, 64)}, path)
+
+    with pytest.raises(InvalidInputError, match="has LoRA tensors"):
+        prepare_job(PrepareOptions(model=model), tmp_path / "job")
+
+
+def test_sliding_window_shorter_than_a_step_is_refused(tmp_path):
+    model = save_model(build_model("mistral", sliding_window=100), tmp_path)
+
+    with pytest.raises(InvalidInputError, match=r"max_step_tokens=256 .*=100, .*sliding_window"):
         prepare_job(PrepareOptions(model=model), tmp_path / "job")
 
 

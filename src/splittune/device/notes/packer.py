@@ -18,6 +18,7 @@ from tokenizers import Tokenizer
 from splittune.device.notes.compact import BlobList, KeyCounter, TextList
 from splittune.device.notes.pass_markers import PassMarkers
 from splittune.device.notes.schedule import SegmentSchedule
+from splittune.job.bundle import NoteDelimiters
 from splittune.job.device_settings import DeviceSettings
 
 TokenIds = npt.NDArray[np.int32]
@@ -32,8 +33,8 @@ _CALIBRATION_ITERATION_COUNT = 3
 class NoteTokenizer:
     """Encodes notes as plain text: a note that spells a special token does not produce that token."""
 
-    def __init__(self, tokenizer_path: Path, end_of_text_id: int) -> None:
-        self.end_of_text_id = end_of_text_id
+    def __init__(self, tokenizer_path: Path, delimiters: NoteDelimiters) -> None:
+        self.start_of_text_id, self.end_of_text_id = delimiters
         self._tokenizer = Tokenizer.from_file(str(tokenizer_path))
         self._tokenizer.encode_special_tokens = True
         self._tokenizer.no_truncation()
@@ -46,12 +47,12 @@ class NoteTokenizer:
         return str(self._tokenizer.decode(list(token_ids)))
 
     def encode_segments(self, text: str, max_token_count: int) -> list[TokenIds]:
-        """Return the note between two end-of-text tokens, split into segments that overlap by one token.
+        """Return the note between its two delimiters, split into segments that overlap by one token.
 
         `segment[:-1]` are inputs and `segment[1:]` are labels, at most max_token_count of each, so every
         token of an over-long note is a label exactly once.
         """
-        tokens = np.array([self.end_of_text_id, *self.encode_text(text), self.end_of_text_id], np.int32)
+        tokens = np.array([self.start_of_text_id, *self.encode_text(text), self.end_of_text_id], np.int32)
         starts = range(0, len(tokens) - 1, max_token_count)
         return [tokens[start : start + max_token_count + 1].copy() for start in starts]
 

@@ -9,6 +9,7 @@ import numpy.typing as npt
 from splittune.engine.kernels import (
     attention,
     clipping,
+    head_norms,
     int8_products,
     products,
     quantization,
@@ -43,6 +44,8 @@ class Opcode(IntEnum):
     ROW_NORMS = auto()  # source, the norm of each row
     NORM = auto()  # inputs, weight, [bias], outputs
     NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient or each row's term of it
+    HEAD_NORM = auto()  # projections, weight, outputs
+    HEAD_NORM_BACKWARD = auto()  # projections, weight, gradients, weight gradient
     ACTIVATION = auto()  # inputs, outputs, [derivatives]
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
     ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
@@ -77,6 +80,7 @@ class Code(NamedTuple):
     max_gradient_sizes: npt.NDArray[np.float64]  # By clip index; infinite until calibrated.
     samples_address: npt.NDArray[np.int64]  # One element; 0 skips the SAMPLE instructions.
     scratch_bytes_per_row: int
+    head_count: int
     head_size: int
     max_score_sensitivity: float  # See `attention`.
     activation_code: int
@@ -149,6 +153,10 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         rowwise.apply_norm(first, second, third, fourth, code.norm_epsilon)
     elif opcode == Opcode.NORM_BACKWARD:
         rowwise.backpropagate_norm(first, second, fourth, fifth, third.address != 0, code.norm_epsilon)
+    elif opcode == Opcode.HEAD_NORM:
+        head_norms.apply_head_norm(first, second, third, code.head_count, code.norm_epsilon)
+    elif opcode == Opcode.HEAD_NORM_BACKWARD:
+        head_norms.backpropagate_head_norm(first, second, third, fourth, code.head_count, code.norm_epsilon)
     elif opcode == Opcode.ACTIVATION:
         rowwise.apply_activation(first, second, third, code.activation_code)
     elif opcode == Opcode.ACTIVATION_BACKWARD:

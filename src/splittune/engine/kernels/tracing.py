@@ -85,6 +85,7 @@ class Trace:
             max_gradient_sizes=np.full(is_clip.sum(), np.inf),
             samples_address=weights.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
+            head_count=self.architecture.head_count,
             head_size=self.architecture.head_size,
             # The midpoint's scalar comes from the gradient, and no factor can undo the clipping of scores.
             max_score_sensitivity=np.inf if uses_midpoint_gradient else MAX_SCORE_SENSITIVITY,
@@ -171,6 +172,24 @@ class Trace:
             # The gradient of a parallel block's input is complete only after its attention norm.
             if not (self.architecture.has_parallel_residual and name.endswith("mlp_norm")):
                 self._emit_clipping(inputs.gradients, is_propagated=True)
+
+        self._backward_steps.append(emit_backward)
+        return outputs
+
+    def apply_head_norm(self, name: str, projections: _Value) -> _Value:
+        weight = self._weights.get_vector(f"{name}.weight")
+        outputs = _Value(
+            *(
+                self._emit_instruction(Opcode.HEAD_NORM, operand, weight, Operand(operand.width))
+                for operand in projections.passes
+            )
+        )
+
+        def emit_backward() -> None:
+            gradient = self._weights.get_vector(f"{name}.weight", is_gradient=True)
+            operands = projections.plus, weight, outputs.gradients, gradient
+            self._emit_instruction(Opcode.HEAD_NORM_BACKWARD, *operands)
+            self._add_gradient(projections, outputs.gradients)
 
         self._backward_steps.append(emit_backward)
         return outputs

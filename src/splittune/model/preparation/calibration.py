@@ -15,16 +15,18 @@ _LONG_NOTE_LENGTH = 256
 
 
 def calibrate_max_activation(
-    architecture: Architecture, cut_layer: int, weights: Weights, end_of_text_id: int
+    architecture: Architecture, cut_layer: int, weights: Weights, start_of_text_id: int
 ) -> float:
     """Return a multiple of the base front's largest activation magnitude on a fixed sample of notes."""
     # Pretrained models have their outliers at the first token and at the first delimiter. Delimiters have
     # low ids, so each of the lowest ids gets a note of its own. One long random note covers positions.
-    notes = [[end_of_text_id, index] for index in range(min(_SHORT_NOTE_COUNT, architecture.vocabulary_size))]
+    notes = [
+        [start_of_text_id, index] for index in range(min(_SHORT_NOTE_COUNT, architecture.vocabulary_size))
+    ]
     random_count = min(_LONG_NOTE_LENGTH, architecture.max_position_count) - 1
     generator = torch.Generator().manual_seed(0)
     random_ids = torch.randint(architecture.vocabulary_size, (random_count,), generator=generator)
-    notes.append([end_of_text_id, *random_ids.tolist()])
+    notes.append([start_of_text_id, *random_ids.tolist()])
 
     operations = TorchOperations(architecture, weights, build_positions([len(note) for note in notes]))
     hidden = operations.embed_tokens(torch.tensor([token_id for note in notes for token_id in note]))

@@ -1,23 +1,34 @@
 """Conversion of a job's weights into a directory that Transformers loads."""
 
+import tempfile
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 import torch
 import transformers
+from huggingface_hub.errors import StrictDataclassError
 from tokenizers import processors
 from torch import Tensor
+from transformers.utils import GENERATION_CONFIG_NAME
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.staging import stage_directory
 from splittune.job.architecture import WeightShapes
-from splittune.job.settings import JobDirectory, JobSettings
-from splittune.model.families import convert_from_canonical
+from splittune.job.settings import JobDirectory
+from splittune.model.families import ModelConfig, convert_from_canonical, list_transformers_4_options
 from splittune.model.job_weights import load_front_weights
 from splittune.model.preparation.model_card import MODEL_CARD_NAME, build_model_card
-from splittune.model.preparation.source_model import SourceTokenizer, load_config, load_tokenizer
+from splittune.model.preparation.source_model import (
+    SourceTokenizer,
+    load_config,
+    load_generation_options,
+    load_tokenizer,
+    update_json_file,
+)
+from splittune.model.preparation.token_options import list_token_ids
 
 NamedArrays = Mapping[str, Tensor] | Mapping[str, npt.NDArray[np.float32]]
 
@@ -40,35 +51,72 @@ def write_model(
         front_shapes = architecture.get_block_shapes(range(settings.cut_layer))
         weights |= _convert_arrays("front_weights", front_weights, front_shapes)
 
-    config = load_config(str(job.huggingface_directory))
-    config.bos_token_id = config.eos_token_id = settings.end_of_text_id
-    if hasattr(config, "is_causal"):  # Training is causal, also in a job that 0.1.0 prepared with false.
-        config.is_causal = True
-    tokenizer = _build_tokenizer(job, settings)
-    model_card = build_model_card(settings, config.model_type, tokenizer.special_tokens["eos_token"])
-    with torch.device("meta"):
-        model = transformers.AutoModelForCausalLM.from_config(config)
-    model.load_state_dict(convert_from_canonical(config, weights), assign=True)
+    model = _build_empty_model(job)
+    model.load_state_dict(convert_from_canonical(model.config, weights), assign=True)
     transformers.logging.disable_progress_bar()
     with stage_directory(output_directory, transformers.CONFIG_NAME) as staging_directory:
-        tokenizer.save_pretrained(staging_directory)
-        (staging_directory / MODEL_CARD_NAME).write_text(model_card, encoding="utf-8")
         model.save_pretrained(staging_directory)
+        _write_description(job, model.config, staging_directory)
 
 
-def _build_tokenizer(job: JobDirectory, settings: JobSettings) -> SourceTokenizer:
-    """Return the job's tokenizer, changed to start each text with the end-of-text token as training does."""
+def check_export(job: JobDirectory) -> None:
+    """Write all of an export except its weights, and raise InvalidInputError if Transformers refuses that."""
+    with tempfile.TemporaryDirectory(dir=job.path) as directory:
+        try:
+            model = _build_empty_model(job)
+            model.config.save_pretrained(directory)
+            model.generation_config.save_pretrained(directory)
+            _write_description(job, model.config, Path(directory))
+        except (ValueError, TypeError, StrictDataclassError) as error:
+            reason = " ".join(str(error).split())
+            raise InvalidInputError(f"Transformers could not export the trained model: {reason}") from error
+
+
+def _build_empty_model(job: JobDirectory) -> Any:
+    """Return the job's model without weights. It stops at the end of a note, and at its own stop tokens."""
+    start_id, end_id = job.load_settings().build_manifest().delimiters
+    config = load_config(str(job.huggingface_directory))
+    config.bos_token_id, config.eos_token_id = start_id, _merge_stop_ids(config.eos_token_id, end_id)
+    if hasattr(config, "is_causal"):  # Training is causal, also in a job that 0.1.0 prepared with false.
+        config.is_causal = True
+    with torch.device("meta"):  # Only eager attention is valid with every option, such as output_attentions.
+        return transformers.AutoModelForCausalLM.from_config(config, attn_implementation="eager")
+
+
+def _merge_stop_ids(*values: int | list[int] | None) -> int | list[int]:
+    stop_ids = list_token_ids(*values)
+    return stop_ids if len(stop_ids) > 1 else stop_ids[0]
+
+
+def _write_description(job: JobDirectory, config: ModelConfig, directory: Path) -> None:
+    """Add the tokenizer and the model card, and complete the configuration files in directory."""
+    settings = job.load_settings()
+    tokenizer = _build_tokenizer(job, config)
+    tokenizer.save_pretrained(directory)
+    model_card = build_model_card(
+        settings, config.model_type, tokenizer.start_token, tokenizer.special_tokens["eos_token"]
+    )
+    (directory / MODEL_CARD_NAME).write_text(model_card, encoding="utf-8")
+    options = load_generation_options(str(job.huggingface_directory))
+    options["bos_token_id"] = config.bos_token_id
+    options["eos_token_id"] = _merge_stop_ids(options.get("eos_token_id"), config.eos_token_id)
+    update_json_file(directory / GENERATION_CONFIG_NAME, options)
+    update_json_file(directory / transformers.CONFIG_NAME, list_transformers_4_options(config))
+
+
+def _build_tokenizer(job: JobDirectory, config: ModelConfig) -> SourceTokenizer:
+    """Return the job's tokenizer, changed to start each text with config.bos_token_id as training does."""
     source = load_tokenizer(str(job.huggingface_directory), vocabulary_size=None, texts=())
-    end_of_text = source.special_tokens["eos_token"]
+    source.start_token = str(source.tokenizer.id_to_token(config.bos_token_id))
     # The template has a syntax of its own, so it refers to the token by a fixed name.
     source.tokenizer.post_processor = processors.TemplateProcessing(
         single="prefix $A",
         pair="prefix $A prefix:1 $B:1",
-        special_tokens=[{"id": "prefix", "ids": [settings.end_of_text_id], "tokens": [end_of_text]}],
+        special_tokens=[{"id": "prefix", "ids": [config.bos_token_id], "tokens": [source.start_token]}],
     )
     if "bos_token" not in str(source.chat_template):  # A chat template must render as it did.
-        source.special_tokens["bos_token"] = end_of_text
-    source.model_max_length = min(source.model_max_length, settings.architecture.max_position_count)
+        source.special_tokens["bos_token"] = source.start_token
+    source.model_max_length = min(source.model_max_length, config.max_position_embeddings)
     return source
 
 

@@ -46,10 +46,10 @@ class _PerturbedOperations(TorchOperations):
         return torch.addmm(products, torch.cat(coefficients, 1), torch.stack(vectors))
 
     def apply_norm(self, name: str, inputs: Tensor) -> Tensor:
-        outputs = super().apply_norm("identity_norm", inputs) * self._perturb_vector(f"{name}.weight")
-        return outputs + self._perturb_vector(f"{name}.bias") if f"{name}.bias" in self.weights else outputs
+        outputs = super().apply_norm("identity_norm", inputs) * self._get_vector(f"{name}.weight")
+        return outputs + self._get_vector(f"{name}.bias") if f"{name}.bias" in self.weights else outputs
 
-    def _perturb_vector(self, name: str) -> Tensor:
+    def _get_vector(self, name: str) -> Tensor:
         return self.weights[name] + self._scales * self._signs[name][0]
 
 

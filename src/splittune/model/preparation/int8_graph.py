@@ -80,6 +80,7 @@ class _Int8Operations(_GraphBuilder):
         super().__init__()
         self.architecture = architecture
         self._shapes = architecture.get_block_shapes(range(cut_layer))
+        self._head_counts = (architecture.head_count, *[architecture.key_value_head_count] * 2)
         self._positions = self.add_input(
             bundle.POSITIONS_INPUT_NAME, "token_count", element_type=TensorProto.INT64
         )
@@ -118,17 +119,27 @@ class _Int8Operations(_GraphBuilder):
         outputs = self.reshape_value(outputs, -1, 2 * size)
         for operator, vector_name in (("Mul", f"{name}.weight"), ("Add", f"{name}.bias")):
             if vector_name in self._shapes:
-                vectors = self.add_node(
-                    "MatMul", self._vector_coefficients, self.add_input(vector_name, 2, size)
-                )
+                vectors = self._perturb_vector(vector_name)
                 outputs = self.add_node(operator, outputs, self.reshape_value(vectors, -1))
         return self.reshape_value(outputs, -1, size)
+
+    def apply_head_norm(self, name: str, projections: str) -> str:
+        size, counts = self.architecture.head_size, self._head_counts
+        parts = self.split_columns(projections, *(count * size for count in counts))
+        weights = self.split_columns(self._perturb_vector(f"{name}.weight"), size, size)
+        for index, weight in enumerate(weights):
+            heads = self.reshape_value(parts[index], -1, 2, counts[index], size)
+            heads = self.add_node(
+                "RMSNormalization", heads, np.ones(size, np.float32), epsilon=self.architecture.norm_epsilon
+            )
+            heads = self.add_node("Mul", heads, self.reshape_value(weight, 2, 1, size))
+            parts[index] = self.reshape_value(heads, -1, counts[index] * size)
+        return self.add_node("Concat", *parts, axis=1)
 
     def apply_attention(self, projections: str) -> str:
         """Treat the heads of the minus pass as further heads of the same token."""
         head_size, pair_count = self.architecture.head_size, len(self.architecture.rotary_frequencies)
-        head_count, group_count = self.architecture.head_count, self.architecture.key_value_head_count
-        counts = (head_count, group_count, group_count)
+        head_count, group_count, _ = counts = self._head_counts
         parts = self.split_columns(projections, *(count * head_size for count in counts))
         parts = [
             self.reshape_value(part, 1, -1, 2 * count * head_size)
@@ -159,6 +170,12 @@ class _Int8Operations(_GraphBuilder):
 
     def add_residual(self, hidden: str, branch: str) -> str:
         return self.add_node("Add", hidden, branch)
+
+    def _perturb_vector(self, name: str) -> str:
+        """Return [2, size]: the vector in the plus pass and in the minus pass."""
+        return self.add_node(
+            "MatMul", self._vector_coefficients, self.add_input(name, 2, *self._shapes[name])
+        )
 
     def _apply_nonlinearity(self, inputs: str) -> str:
         match self.architecture.activation_kind:

@@ -32,8 +32,9 @@ inputs = tokenizer(note + tokenizer.eos_token, return_tensors="pt")
 loss = model(**inputs, labels=inputs.input_ids).loss  # What `splittune evaluate` reports for note.
 ```
 
-Training put every note between two `{end_of_text}` tokens. The tokenizer adds the first, and the model
-generates the second to end a note. Accuracy is lower without the first, as with `add_special_tokens=False`.
+Training put every note between `{start_of_text}` and `{end_of_text}`. The tokenizer adds the first, and the
+model generates the second to end a note. Accuracy is lower without the first, as with
+`add_special_tokens=False`.
 
 ## Limits
 
@@ -43,7 +44,7 @@ generates the second to end a note. Accuracy is lower without the first, as with
 """
 
 
-def build_model_card(settings: JobSettings, model_type: str, end_of_text: str) -> str:
+def build_model_card(settings: JobSettings, model_type: str, start_of_text: str, end_of_text: str) -> str:
     """Return the card as Markdown. It names no device, site or path, because models get shared."""
     return _TEMPLATE.format(
         job_id=settings.job_id,
@@ -51,5 +52,6 @@ def build_model_card(settings: JobSettings, model_type: str, end_of_text: str) -
         layer_count=settings.architecture.layer_count,
         cut_layer=settings.cut_layer,
         vocabulary_size=settings.architecture.vocabulary_size,
+        start_of_text=start_of_text,
         end_of_text=end_of_text,
     )

@@ -9,6 +9,8 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import torch
+from transformers.utils import GENERATION_CONFIG_NAME
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory, create_secrets
@@ -19,10 +21,11 @@ from splittune.job.architecture import Architecture
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.settings import JobDirectory, JobSettings, TunableSettings, apply_overrides, validate_split
 from splittune.model.families import read_architecture
-from splittune.model.job_weights import save_base_weights
+from splittune.model.job_weights import save_base_weights, select_embedding_dtype
 from splittune.model.preparation import source_model
 from splittune.model.preparation.calibration import calibrate_max_activation
 from splittune.model.preparation.device_cost import check_device_memory, count_parameters, has_int8_front
+from splittune.model.preparation.export import check_export
 from splittune.model.preparation.front_graph import export_front_graph
 from splittune.model.preparation.int8_graph import export_int8_graph
 from splittune.model.preparation.settings_files import write_settings
@@ -40,6 +43,8 @@ class PrepareOptions:
     texts: Sequence[str] = ()  # Sample notes that decide which tokens a trimmed vocabulary keeps.
     overrides: Mapping[str, Any] = field(default_factory=dict)  # Such as {"training": {"token_budget": 1}}.
     device_memory_bytes: int | None = None
+    # Keeps the bundle in format 1, at the cost of the model's own BOS and of a bfloat16 embedding's size.
+    uses_bundle_format_1: bool = False
     # The new job starts from this job's settings and copies its secrets, so credentials stay valid.
     previous_job: JobDirectory | None = None
     # The revocations and site limits of previous_job. None selects those that `export` saved in it.
@@ -58,7 +63,8 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     read_architecture(config)  # Rejects an unsupported model before its other files are downloaded.
     source = source_model.load_tokenizer(options.model, options.vocabulary_size, options.texts)
     source.check_round_trip()
-    source_model.adapt_config(config, source)
+    generation_options = source_model.load_generation_options(options.model)
+    source_model.adapt_config(config, generation_options, source)
     architecture = read_architecture(config)
     sections = apply_overrides(_get_default_sections(previous, architecture, cut_layer), options.overrides)
     validate_split(architecture, cut_layer, sections.device)
@@ -69,8 +75,15 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     # Updates of weights that are multiples of the quantum are exact, which lets replay batch them.
     for name in architecture.get_block_shapes(range(cut_layer)):
         weights[name] = (weights[name] / COEFFICIENT_QUANTUM).round_().mul_(COEFFICIENT_QUANTUM)
-    end_of_text_id = source.get_special_token_id("eos_token")
-    max_activation = calibrate_max_activation(architecture, cut_layer, weights, end_of_text_id)
+    start_id, end_id = source.get_delimiters()
+    if options.uses_bundle_format_1:
+        start_id = end_id
+    max_activation = calibrate_max_activation(architecture, cut_layer, weights, start_id)
+    # The devices of previous_job may read only format 1, and a smaller download is no reason to lose them.
+    keeps_format_1 = options.uses_bundle_format_1 or (
+        previous is not None and previous.bundle_format_version == 1 and start_id == end_id
+    )
+    embedding_dtype = select_embedding_dtype(weights["embedding.weight"], allows_bfloat16=not keeps_format_1)
 
     job = JobDirectory(job_directory)
     with stage_directory(job_directory, job.settings_path.name) as staging_directory:
@@ -82,10 +95,13 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             SecretsDirectory(staged.secrets_directory).write_monitor_credential()
         write_access_rules(staging_directory, access_rules)
         config.save_pretrained(staged.huggingface_directory)
+        source_model.update_json_file(
+            staged.huggingface_directory / GENERATION_CONFIG_NAME, generation_options
+        )
         source.save_pretrained(staged.huggingface_directory)
         staged.bundle_directory.mkdir()
         source.tokenizer.save(str(staged.bundle_directory / bundle.TOKENIZER_FILE_NAME), pretty=False)
-        save_base_weights(staged, architecture, cut_layer, weights)
+        save_base_weights(staged, architecture, cut_layer, weights, embedding_dtype)
         export_front_graph(architecture, cut_layer, weights, staged.bundle_directory / bundle.GRAPH_FILE_NAME)
         if has_int8_front(architecture):
             path = staged.bundle_directory / bundle.INT8_GRAPH_FILE_NAME
@@ -94,7 +110,9 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             job_id=uuid.uuid4().hex,
             base_digest=_compute_base_digest(staged.bundle_directory),
             cut_layer=cut_layer,
-            end_of_text_id=end_of_text_id,
+            bundle_format_version=2 if start_id != end_id or embedding_dtype == torch.bfloat16 else 1,
+            start_of_text_id=msgspec.UNSET if start_id == end_id else start_id,
+            end_of_text_id=end_id,
             max_activation=max_activation,
             architecture=architecture,
             training=sections.training,
@@ -102,6 +120,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             pool=sections.pool,
         )
         write_settings(staged, settings)
+        check_export(staged)
     return job
 
 

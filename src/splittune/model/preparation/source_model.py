@@ -1,5 +1,6 @@
 """Loading a Hugging Face model, and the changes that `prepare` makes to it."""
 
+import json
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -12,24 +13,41 @@ from huggingface_hub.errors import StrictDataclassError
 from safetensors import SafetensorError
 from tokenizers import Tokenizer
 from torch import Tensor
+from transformers.utils import GENERATION_CONFIG_NAME
+from transformers.utils.hub import cached_file
+from transformers.utils.peft_utils import find_adapter_config_file
 
 from splittune.common.errors import InvalidInputError
+from splittune.job.bundle import NoteDelimiters
 from splittune.model.families import ModelConfig, convert_to_canonical
+from splittune.model.preparation.token_options import (
+    Options,
+    list_token_ids,
+    renumber_token_options,
+    select_token_options,
+)
 from splittune.model.preparation.vocabulary import trim_vocabulary
 
 _ROUND_TRIP_TEXT = "short pick in aisle 12, asked for 4 more cases"
+_ADAPTER_ADVICE = (
+    "merge the adapter into its base model with PEFT's merge_and_unload(), and save that in a new directory"
+)
 
 
 @dataclass(kw_only=True)
 class SourceTokenizer:
     tokenizer: Tokenizer
     special_tokens: dict[str, str]  # By role, such as "eos_token".
+    start_token: str  # The model's own beginning of a text, or its eos_token if it has none.
     original_ids: list[int] | None  # The source model's id of each token; None if none was removed.
     chat_template: str | dict[str, str] | None
     model_max_length: int
 
-    def get_special_token_id(self, role: str) -> int:
-        token_id = self.tokenizer.token_to_id(self.special_tokens[role])
+    def get_delimiters(self) -> NoteDelimiters:
+        return NoteDelimiters(*map(self._get_token_id, (self.start_token, self.special_tokens["eos_token"])))
+
+    def _get_token_id(self, token: str) -> int:
+        token_id: int | None = self.tokenizer.token_to_id(token)
         assert token_id is not None  # Transformers adds special tokens, and trimming keeps them.
         return token_id
 
@@ -39,9 +57,12 @@ class SourceTokenizer:
             tokenizer_object=self.tokenizer,
             chat_template=self.chat_template,
             model_max_length=self.model_max_length,
+            model_input_names=["input_ids", "attention_mask"],  # Transformers 4 would add token_type_ids.
             **self.special_tokens,
         )
         wrapper.save_pretrained(directory)
+        # Transformers 5 writes its new name for the class, and reads both. Transformers 4 has only this one.
+        update_json_file(directory / "tokenizer_config.json", {"tokenizer_class": "PreTrainedTokenizerFast"})
 
     def check_round_trip(self) -> None:
         """Raise InvalidInputError if encoding loses characters of plain text, such as its spaces."""
@@ -57,7 +78,25 @@ class SourceTokenizer:
 def load_config(model: str) -> ModelConfig:
     """Return the configuration of model, a Hugging Face name or a directory."""
     with _translate_errors(model):
+        # Transformers would apply the adapter if PEFT is installed, and silently ignore it otherwise.
+        has_adapter = find_adapter_config_file(model) is not None
+    if has_adapter:
+        raise InvalidInputError(f"model={model!r} has adapter_config.json; {_ADAPTER_ADVICE}")
+    with _translate_errors(model):
         return transformers.AutoConfig.from_pretrained(model, trust_remote_code=False)
+
+
+def load_generation_options(model: str) -> Options:
+    """Return the content of the model's generation_config.json, which is optional."""
+    with _translate_errors(model):
+        path = cached_file(model, GENERATION_CONFIG_NAME, _raise_exceptions_for_missing_entries=False)
+        return {} if path is None else dict(json.loads(Path(path).read_bytes()))
+
+
+def update_json_file(path: Path, options: Options) -> None:
+    """Set options in the JSON object at path, which is created if it is absent."""
+    content = (json.loads(path.read_bytes()) if path.exists() else {}) | options
+    path.write_text(json.dumps(content, indent=2, sort_keys=True) + "\n", encoding="utf-8")
 
 
 def load_tokenizer(model: str, vocabulary_size: int | None, texts: Sequence[str]) -> SourceTokenizer:
@@ -72,9 +111,11 @@ def load_tokenizer(model: str, vocabulary_size: int | None, texts: Sequence[str]
     tokenizer, special_tokens = wrapper.backend_tokenizer, dict(wrapper.special_tokens_map)
     tokenizer.no_padding()
     tokenizer.no_truncation()
+    config = load_config(model)
     source = SourceTokenizer(
         tokenizer=tokenizer,
         special_tokens=special_tokens,
+        start_token=_find_start_token(tokenizer, special_tokens, config),
         original_ids=None,
         chat_template=wrapper.chat_template,
         model_max_length=wrapper.model_max_length,
@@ -83,13 +124,33 @@ def load_tokenizer(model: str, vocabulary_size: int | None, texts: Sequence[str]
         chat_tokens = [
             token for token in wrapper.get_added_vocab() if token in str(source.chat_template or "")
         ]
-        trimmed = trim_vocabulary(tokenizer, vocabulary_size, [*special_tokens.values(), *chat_tokens], texts)
+        option_ids = list_token_ids(
+            *select_token_options(config.to_dict()).values(),
+            *select_token_options(load_generation_options(model)).values(),
+        )
+        option_tokens = [token for token, token_id in tokenizer.get_vocab().items() if token_id in option_ids]
+        kept_tokens = [source.start_token, *special_tokens.values(), *chat_tokens, *option_tokens]
+        trimmed = trim_vocabulary(tokenizer, vocabulary_size, kept_tokens, texts)
         source.tokenizer, source.original_ids = trimmed.tokenizer, trimmed.original_ids
     return source
 
 
-def adapt_config(config: ModelConfig, source: SourceTokenizer) -> None:
-    """Make config describe the model that the job trains, in place."""
+def _find_start_token(tokenizer: Tokenizer, special_tokens: dict[str, str], config: ModelConfig) -> str:
+    """Return the token that the tokenizer itself prepends, or else a declared BOS, or else the EOS."""
+    encoding = tokenizer.encode(_ROUND_TRIP_TEXT)
+    prefix_ids = encoding.ids[: encoding.special_tokens_mask.index(0)]
+    if len(prefix_ids) > 1:
+        raise InvalidInputError(f"the tokenizer starts a text with token_ids={prefix_ids}; the limit is one")
+    if prefix_ids:
+        return str(tokenizer.id_to_token(prefix_ids[0]))
+    # Qwen declares its BOS only in config.json. An id there that is no special token is a class's default.
+    declared = tokenizer.get_added_tokens_decoder().get(config.bos_token_id)
+    default_token = declared.content if declared and declared.special else special_tokens["eos_token"]
+    return special_tokens.get("bos_token", default_token)
+
+
+def adapt_config(config: ModelConfig, generation_options: Options, source: SourceTokenizer) -> None:
+    """Make config and generation_options describe the model that the job trains, in place."""
     token_ids = source.original_ids or source.tokenizer.get_vocab().values()
     if max(token_ids) >= config.vocab_size:
         raise InvalidInputError(
@@ -99,9 +160,9 @@ def adapt_config(config: ModelConfig, source: SourceTokenizer) -> None:
     config.dtype = "float32"
     if source.original_ids is not None:
         config.vocab_size = len(source.original_ids)
-        for role in ("bos_token", "eos_token", "pad_token"):
-            token_id = source.get_special_token_id(role) if role in source.special_tokens else None
-            setattr(config, f"{role}_id", token_id)
+        new_ids = {original_id: token_id for token_id, original_id in enumerate(source.original_ids)}
+        config.update(renumber_token_options(config.to_dict(), new_ids))
+        generation_options.update(renumber_token_options(generation_options, new_ids))
 
 
 def load_weights(model: str, original_ids: list[int] | None) -> dict[str, Tensor]:
@@ -112,9 +173,16 @@ def load_weights(model: str, original_ids: list[int] | None) -> dict[str, Tensor
     os.environ["DISABLE_SAFETENSORS_CONVERSION"] = "1"
     with _translate_errors(model):
         loaded: Any = transformers.AutoModelForCausalLM.from_pretrained(
-            model, dtype="float32", use_safetensors=True, trust_remote_code=False, output_loading_info=True
+            model,
+            dtype="float32",
+            attn_implementation="eager",
+            use_safetensors=True,
+            trust_remote_code=False,
+            output_loading_info=True,
         )
     module, loading_info = loaded
+    if any(".lora_" in name for name in loading_info["unexpected_keys"]):
+        raise InvalidInputError(f"model={model!r} has LoRA tensors among its weights; {_ADAPTER_ADVICE}")
     if missing_names := sorted(loading_info["missing_keys"]):
         raise InvalidInputError(f"model={model!r} lacks {len(missing_names)} tensors: {missing_names[:3]}")
     weights = convert_to_canonical(module.config, module.state_dict())
@@ -134,5 +202,12 @@ def load_weights(model: str, original_ids: list[int] | None) -> dict[str, Tensor
 def _translate_errors(model: str) -> Iterator[None]:
     try:
         yield
-    except (OSError, ValueError, RuntimeError, SafetensorError, StrictDataclassError) as error:
+    except (
+        OSError,
+        AssertionError,
+        ValueError,
+        RuntimeError,
+        SafetensorError,
+        StrictDataclassError,
+    ) as error:
         raise InvalidInputError(f"cannot load model={model!r}: {' '.join(str(error).split())}") from error
