@@ -70,7 +70,7 @@ class StubGateway:
             commit, self._commit = self._commit, asyncio.Event()
             commit.set()
 
-    async def begin_step(self, caller, sequence, chain_hash):
+    async def begin_step(self, caller, sequence, chain_hash, last_ticket):
         return PERMIT
 
     async def submit_step(self, caller, upload):

@@ -44,6 +44,7 @@ class Ticket(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     chain_hash: bytes
     version: int
     issued_at_seconds: float  # Unix time on the issuing server; for reporting only.
+    timeline: int = 0  # See `JobControl.timeline`. Absent in the tickets of release 0.2.0.
 
 
 class Signer:

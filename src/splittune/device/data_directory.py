@@ -4,7 +4,7 @@
 |-----------------|--------------------------------------------------------------------|
 | `lock`          | Locked by the running device                                       |
 | `job.json`      | The `JobDescription` of the job that the device last followed      |
-| `job-ID/`       | Ack log and snapshot; kept when the pool moves on to another job   |
+| `job-ID/`       | Ack log, snapshot and last ticket; kept when the job is replaced   |
 | `job-ID/bundle` | The downloaded bundle                                              |
 """
 

@@ -229,6 +229,7 @@ class JobSession:
             device_id=self._credential.id,
             sequence=state.step_count + 1,
             chain_hash=state.chain_hash,
+            last_ticket=state.last_ticket,
         )
         reply = self._client.begin_step(request)
         if isinstance(reply, Grant):
@@ -245,6 +246,7 @@ class JobSession:
             ticket_version=grant.version,
         )
         self._client.accept_grant(grant)
+        self.get_state().store_ticket(grant.ticket)
 
     def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _Upload:
         payload = step.payload

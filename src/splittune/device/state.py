@@ -1,7 +1,9 @@
 """A device's local state in one job. The ack log defines it; the snapshot only shortens replay."""
 
+import contextlib
 import itertools
 import logging
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -25,6 +27,7 @@ from splittune.protocol.messages import Encoding, StepPayload
 SNAPSHOT_FORMAT_VERSION = 1
 ACK_LOG_FILE_NAME = "acks.log"
 SNAPSHOT_FILE_NAME = "snapshot.safetensors"
+TICKET_FILE_NAME = "ticket"
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +49,7 @@ class DeviceState(ABC):
 
     step_count = 0
     chain_hash = EMPTY_CHAIN_HASH
+    last_ticket = b""  # See `BeginRequest.last_ticket`.
 
     @abstractmethod
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
@@ -67,6 +71,9 @@ class DeviceState(ABC):
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:  # noqa: B027
         """Stop using the notes of a step that the pool rejected."""
+
+    def store_ticket(self, ticket: bytes) -> None:
+        self.last_ticket = ticket
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         self.chain_hash = _hash_records(self.chain_hash, records)
@@ -110,6 +117,8 @@ class JobState(DeviceState):
             sync_writes=options.sync_writes,
         )
         self.chain_hash = _hash_records(EMPTY_CHAIN_HASH, self._log.read_records())
+        with contextlib.suppress(OSError):
+            self.last_ticket = (directory / TICKET_FILE_NAME).read_bytes()
         self.front = self._load_snapshot() or Front(
             manifest, runtime.base_weights_path, thread_count=runtime.thread_count
         )
@@ -152,6 +161,15 @@ class JobState(DeviceState):
 
     def compute_digest(self) -> str:
         return self.front.compute_digest()
+
+    def store_ticket(self, ticket: bytes) -> None:
+        """Write ticket without a sync. It has a format version, and the pool ignores a damaged one."""
+        super().store_ticket(ticket)
+        with contextlib.suppress(OSError):
+            # Truncating to zero first would make ext4 flush the file when it is closed.
+            descriptor = os.open(self._directory / TICKET_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+            with open(descriptor, "wb") as file:
+                file.truncate(file.write(ticket))
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""

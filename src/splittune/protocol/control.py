@@ -41,6 +41,14 @@ class SetAccessConfirmed(_Command, frozen=True, tag="set_access_confirmed"):
     is_confirmed: bool = True
 
 
+class RecordRollback(_Command, frozen=True, kw_only=True, tag="record_rollback"):
+    """Starts a later timeline, and suspends access. Servers and `restore` issue it; operators cannot."""
+
+    previous_timeline: int | None  # It has no effect in another timeline, unless this is None.
+    timeline: int  # Raised if needed, so that timelines increase.
+    evidence: str = ""  # Empty for a rollback that an operator requested.
+
+
 class PinnedCheckpoint(msgspec.Struct, frozen=True):
     version: int
     sha256: str
@@ -50,7 +58,15 @@ class SetPinnedCheckpoint(_Command, frozen=True, tag="set_pinned_checkpoint"):
     checkpoint: PinnedCheckpoint | None
 
 
-Command = SetPaused | SetTokenBudget | SetRevoked | SetSiteLimit | SetAccessConfirmed | SetPinnedCheckpoint
+Command = (
+    SetPaused
+    | SetTokenBudget
+    | SetRevoked
+    | SetSiteLimit
+    | SetAccessConfirmed
+    | SetPinnedCheckpoint
+    | RecordRollback
+)
 
 
 class JobControl(msgspec.Struct, frozen=True, kw_only=True):
@@ -62,6 +78,10 @@ class JobControl(msgspec.Struct, frozen=True, kw_only=True):
     # The revocations come from a backup or a previous job and may be incomplete, so no device is served.
     is_access_unconfirmed: bool = False
     command_versions: dict[str, int] = msgspec.field(default_factory=dict)  # By `_get_value_keys`.
+    # Versions repeat after a rollback, so tickets also name this: the Unix time in nanoseconds at which the
+    # last rollback was recorded. Unlike a counter, it also increases over a rollback that erases that record.
+    timeline: int = 0
+    rollback_evidence: str = ""  # Proves a rollback that no operator has confirmed yet.
 
 
 def normalize_control(control: JobControl) -> JobControl:
@@ -76,6 +96,8 @@ def normalize_control(control: JobControl) -> JobControl:
 
 def apply_command(control: JobControl, command: Command, version: int) -> JobControl:
     """Return the job state after command, which the round that produces version contains."""
+    if isinstance(command, RecordRollback):
+        return _record_rollback(control, command, version)
     if command.after_version is None:
         return _set_values(control, command)
     if command.after_version >= version:  # It was read from another pool, such as the one before a restore.
@@ -94,6 +116,19 @@ def apply_command(control: JobControl, command: Command, version: int) -> JobCon
 def is_command_in_effect(control: JobControl, command: Command) -> bool:
     """Return whether control has every value that command sets."""
     return _set_values(control, command) == control
+
+
+def _record_rollback(control: JobControl, command: RecordRollback, version: int) -> JobControl:
+    if command.previous_timeline not in (None, control.timeline):
+        return control
+    [access_key] = _get_value_keys(SetAccessConfirmed())
+    return replace(
+        control,
+        timeline=max(command.timeline, control.timeline + 1),
+        rollback_evidence=command.evidence,
+        is_access_unconfirmed=True,
+        command_versions=control.command_versions | {access_key: version},
+    )
 
 
 def _get_value_keys(command: Command) -> list[str]:
@@ -121,6 +156,9 @@ def _set_values(control: JobControl, command: Command) -> JobControl:
                 limits[site] = steps_per_second
             return replace(control, site_steps_per_second=limits)
         case SetAccessConfirmed(is_confirmed):
-            return replace(control, is_access_unconfirmed=not is_confirmed)
+            evidence = "" if is_confirmed else control.rollback_evidence
+            return replace(control, is_access_unconfirmed=not is_confirmed, rollback_evidence=evidence)
         case SetPinnedCheckpoint(checkpoint):
             return replace(control, pinned_checkpoint=checkpoint)
+        case RecordRollback():
+            raise AssertionError("RecordRollback sets no value of its own")

@@ -50,12 +50,13 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
         return len(self.labels) // 4
 
 
-class BeginRequest(msgspec.Struct, frozen=True, kw_only=True):
+class BeginRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     job_id: str
     base_digest: str  # Identifies the base front that the device holds.
     device_id: str
     sequence: int
     chain_hash: bytes  # Covers the acks with sequences 1 to sequence - 1.
+    last_ticket: bytes = b""  # Of the device's latest grant. It lets a pool notice that it was rolled back.
 
 
 class SubmitRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

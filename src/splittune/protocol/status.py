@@ -168,6 +168,7 @@ class WarningKind(StrEnum):
     MISSING_HISTORY = "missing_history"
     MISSING_CHECKPOINT = "missing_checkpoint"
     ACCESS_UNCONFIRMED = "access_unconfirmed"
+    ROLLBACK = "rollback"
 
 
 class PoolWarning(msgspec.Struct, frozen=True):

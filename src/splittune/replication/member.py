@@ -148,6 +148,10 @@ class Member:
             aborted_round_count=runner.aborted_round_count,
         )
 
+    def get_member_urls(self) -> list[str]:
+        """Return the distinct URLs of the epoch's members, in rank order."""
+        return list(dict.fromkeys(info.url for info in self._context.view.record.members))
+
     def get_peer_loads(self) -> list[tuple[MemberInfo, bytes]]:
         """Return the load report of each other member that can take uploads."""
         members = set(self._context.view.record.members)

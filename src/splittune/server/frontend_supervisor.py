@@ -155,7 +155,9 @@ class FrontEndSupervisor:
             case SubmitCall():
                 result = backend.gateway.submit_step(message.caller, message.upload)
             case BeginCall():
-                result = backend.gateway.begin_step(message.caller, message.sequence, message.chain_hash)
+                result = backend.gateway.begin_step(
+                    message.caller, message.sequence, message.chain_hash, message.last_ticket
+                )
             case DescribeCall():
                 result = backend.describe_job(message.caller)
         call = asyncio.create_task(_answer_call(link, message.call_id, result))

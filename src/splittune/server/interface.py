@@ -10,7 +10,7 @@ from typing import Protocol
 import msgspec
 
 from splittune.common.names import normalize_name
-from splittune.common.signing import Identity
+from splittune.common.signing import Identity, Ticket
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause, StepPayload
 
@@ -50,10 +50,7 @@ def build_caller(identity: Identity) -> Caller:
 class Upload(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """A `submit` whose ticket is verified."""
 
-    sequence: int
-    chain_hash: bytes
-    ticket_version: int
-    issued_at_seconds: float  # Unix time of the grant.
+    ticket: Ticket
     payload: StepPayload
     payload_hash: bytes
     # Why the payload is invalid. It must then not be read, and only a committed step gets an ack.
@@ -69,6 +66,7 @@ class Permit(msgspec.Struct, frozen=True, kw_only=True, tag="permit"):
     server_list_hash: int
     ack_timeout_seconds: float
     lifetime_seconds: float = 0.0
+    timeline: int = 0
 
 
 class Receipt(msgspec.Struct, frozen=True, kw_only=True, tag="receipt"):
@@ -79,8 +77,10 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True, tag="receipt"):
 class StepGateway(Protocol):
     """Both methods check revocation, and raise RequestError for a refusal or a rejection."""
 
-    async def begin_step(self, caller: Caller, sequence: int, chain_hash: bytes) -> Permit | Ack:
-        """Admit the step, or return its ack if it is committed."""
+    async def begin_step(
+        self, caller: Caller, sequence: int, chain_hash: bytes, last_ticket: Ticket | None
+    ) -> Permit | Ack:
+        """Admit the step, or return its ack if it is committed. last_ticket is verified."""
 
     async def submit_step(self, caller: Caller, upload: Upload) -> Receipt:
         """Return once the step is committed."""

@@ -86,6 +86,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             ),
             _run_member(services),
             services.steps.poll_member(),
+            services.steps.rollback_detector.commit_evidence_forever(),
             services.checkpoints.maintain_files(),
             RehearsalService(
                 config.job, settings, services.member, services.reader, services.scheduler

@@ -7,6 +7,7 @@ steps. The other servers start empty and copy it, as after any restart of a whol
 import contextlib
 import secrets
 import shutil
+import time
 from pathlib import Path
 
 import msgspec
@@ -22,7 +23,7 @@ from splittune.operations.recovery.backup import (
     BackupManifest,
     verify_backup,
 )
-from splittune.protocol.control import SetAccessConfirmed
+from splittune.protocol.control import RecordRollback
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.formats.blob_file import compute_checksum
@@ -97,8 +98,8 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, m
         get_part_blob_name(index): build_state_update(state.optimizer_states.get(index, b""))
         for index in range(state.header.tile_count)
     }
-    # The backup lacks the revocations made after it.
-    command = SetAccessConfirmed(False, after_version=state.header.version)
+    # The backup lacks the revocations made after it, and devices hold tickets of later versions.
+    command = RecordRollback(previous_timeline=None, timeline=time.time_ns())
     ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command]))
     manifest = Manifest(
         parent_hash=b"",

@@ -10,12 +10,14 @@ import time
 import zlib
 
 from splittune.common.isolation import isolate_failure
+from splittune.common.signing import Ticket
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Ack, RefusalCause, Rejection, RejectionCause
 from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
 from splittune.server.admission.device_states import DeviceState, DeviceStates
 from splittune.server.admission.quarantine import is_device_deferred
+from splittune.server.admission.rollback import RollbackDetector
 from splittune.server.admission.scheduler import StepScheduler, build_default_refusal
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
@@ -51,6 +53,7 @@ class StepService:
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
         self._current_ledger = SharedCall(member.wait_until_current, _POLL_SECONDS)  # It reads etcd.
+        self.rollback_detector = RollbackDetector(member, self._current_ledger.wait_for_call)
         self._last_serving_time = -math.inf
         self._server_list_hash = 0
         scheduler.round_observers.append(self._record_round)
@@ -59,12 +62,14 @@ class StepService:
         control = self._member.ledger.control
         if caller.device_id in control.revoked_device_ids:
             raise build_rejection(RejectionCause.REVOKED, f"device_id={caller.device_id!r} is revoked")
-        if control.is_access_unconfirmed:
+        if control.is_access_unconfirmed or self.rollback_detector.has_uncommitted_evidence:
             raise build_default_refusal(RefusalCause.PAUSED)
 
-    async def begin_step(self, caller: Caller, sequence: int, chain_hash: bytes) -> Permit | Ack:
+    async def begin_step(
+        self, caller: Caller, sequence: int, chain_hash: bytes, last_ticket: Ticket | None
+    ) -> Permit | Ack:
         self.check_access(caller)
-        if ack := await self._check_step(caller, sequence, chain_hash):
+        if ack := await self._check_step(caller, sequence, chain_hash, last_ticket):
             return ack
         if is_device_deferred(self._member.ledger, caller.device_key, time.time()):
             raise build_refusal(RefusalCause.RATE_LIMITED, _QUARANTINE_RETRY_SECONDS)
@@ -77,10 +82,11 @@ class StepService:
     async def submit_step(self, caller: Caller, upload: Upload) -> Receipt:
         """Concurrent attempts share one pending step, so reusing a ticket takes no memory or compute."""
         self.check_access(caller)
-        if ack := await self._check_step(caller, upload.sequence, upload.chain_hash):
+        ticket = upload.ticket
+        if ack := await self._check_step(caller, ticket.sequence, ticket.chain_hash, ticket):
             return Receipt(ack=ack)
         device, requests_next_grant = self._devices.get_state(caller), upload.requests_next_grant
-        step = self._pending_steps.get((caller.device_key, upload.sequence))
+        step = self._pending_steps.get((caller.device_key, ticket.sequence))
         if step is None or step.outcome.done():
             step = self._enqueue_step(device, upload)
         else:
@@ -118,8 +124,7 @@ class StepService:
             now = self._loop.time()
             if self._member.is_serving:
                 self._last_serving_time = now
-                urls = (info.url for info in self._member.get_status().members)
-                self._server_list_hash = zlib.crc32(" ".join(urls).encode())
+                self._server_list_hash = zlib.crc32(" ".join(self._member.get_member_urls()).encode())
                 self._observe_ledger()
             elif not self._is_regrouping():
                 self._scheduler.queue.refuse_steps(RefusalCause.UNAVAILABLE)
@@ -132,7 +137,9 @@ class StepService:
         grace_seconds = 2.5 * self._settings.peer_timeout_seconds
         return not self._member.is_serving and self._loop.time() - self._last_serving_time < grace_seconds
 
-    async def _check_step(self, caller: Caller, sequence: int, chain_hash: bytes) -> Ack | None:
+    async def _check_step(
+        self, caller: Caller, sequence: int, chain_hash: bytes, ticket: Ticket | None
+    ) -> Ack | None:
         """Return the ack if the step is committed, or None if it is next and the job accepts steps."""
         member = self._member
         result = member.check_sequence(caller.device_key, sequence, chain_hash)
@@ -146,6 +153,10 @@ class StepService:
                 # The device may hold an ack from a member that applied the last commit before this one.
                 await self._current_ledger.wait_for_call()
             result = member.check_sequence(caller.device_key, sequence, chain_hash)
+        if ticket is not None and not isinstance(result, Ack):
+            is_diverged = result is not None and result.cause is RejectionCause.DIVERGED
+            await self.rollback_detector.check_ticket(caller.device_id, ticket, is_diverged=is_diverged)
+            self.check_access(caller)
         if isinstance(result, Ack):
             self._statistics.counters.duplicate_count += 1
             return result
@@ -170,6 +181,7 @@ class StepService:
             server_list_hash=self._server_list_hash,
             ack_timeout_seconds=_ACK_TIMEOUT_ROUNDS * self._settings.target_round_seconds,
             lifetime_seconds=self._settings.get_grant_lifetime_seconds(),
+            timeline=self._member.ledger.control.timeline,
         )
 
     def _get_blocking_cause(self, site: str) -> RefusalCause | None:
@@ -181,23 +193,26 @@ class StepService:
         return RefusalCause.PAUSED if is_paused else None
 
     def _enqueue_step(self, device: DeviceState, upload: Upload) -> QueuedStep:
-        now = self._loop.time()
+        now, ticket, ledger = self._loop.time(), upload.ticket, self._member.ledger
         if upload.payload_error is not None:
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, upload.payload_error)
-        if self._member.ledger.version - upload.ticket_version > self._settings.get_max_staleness_versions():
+        if (
+            ledger.version - ticket.version > self._settings.get_max_staleness_versions()
+            or ticket.timeline != ledger.control.timeline  # Its version is not one of this timeline.
+        ):
             raise build_default_refusal(RefusalCause.STALE)
         step = QueuedStep(
             device_key=device.device_key,
-            sequence=upload.sequence,
-            chain_hash=upload.chain_hash,
-            ticket_version=upload.ticket_version,
+            sequence=ticket.sequence,
+            chain_hash=ticket.chain_hash,
+            ticket_version=ticket.version,
             payload=upload.payload,
             payload_hash=upload.payload_hash,
             outcome=self._loop.create_future(),
             site=device.site,
             device_id=device.device_id,
             unix_time=time.time(),
-            times=StepTimes(granted=now - (time.time() - upload.issued_at_seconds), received=now),
+            times=StepTimes(granted=now - (time.time() - ticket.issued_at_seconds), received=now),
         )
         self._scheduler.enqueue_step(device, step)
         self._pending_steps[step.device_key, step.sequence] = step

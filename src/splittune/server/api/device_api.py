@@ -61,7 +61,7 @@ class DeviceApi:
             protocol_version=PROTOCOL_VERSION,
             job_id=self._services.settings.job_id,
             bundle_files=self._bundle_files,
-            server_urls=list(dict.fromkeys(info.url for info in self._services.member.get_status().members)),
+            server_urls=self._services.member.get_member_urls(),
         )
 
     async def _check_current_access(self, caller: Caller) -> None:

@@ -16,6 +16,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import parse_name
 from splittune.protocol.control import (
     Command,
+    RecordRollback,
     SetPinnedCheckpoint,
     SetRevoked,
     SetSiteLimit,
@@ -35,6 +36,7 @@ from splittune.server.api.progress import report_progress, send_interim_response
 from splittune.server.api.responses import authenticate_request, encode_response, read_body
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
+from splittune.server.monitoring.health import describe_rollback
 from splittune.server.peers import REPLICA_PATH, REPORT_PATH
 from splittune.server.replies import MAX_COMMAND_BYTES, REQUEST_ERRORS, convert_error
 from splittune.server.services import Services
@@ -107,6 +109,8 @@ def decode_command(body: bytes) -> Command:
                     f"steps_per_second={rate} must be between 0 and {_MAX_SITE_STEPS_PER_SECOND:g}"
                 )
             return msgspec.structs.replace(command, site=site and parse_name("site", site))
+        case RecordRollback():
+            raise InvalidInputError("only a server can record a rollback")
         case SetPinnedCheckpoint(checkpoint) if checkpoint is not None:
             # Only that endpoint makes the file durable before the command commits.
             raise InvalidInputError("checkpoint must be null; pin with POST /checkpoint/pinned")
@@ -165,7 +169,14 @@ class OperatorApi:
     async def _get_version(self, request: web.Request) -> web.Response:
         return encode_response(await self._services.reader.read_version(), is_json=True)
 
+    async def _check_no_rollback(self) -> None:
+        """After a rollback, the latest checkpoint is older than some acked steps."""
+        await self._services.member.wait_until_current()
+        if evidence := self._services.member.ledger.control.rollback_evidence:
+            raise build_rejection(RejectionCause.CONFLICT, describe_rollback(evidence))
+
     async def _get_latest_checkpoint(self, request: web.Request) -> web.StreamResponse:
+        await self._check_no_rollback()
         async with self._services.checkpoints.export_latest() as (path, _):
             return await _stream_file(request, path)
 
@@ -180,6 +191,7 @@ class OperatorApi:
 
     async def _pin_checkpoint(self, request: web.Request) -> web.Response:
         after_version = _parse_query(request, _PinQuery).after_version
+        await self._check_no_rollback()
         await self._services.checkpoints.pin_latest(after_version)
         # The checkpoint of an earlier attempt also contains every step acked before the client's call.
         pinned = self._services.member.ledger.control.pinned_checkpoint

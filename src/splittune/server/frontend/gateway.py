@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from splittune.common.signing import Ticket
 from splittune.protocol.messages import Ack, JobDescription, Refusal, RefusalCause, Rejection
 from splittune.server.frontend.link import (
     BeginCall,
@@ -39,8 +40,12 @@ class RemoteGateway:
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Result]] = {}
 
-    async def begin_step(self, caller: Caller, sequence: int, chain_hash: bytes) -> Permit | Ack:
-        result = await self._send_call(BeginCall(next(self._call_ids), caller, sequence, chain_hash))
+    async def begin_step(
+        self, caller: Caller, sequence: int, chain_hash: bytes, last_ticket: Ticket | None
+    ) -> Permit | Ack:
+        result = await self._send_call(
+            BeginCall(next(self._call_ids), caller, sequence, chain_hash, last_ticket)
+        )
         assert isinstance(result, Permit | Ack)
         return result
 

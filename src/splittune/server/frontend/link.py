@@ -11,6 +11,7 @@ from typing import Generic, TypeVar, cast
 
 import msgspec
 
+from splittune.common.signing import Ticket
 from splittune.job.settings import JobSettings
 from splittune.protocol.messages import Ack, JobDescription, Refusal, Rejection
 from splittune.server.interface import Caller, Permit, Receipt, Upload
@@ -25,6 +26,7 @@ class BeginCall(msgspec.Struct, tag=0, array_like=True):
     caller: Caller
     sequence: int
     chain_hash: bytes
+    last_ticket: Ticket | None
 
 
 class SubmitCall(msgspec.Struct, tag=1, array_like=True):

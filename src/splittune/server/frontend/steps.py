@@ -1,5 +1,6 @@
 """The stateless half of `begin` and `submit`: request checks, tickets and payload hashes."""
 
+import contextlib
 import time
 
 import msgspec
@@ -9,7 +10,7 @@ from splittune.common.signing import InvalidTicketError, Signer, Ticket
 from splittune.job.settings import JobSettings
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, BeginRequest, Encoding, Grant, RejectionCause, SubmitRequest
-from splittune.server.interface import Caller, Permit, StepGateway, Upload, build_rejection
+from splittune.server.interface import Caller, Permit, RequestError, StepGateway, Upload, build_rejection
 from splittune.server.replies import check_job
 from splittune.server.validation import PayloadValidator
 
@@ -29,7 +30,11 @@ class StepRequests:
 
     async def begin_step(self, caller: Caller, request: BeginRequest) -> Grant | Ack:
         self._validate_begin(caller, request)
-        result = await self._gateway.begin_step(caller, request.sequence, request.chain_hash)
+        last_ticket = None
+        if request.last_ticket:
+            with contextlib.suppress(RequestError):  # A device does not sync the file that stores it.
+                last_ticket = self._verify_ticket(caller, request.last_ticket)
+        result = await self._gateway.begin_step(caller, request.sequence, request.chain_hash, last_ticket)
         if isinstance(result, Ack):
             return result
         return self._build_grant(caller, request.sequence, request.chain_hash, result)
@@ -54,6 +59,7 @@ class StepRequests:
             chain_hash=chain_hash,
             version=permit.version,
             issued_at_seconds=time.time(),
+            timeline=permit.timeline,
         )
         return Grant(
             seed=derive_seed(ticket.job_id, caller.device_key, sequence),
@@ -75,10 +81,7 @@ class StepRequests:
         except InvalidInputError as error:
             payload_error = str(error)
         return Upload(
-            sequence=ticket.sequence,
-            chain_hash=ticket.chain_hash,
-            ticket_version=ticket.version,
-            issued_at_seconds=ticket.issued_at_seconds,
+            ticket=ticket,
             payload=request.payload,
             payload_hash=hash_payload(request.payload),
             payload_error=payload_error,

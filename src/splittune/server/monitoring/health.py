@@ -22,8 +22,11 @@ def find_warnings(
     size_limited_fraction: float,
     recent_refusal_counts: Mapping[str, int],
     is_access_confirmed: bool = True,
+    rollback_evidence: str = "",
 ) -> Iterator[PoolWarning]:
-    if not is_access_confirmed:
+    if rollback_evidence:
+        yield PoolWarning(WarningKind.ROLLBACK, describe_rollback(rollback_evidence))
+    elif not is_access_confirmed:
         message = (
             "no device is served: repeat the revocations and site limits made after the backup or after "
             "this job was prepared, then run `splittune confirm-access`"
@@ -46,6 +49,14 @@ def find_warnings(
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, message)
     yield from _find_missing_data(status)
+
+
+def describe_rollback(evidence: str) -> str:
+    return (
+        "the pool has stopped because it was rolled back and has lost acked steps. Put its later disks back, or "
+        "repeat the lost revocations and site limits and run `splittune confirm-access`. The evidence: "
+        + evidence
+    )
 
 
 def _find_refused_devices(status: PoolStatus, refusal_counts: Mapping[str, int]) -> Iterator[PoolWarning]:

@@ -135,6 +135,7 @@ class StatusCollector:
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
             recent_refusal_counts=window.refusal_counts,
             is_access_confirmed=not ledger.control.is_access_unconfirmed,
+            rollback_evidence=ledger.control.rollback_evidence,
         )
         return msgspec.structs.replace(status, warnings=list(warnings))
 

@@ -1,0 +1,79 @@
+"""Stops the pool when a ticket proves that it has lost commits, as after a rollback of all disks and of etcd.
+
+A server signs a ticket only for a committed version, and for a list of acks that this version contains. So the
+pool has lost commits if a linearizable read shows an earlier version, or another list for that device. The list
+remains evidence after the pool has passed the ticket's version again. A list without a signature proves
+nothing, since a device could invent it (journal/0320).
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+from splittune.common.signing import Ticket
+from splittune.protocol.control import RecordRollback
+from splittune.protocol.messages import Rejection, RejectionCause
+from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.member import Member
+
+_RETRY_SECONDS = 0.2
+_logger = logging.getLogger(__name__)
+
+
+class RollbackDetector:
+    def __init__(self, member: Member, wait_until_current: Callable[[], Awaitable[None]]) -> None:
+        self._member = member
+        self._wait_until_current = wait_until_current
+        self._commands: asyncio.Queue[RecordRollback] = asyncio.Queue()
+        self._reported_timeline: int | None = None
+
+    @property
+    def has_uncommitted_evidence(self) -> bool:
+        """Whether the pool has yet to record a rollback that this server found. It must serve no device."""
+        return self._reported_timeline == self._member.ledger.control.timeline
+
+    async def check_ticket(self, device_id: str, ticket: Ticket, *, is_diverged: bool) -> None:
+        """Start to stop the pool if ticket proves a rollback. Raises PoolUnavailableError.
+
+        is_diverged says whether the pool rejects the device's current list. Otherwise that list, which extends
+        the ticket's, needs no second comparison.
+        """
+        if not self._find_evidence(ticket, is_diverged):
+            return
+        await self._wait_until_current()  # This server may only lag behind the one that signed the ticket.
+        if (evidence := self._find_evidence(ticket, is_diverged)) and not self.has_uncommitted_evidence:
+            self._reported_timeline = self._member.ledger.control.timeline
+            command = RecordRollback(
+                previous_timeline=self._reported_timeline,
+                timeline=max(ticket.timeline + 1, time.time_ns()),
+                evidence=f"{device_id=} has a ticket that the pool signed {evidence}",
+            )
+            self._commands.put_nowait(command)
+
+    async def commit_evidence_forever(self) -> None:
+        while True:
+            command = await self._commands.get()
+            _logger.error("stopping the pool, which has lost acked steps: %s", command.evidence)
+            while self._member.ledger.control.timeline == command.previous_timeline:
+                with contextlib.suppress(PoolUnavailableError):
+                    await self._member.execute_command(command)
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    def _find_evidence(self, ticket: Ticket, is_diverged: bool) -> str:
+        """Return what ticket attests and this server's ledger lacks, or an empty string."""
+        ledger = self._member.ledger
+        if ticket.timeline < ledger.control.timeline:  # The pool has recorded that rollback.
+            return ""
+        if ticket.timeline > ledger.control.timeline:
+            return "after a rollback or a restore of which it has no record"
+        if ticket.version > ledger.version:
+            return f"at version={ticket.version}, but the pool was back at version={ledger.version}"
+        if is_diverged:
+            result = ledger.check_sequence(ticket.device_key, ticket.sequence, ticket.chain_hash)
+            if isinstance(result, Rejection) and result.cause is RejectionCause.DIVERGED:
+                return (
+                    f"at version={ticket.version}, after {ticket.sequence - 1} acks that the pool now lacks"
+                )
+        return ""
