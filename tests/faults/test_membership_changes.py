@@ -42,3 +42,19 @@ def test_zone_is_lost_with_its_disks(create_deployment) -> None:
 
     deployment.wait_for_members(set(range(9)) - lost_indexes)
     deployment.assert_promises_hold()
+
+
+def test_paused_server_exits_after_another_process_has_taken_its_member_id(deployment: Deployment) -> None:
+    pool, index = deployment.pool, deployment.add_server()
+    pool.servers[index].member_id = pool.servers[0].member_id
+    pool.pause_server(0)
+    pool.start_server(index)
+    deployment.wait_for_members([1, 2, index])
+
+    pool.resume_server(0)
+
+    assert pool.servers[0].get_process().wait(60) == 1
+    assert "has replaced this process" in pool.servers[0].log_path.read_text()
+    pool.servers[0].process = None
+    deployment.wait_for_members([1, 2, index])
+    deployment.assert_promises_hold()

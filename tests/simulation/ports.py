@@ -11,6 +11,7 @@ from splittune.common.concurrency import ChangeSignal
 from splittune.engine.interface import NonFiniteStepsError, StepScore
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.formats.peer_messages import Envelope, RoundMessage, Topic
+from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
 
 TILE_COUNT = 4
@@ -273,10 +274,14 @@ class SimulatedMetadata:
             if self.values.get(key) != expected:
                 return False
             self.values[key] = value
-            self.simulation.check_record_change()
-            self.process.reach_point("after swap")
+            if key == POOL_KEY:
+                self.simulation.check_record_change()
+                self.process.reach_point("after swap")
             return True
 
+        if key != POOL_KEY:
+            self.simulation.metadata_write_count += 1
+            return await self._call(swap_value)
         self.process.reach_point("before swap")
         return await self._call(
             swap_value, is_delayed=self.process.rng.random() < self.simulation.swap_delay_rate

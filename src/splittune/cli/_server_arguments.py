@@ -28,7 +28,9 @@ def add_metadata_arguments(parser: argparse.ArgumentParser) -> None:
     metadata.add_argument("--etcd-certificate-file", type=Path, metavar="FILE", help="client certificate")
     metadata.add_argument("--etcd-key-file", type=Path, metavar="FILE", help="key of the client certificate")
     metadata.add_argument(
-        "--no-etcd-compaction", action="store_true", help="for a shared etcd that has its own auto-compaction"
+        "--no-etcd-compaction",
+        action="store_true",
+        help="leave compaction to etcd, even if only pools use it",
     )
 
 

@@ -1,4 +1,4 @@
-"""Let devices into a restored, rolled-back or successor pool, once its revocations and site limits are complete."""
+"""Let devices into a restored, rolled-back or successor pool, once its access rules are complete."""
 
 import argparse
 

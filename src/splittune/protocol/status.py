@@ -180,14 +180,14 @@ class JobState(StrEnum):
     TRAINING = "training"
     PAUSED = "paused"
     FINISHED = "finished"
-    UNAVAILABLE = "unavailable"  # The answering server is not serving, so its figures may be old.
+    UNAVAILABLE = "unavailable"  # The server is not serving.
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     pool_id: str
     state: JobState
-    pool_state: JobState  # As state, but unavailable only if no reachable server is serving.
+    pool_state: JobState  # Of the server that supplied the totals; a serving one if any is reachable.
     epoch: int
     version: int
     step_count: int

@@ -122,6 +122,8 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     detail: str  # Why the member is not serving, such as which members hold the data that it needs.
     epoch: int
     version: int
+    committed_version: int  # This and the next are from the pool record, so the ledger may lag behind them.
+    committed_step_count: int
     snapshot_version: int
     members: list[MemberInfo]  # The epoch's members in rank order.
     registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.

@@ -32,7 +32,7 @@ from splittune.replication.interface import (
 )
 from splittune.replication.membership.copies import count_tile_copies, shrink_pool
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
-from splittune.replication.membership.supervisor import COPYING_HISTORY_REASON, Supervisor
+from splittune.replication.membership.supervisor import Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.recovery.roll_forward import roll_record_forward
@@ -125,7 +125,7 @@ class Member:
         record = context.view.record
         if self._lifecycle.state.phase is Phase.STOPPED:
             state = MemberState.LEFT
-        elif self._supervisor.unavailable_reason == COPYING_HISTORY_REASON:
+        elif self._supervisor.is_copying_history:
             state = MemberState.COPYING_HISTORY
         elif context.info not in record.members:
             state = MemberState.JOINING if self._lifecycle.state.is_caught_up else MemberState.CATCHING_UP
@@ -140,6 +140,8 @@ class Member:
             detail=self._supervisor.unavailable_reason,
             epoch=record.epoch,
             version=self.ledger.version,
+            committed_version=record.version,
+            committed_step_count=record.step_count,
             snapshot_version=record.snapshot_version,
             members=list(record.members),
             registered_members=context.view.get_registered_members(),
@@ -164,14 +166,14 @@ class Member:
     async def wait_until_current(self) -> int:
         """Return this member's version once it includes every step acked before the call."""
         context = self._context
-        # A server that can prove a restore of the metadata store gets time to fence it.
-        while self._lifecycle.state.is_caught_up and not (
-            context.info in context.view.record.members or context.view.is_settled
-        ):
-            if not context.view.is_connected:
-                raise PoolUnavailableError(self._supervisor.unavailable_reason)
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS / 4)
-        if not self._lifecycle.state.is_caught_up:
+
+        def can_trust_store() -> bool:
+            # A server that can prove a restore of the metadata store gets time to fence it.
+            return context.info in context.view.record.members or context.view.is_settled
+
+        if self._lifecycle.state.is_caught_up and context.view.is_connected and not can_trust_store():
+            await context.signal.wait_until(can_trust_store, context.settings.lag_timeout_seconds)
+        if not (self._lifecycle.state.is_caught_up and can_trust_store()):
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
         try:
             version = (await context.view.read_record()).version
@@ -236,7 +238,7 @@ class Member:
         base_digest = await context.replica.trainer.compute_digest()
         while True:
             try:
-                await check_member_id_unused(context.info, self._metadata)
+                context.view.predecessor = await check_member_id_unused(context.info, self._metadata)
                 await roll_record_forward(
                     context.info.member_id,
                     self._metadata,

@@ -21,7 +21,7 @@ async def wait_for_history_copies(services: Services) -> None:
         own_figures = services.status.reporter.build_report().figures
         if services.member.history.gaps is None and not own_figures.has_pinned_checkpoint:
             break
-        servers = (await services.status.collect_status()).servers
+        servers = (await services.status.collect_local_status()).servers
         copying_ids = [server.member_id for server in servers if server.state == MemberState.COPYING_HISTORY]
         if not services.member.is_serving and not copying_ids:
             break

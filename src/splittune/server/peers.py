@@ -16,6 +16,7 @@ from splittune.replication.interface import MemberInfo
 
 PEER_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
 REPORT_PATH = "/internal/report"
+LOCAL_STATUS_PATH = "/internal/status"
 REPLICA_PATH = "/internal/checkpoints"
 _CONNECT_TIMEOUT_SECONDS = 3.0
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib.metadata
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +14,7 @@ from splittune.device import Device, FrontRuntime
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.operations.client import OperatorClient
-from splittune.protocol.control import SetSiteLimit
+from splittune.protocol.control import SetPaused, SetRevoked, SetSiteLimit
 from splittune.server.api.metrics import encode_metrics
 from tests.server.api.test_metrics import get_values
 from tests.server.test_process import wait_until
@@ -138,6 +139,32 @@ def test_absent_server_is_listed_until_it_is_replaced_or_the_pool_is_shrunk(tmp_
         }
         client.shrink_pool(2)
         wait_until(lambda: get_states(client) == {"server-0": "serving", "server-3": "serving"})
+
+
+def test_server_that_cannot_catch_up_reports_the_totals_of_the_pool(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    with (
+        LocalPool(job, tmp_path / "pool", server_count=2, thread_count=1) as pool,
+        pool.create_client() as client,
+        socket.socket() as unused_socket,
+    ):
+        pool.start_servers()
+        device = RawDevice(job, pool.urls[0], "device", "dock")
+        with contextlib.closing(device.connection):
+            device.take_step()
+        client.execute_command(SetRevoked(["stolen"]))
+        client.execute_command(SetPaused(True))
+        unused_socket.bind(("127.0.0.1", 0))
+        index = pool.add_server()
+        pool.servers[index].extra_arguments = [f"--advertise-peer=127.0.0.1:{unused_socket.getsockname()[1]}"]
+        pool.start_server(index)
+
+        with OperatorClient(pool.urls[index:], pool.operator_credential) as joiner_client:
+            wait_until(lambda: joiner_client.get_status().pool_state != "unavailable")
+            status = joiner_client.get_status()
+        assert (status.state, status.pool_state) == ("unavailable", "paused")
+        assert (status.step_count, status.device_count, status.revoked_device_count) == (1, 1, 1)
+        assert [(site.site, site.acked_step_count) for site in status.sites] == [("dock", 1)]
 
 
 def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_pool(tmp_path):

@@ -125,9 +125,16 @@ class Peers:
     def _store_heartbeat(self, heartbeat: Heartbeat) -> None:
         now = get_time()
         time, previous = self._heartbeats.get(heartbeat.info.member_id, (-math.inf, heartbeat))
+        is_new = now - time >= self._settings.peer_timeout_seconds
+        if is_new:
+            self._heartbeats = {key: self._heartbeats[key] for key in self.get_heartbeats()}
+        elif heartbeat.info.peer_address != previous.info.peer_address and self._view.is_registered(
+            previous.info
+        ):
+            return  # A replaced process that cannot reach the metadata store does not know that it must exit.
         self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
         if (
-            now - time >= self._settings.peer_timeout_seconds
+            is_new
             or heartbeat.heard_member_ids != previous.heard_member_ids
             or heartbeat.failed_epoch != previous.failed_epoch
         ):

@@ -2,6 +2,9 @@
 
 A registration's heartbeat only shows that a server which its peers cannot hear is alive. So the servers of
 a healthy pool, who all hear each other, write it rarely (journal/0148).
+
+A registration belongs to one process, and changes only by compare-and-swap. A starting process takes it over
+from a silent predecessor. If that one was only paused, it finds the successor's registration and exits.
 """
 
 import logging
@@ -58,6 +61,7 @@ class PoolView:
     def __init__(self, metadata: MetadataStore, info: MemberInfo, signal: ChangeSignal) -> None:
         self.record = PoolRecord(pool_id="", job_id="", base_digest=b"")
         self.full_store_error = ""  # Why the last poll could not write, if the store is full.
+        self.predecessor: MemberInfo | None = None  # The result of `check_member_id_unused`.
         self._metadata = metadata
         self._info = info
         self._signal = signal
@@ -68,6 +72,7 @@ class PoolView:
         self._announced_epoch = 0
         self._next_publish_time = -math.inf
         self._probe: bytes | None = None
+        self._registration: bytes | None = None  # The last value that this process wrote.
 
     @property
     def is_connected(self) -> bool:
@@ -80,6 +85,10 @@ class PoolView:
 
     def get_registered_members(self) -> list[MemberInfo]:
         return [entry.registration.info for entry in self._registry.values()]
+
+    def is_registered(self, info: MemberInfo) -> bool:
+        entry = self._registry.get(info.member_id)
+        return entry is not None and entry.registration.info == info
 
     def get_live_member_ids(self) -> frozenset[str]:
         """Return the servers that were recently heard, or whose heartbeat in the store has not expired."""
@@ -168,15 +177,17 @@ class PoolView:
     async def _poll_registry(self, connectivity: Connectivity) -> None:
         member_id = self._info.member_id
         probe = (await self._metadata.get_prefix(PROBE_PREFIX)).get(PROBE_PREFIX + member_id)
-        if not connectivity.is_healthy or probe != self._probe or get_time() >= self._next_publish_time:
-            registration = Registration(self._info, self._poll_count, FORMAT_VERSION)
-            await self._metadata.put(REGISTRY_PREFIX + member_id, msgspec.json.encode(registration))
+        is_due = probe != self._probe or get_time() >= self._next_publish_time
+        if is_due or not connectivity.is_healthy or not self.is_registered(self._info):
+            await self._publish_registration()
             self._probe, self._next_publish_time = probe, get_time() + _MAX_PUBLISH_INTERVAL_SECONDS
         values = await self._metadata.get_prefix(REGISTRY_PREFIX)
         if not self.is_connected:
             self._connected_at_poll_count = self._poll_count
         self._contact_time = get_time()
         self._poll_count += 1
+        if self._poll_count - self._connected_at_poll_count == _SETTLED_POLL_COUNT:
+            self._signal.notify()
         previous_registry, self._registry = self._registry, {}
         for _, value in sorted(values.items()):
             registration = msgspec.json.decode(value, type=Registration)
@@ -188,6 +199,22 @@ class PoolView:
             elif key == member_id or key in connectivity.heard_member_ids:
                 entry.changed_at_poll_count = self._poll_count
             self._registry[key] = entry
+
+    async def _publish_registration(self) -> None:
+        """Raises PoolMismatchError if another process has taken over the member id."""
+        info, expected = self._info, self._registration
+        key = REGISTRY_PREFIX + info.member_id
+        value = msgspec.json.encode(Registration(info, self._poll_count, FORMAT_VERSION))
+        while not await self._metadata.compare_and_swap(key, expected, value):
+            expected = await self._metadata.get(key)
+            owner = info if expected is None else msgspec.json.decode(expected, type=Registration).info
+            is_predecessor = owner == self.predecessor or owner.peer_address == info.peer_address
+            if owner != info and not (is_predecessor and self._registration is None):
+                raise PoolMismatchError(
+                    f"member_id={info.member_id} is in use by the server at {owner.peer_address}, which has "
+                    "replaced this process"
+                )
+        self._registration = value
 
     def _check_release(self, entry: _RegistryEntry) -> None:
         """Raise PoolMismatchError if entry is a running server of release 0.1.0 that is not yet fenced."""

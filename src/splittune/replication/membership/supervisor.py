@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -20,7 +21,6 @@ from splittune.replication.rounds.runner import EpochRunner
 _HEARTBEATS_PER_TIMEOUT = 5
 _MIN_INTERVAL_SECONDS = 0.005  # Combines the reactions to a burst of failure reports.
 _MAX_TIMEOUT_FACTOR = 8
-COPYING_HISTORY_REASON = "copying the step history and any pinned checkpoint, which have too few copies"
 _logger = logging.getLogger(__name__)
 
 
@@ -29,6 +29,7 @@ class Supervisor:
         self, context: MemberContext, runner: EpochRunner, transfer: StateTransfer, lifecycle: Lifecycle
     ) -> None:
         self.unavailable_reason = "starting"  # Empty while this member may accept steps.
+        self.is_copying_history = False  # Only that keeps this member from joining.
         self.has_pinned_checkpoint: Callable[[], bool] = lambda: False
         self._context = context
         self._runner = runner
@@ -37,6 +38,7 @@ class Supervisor:
         self._interval_seconds = context.settings.peer_timeout_seconds / _HEARTBEATS_PER_TIMEOUT
 
     def update_availability(self) -> None:
+        self.is_copying_history = self._must_copy_history()
         self.unavailable_reason = self._find_unavailable_reason()
         if self.unavailable_reason:
             self._runner.refuse_pending_work()
@@ -166,6 +168,33 @@ class Supervisor:
         context.peers.send_message(addresses, heartbeat)
         return heartbeat
 
+    def _must_copy_history(self) -> bool:
+        context, members = self._context, self._context.view.record.members
+        if context.info in members or not self.build_heartbeat().is_eligible:
+            return False
+        observation = self._build_observation()
+        member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]
+        return observation.must_copy_history(context.info.member_id, member_ids)
+
+    def _describe_pending_join(self, min_count: int, remedy: str) -> str:
+        """Return why this server, which is caught up, is not a member."""
+        context = self._context
+        if self.is_copying_history:
+            return "copying the step history and any pinned checkpoint, which have too few copies"
+        observation, own_id = self._build_observation(), context.info.member_id
+        member_ids = {member.member_id for member in context.view.record.members} - {own_id}
+        live_ids = member_ids & (observation.live_ids | observation.heartbeats.keys())
+        if len(live_ids) < min_count:
+            return f"waiting to join a pool of at least {min_count} mutually connected members{remedy}"
+        if unconnected_ids := sorted(key for key in live_ids if not observation.are_connected(own_id, key)):
+            return (
+                "cannot join: no connection in both directions between "
+                f"peer_address={context.info.peer_address} and {', '.join(unconnected_ids)}"
+            )
+        if (backoff_seconds := self._lifecycle.state.join_time - get_time()) > 0:
+            return f"evicted as slow, silent or faulty; asks to join again in {math.ceil(backoff_seconds)} s"
+        return "waiting for a round boundary to join the pool"
+
     def _find_unavailable_reason(self) -> str:
         context = self._context
         members = context.view.record.members
@@ -180,11 +209,7 @@ class Supervisor:
         if min_count > context.settings.min_member_count:
             remedy = f"; this pool acks only with {min_count} copies: add servers, or run `splittune shrink`"
         if context.info not in members:
-            observation = self._build_observation()
-            member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]
-            if observation.must_copy_history(context.info.member_id, member_ids):
-                return COPYING_HISTORY_REASON
-            return f"waiting to join a pool of at least {min_count} mutually connected members{remedy}"
+            return self._describe_pending_join(min_count, remedy)
         heartbeats = context.peers.get_heartbeats()
         peers = [
             heartbeat

@@ -88,20 +88,22 @@ def _is_ahead(entry: LogEntry, record: PoolRecord) -> bool:
     return entry.epoch > record.epoch or entry.version > record.version + 1
 
 
-async def check_member_id_unused(info: MemberInfo, metadata: MetadataStore) -> None:
-    """Raise PoolMismatchError if a live server at another address has info.member_id."""
+async def check_member_id_unused(info: MemberInfo, metadata: MetadataStore) -> MemberInfo | None:
+    """Return the process that last registered info.member_id. Raises PoolMismatchError if it answers."""
     key = REGISTRY_PREFIX + info.member_id
     value = await metadata.get(key)
     if value is None:
-        return
-    address = msgspec.json.decode(value, type=Registration).info.peer_address
-    if address == info.peer_address:
-        return
+        return None
+    predecessor = msgspec.json.decode(value, type=Registration).info
+    if predecessor.peer_address == info.peer_address:
+        return predecessor
     # One change may be a delayed write of a process that has ended.
     for index in range(2):
         await metadata.put(PROBE_PREFIX + info.member_id, f"{info.incarnation}/{index}".encode())
         await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
         previous_value, value = value, await metadata.get(key)
         if value in (None, previous_value):
-            return
-    raise PoolMismatchError(f"member_id={info.member_id} is in use by the server at {address}")
+            return predecessor
+    raise PoolMismatchError(
+        f"member_id={info.member_id} is in use by the server at {predecessor.peer_address}"
+    )

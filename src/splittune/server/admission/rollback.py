@@ -1,9 +1,9 @@
 """Stops the pool when a ticket proves that it has lost commits, as after a rollback of all disks and of etcd.
 
-A server signs a ticket only for a committed version, and for a list of acks that this version contains. So the
-pool has lost commits if a linearizable read shows an earlier version, or another list for that device. The list
-remains evidence after the pool has passed the ticket's version again. A list without a signature proves
-nothing, since a device could invent it (journal/0320).
+A server signs a ticket only for a committed version, and for a list of acks that this version contains. So
+the pool has lost commits if a linearizable read shows an earlier version, or another list for that device.
+The list remains evidence after the pool has passed the ticket's version again. A list without a signature
+proves nothing, since a device could invent it (journal/0320).
 """
 
 import asyncio
@@ -37,8 +37,8 @@ class RollbackDetector:
     async def check_ticket(self, device_id: str, ticket: Ticket, *, is_diverged: bool) -> None:
         """Start to stop the pool if ticket proves a rollback. Raises PoolUnavailableError.
 
-        is_diverged says whether the pool rejects the device's current list. Otherwise that list, which extends
-        the ticket's, needs no second comparison.
+        is_diverged says whether the pool rejects the device's current list. Otherwise that list, which
+        extends the ticket's, needs no second comparison.
         """
         if not self._find_evidence(ticket, is_diverged):
             return

@@ -37,7 +37,7 @@ from splittune.server.api.responses import authenticate_request, encode_response
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
 from splittune.server.monitoring.health import describe_rollback
-from splittune.server.peers import REPLICA_PATH, REPORT_PATH
+from splittune.server.peers import LOCAL_STATUS_PATH, REPLICA_PATH, REPORT_PATH
 from splittune.server.replies import MAX_COMMAND_BYTES, REQUEST_ERRORS, convert_error
 from splittune.server.services import Services
 
@@ -135,6 +135,7 @@ class OperatorApi:
             ("POST", "/commands", self._execute_command),
             ("POST", "/shrink", self._shrink_pool),
             ("GET", REPORT_PATH, self._get_report),
+            ("GET", LOCAL_STATUS_PATH, self._get_local_status),
             ("GET", replica_path, self._get_replica),
             ("PUT", replica_path, self._create_replica),
         ]
@@ -162,6 +163,9 @@ class OperatorApi:
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return encode_response(await self._services.status.collect_status(), is_json=True)
+
+    async def _get_local_status(self, request: web.Request) -> web.Response:
+        return encode_response(await self._services.status.collect_local_status(), is_json=True)
 
     async def _get_report(self, request: web.Request) -> web.Response:
         return encode_response(self._services.status.reporter.build_report())

@@ -53,9 +53,9 @@ def find_warnings(
 
 def describe_rollback(evidence: str) -> str:
     return (
-        "the pool has stopped because it was rolled back and has lost acked steps. Put its later disks back, or "
-        "repeat the lost revocations and site limits and run `splittune confirm-access`. The evidence: "
-        + evidence
+        "the pool has stopped because it was rolled back and has lost acked steps. Put its later disks "
+        "back, or repeat the lost revocations and site limits and run `splittune confirm-access`. "
+        f"The evidence: {evidence}"
     )
 
 

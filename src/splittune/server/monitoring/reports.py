@@ -15,12 +15,11 @@ from splittune.server.frontend_supervisor import FrontEndSupervisor
 from splittune.server.statistics import ServerStatistics, Window
 
 
-class ServerReport(msgspec.Struct, kw_only=True, tag=2):
+class ServerReport(msgspec.Struct, kw_only=True, tag=3):
     """The tag is the format version."""
 
     member_id: str
     release: str
-    job_state: JobState
     state: str
     detail: str
     figures: ServerFigures
@@ -86,7 +85,6 @@ class ServerReporter:
         return ServerReport(
             member_id=status.member_id,
             release=self.release,
-            job_state=self.get_job_state(),
             state="draining" if self.scheduler.is_draining else status.state.value,
             detail=status.detail,
             figures=figures,

@@ -10,11 +10,11 @@ from collections.abc import Collection
 
 import msgspec
 
-from splittune.protocol.status import ServerStatus
+from splittune.protocol.status import PoolStatus, ServerStatus
 from splittune.replication.interface import MemberInfo
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
 from splittune.server.monitoring.roster import MAX_WRITE_INTERVAL_SECONDS, Roster
-from splittune.server.peers import PEER_ERRORS, REPORT_PATH, PeerClient
+from splittune.server.peers import LOCAL_STATUS_PATH, PEER_ERRORS, REPORT_PATH, PeerClient
 
 SOURCE_TIMEOUT_SECONDS = 1.5
 
@@ -60,6 +60,17 @@ class ServerList:
                 )
             )
         return statuses
+
+    async def fetch_status(self, member_id: str) -> PoolStatus | None:
+        """Return the status that another server builds from its own ledger, if it answers."""
+        if (info := self._get_servers()[0].get(member_id)) is None:
+            return None
+        timeout_seconds = 3 * SOURCE_TIMEOUT_SECONDS  # It may wait for a running collection and for its own.
+        try:
+            async with self._peers.send_request("GET", info, LOCAL_STATUS_PATH, timeout_seconds) as response:
+                return msgspec.json.decode(await response.read(), type=PoolStatus)
+        except (*PEER_ERRORS, msgspec.DecodeError):
+            return None
 
     def _get_servers(self) -> tuple[dict[str, MemberInfo], list[str]]:
         """Return the registered servers by id, and the ids of the epoch's members in rank order."""

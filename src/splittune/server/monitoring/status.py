@@ -64,7 +64,27 @@ class StatusCollector:
         await self._roster.publish_forever(self._member, self._info, refusal_counts)
 
     async def collect_status(self) -> PoolStatus:
-        """Return a status that is no older than the call. Concurrent callers share one collection."""
+        """Return a status that is no older than the call, with the totals of the most current server."""
+        status = await self.collect_local_status()
+        if status.state is not JobState.UNAVAILABLE:
+            return status
+        # This server's ledger is empty or old while it catches up or is cut off.
+        *_, source_id = max(
+            (
+                server.state == MemberState.SERVING,
+                server.figures.version,
+                server.member_id == self._info.member_id,
+                server.member_id,
+            )
+            for server in status.servers
+            if server.figures
+        )
+        if source_id != self._info.member_id and (peer_status := await self._servers.fetch_status(source_id)):
+            return msgspec.structs.replace(peer_status, state=status.state)
+        return status
+
+    async def collect_local_status(self) -> PoolStatus:
+        """As `collect_status`, but from this server's ledger. Concurrent callers share one collection."""
         call_time = time.monotonic()
         async with self._lock:
             if self._status is None or self._collection_start_time < call_time:
@@ -91,16 +111,16 @@ class StatusCollector:
         observer = max(reports, key=lambda report: report.window.round_count)
         member_status, ledger = self._member.get_status(), self._member.ledger
         state = self.reporter.get_job_state()
-        states = (state, *(report.job_state for report in reports))
         curves = self._loss_curve.get_points(), self._heldout_curve.points
         status = PoolStatus(
             job_id=self._settings.job_id,
             pool_id=member_status.pool_id,
             state=state,
-            pool_state=next((entry for entry in states if entry is not JobState.UNAVAILABLE), state),
+            pool_state=state,
             epoch=member_status.epoch,
-            version=ledger.version,
-            step_count=ledger.step_count,
+            # Even if no server has loaded the state yet, the commit record shows that the pool is not empty.
+            version=max(ledger.version, member_status.committed_version),
+            step_count=max(ledger.step_count, member_status.committed_step_count),
             token_count=ledger.token_count,
             token_budget=ledger.control.token_budget,
             device_count=ledger.device_count - ledger.statistics.generated_device_count,

@@ -1,4 +1,5 @@
 import asyncio
+import base64
 from http.client import HTTPException
 from pathlib import Path
 
@@ -93,17 +94,44 @@ def test_prefixes_are_isolated(single_member):
     asyncio.run(run_scenario())
 
 
-def test_old_revisions_are_compacted_repeatedly(single_member):
+@pytest.fixture
+def unused_member(tmp_path):
+    with EtcdCluster(tmp_path) as cluster:
+        yield cluster
+
+
+def test_etcd_with_keys_of_another_application_is_not_compacted(unused_member, caplog):
     async def run_scenario():
-        settings = single_member.build_settings(compaction_interval_seconds=0.05, timeout_seconds=60)
+        foreign_key = {"key": base64.b64encode(b"/registry/pods").decode()}
+        revision = unused_member.post_request(0, "/v3/kv/put", foreign_key)["header"]["revision"]
+        settings = unused_member.build_settings(compaction_interval_seconds=0.01, timeout_seconds=60)
+        async with EtcdMetadataStore(settings) as store:
+            for _ in range(50):
+                await store.put("heartbeat", b"1")
+                await asyncio.sleep(0.01)
+        assert unused_member.post_request(0, "/v3/kv/range", foreign_key | {"revision": revision})["kvs"]
+        assert caplog.text.count("has 1 keys of other applications") == 1
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("prefix", ["/splittune/job/", "/custom/"])
+def test_old_revisions_are_compacted_repeatedly(unused_member, prefix):
+    async def run_scenario():
+        unused_member.post_request(
+            0, "/v3/kv/put", {"key": base64.b64encode(b"/splittune/other/key").decode()}
+        )
+        settings = unused_member.build_settings(
+            prefix=prefix, compaction_interval_seconds=0.05, timeout_seconds=60
+        )
         async with EtcdMetadataStore(settings) as store, asyncio.timeout(120):
             await store.put("constant", b"1")
             for _ in range(2):
-                revision = single_member.post_request(0, "/v3/maintenance/status", {})["header"]["revision"]
+                revision = unused_member.post_request(0, "/v3/maintenance/status", {})["header"]["revision"]
                 with pytest.raises(HTTPException, match="has been compacted"):
                     while True:
                         await store.put("heartbeat", b"1")
-                        single_member.post_request(0, "/v3/kv/range", {"key": "AA==", "revision": revision})
+                        unused_member.post_request(0, "/v3/kv/range", {"key": "AA==", "revision": revision})
                 await asyncio.sleep(0.3)  # Compacting an unchanged revision fails, which must be harmless.
             assert await store.get("constant") == b"1"
 

@@ -12,6 +12,7 @@ log orders after every completed write. `get_prefix` is a plain range, so pollin
 import asyncio
 import contextlib
 import itertools
+import logging
 import ssl
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -27,24 +28,27 @@ from splittune.replication.ports import MetadataFullError, MetadataUnavailableEr
 
 # A member without a leader then fails at once instead of waiting for an election.
 _REQUEST_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
+_ROOT_PREFIX = "/splittune/"
+_ALL_KEYS: dict[str, object] = {"key": b"\0", "range_end": b"\0"}
 _NO_SPACE_ERROR = b"database space exceeded"
 _NO_SPACE_MESSAGE = (
     "etcd has raised its NOSPACE alarm and refuses writes; run `etcdctl compact REVISION`, "
     "`etcdctl defrag --cluster` and `etcdctl alarm disarm`, or raise its --quota-backend-bytes"
 )
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, kw_only=True)
 class EtcdSettings:
     endpoints: list[str]
-    prefix: str = "/splittune/"
+    prefix: str = _ROOT_PREFIX
     ca_certificate_path: Path | None = None  # None selects the system's trust store.
     certificate_path: Path | None = None  # Client certificate for mutual TLS.
     key_path: Path | None = None  # None if certificate_path holds the key too.
     timeout_seconds: float = 2.0  # Limit on one operation, over all endpoints.
     failover_seconds: float = 0.25  # Silence after which a read also goes to the next endpoint.
-    # Compaction discards older revisions of all keys in etcd, not only those under prefix. None leaves it
-    # to the operator; etcd never compacts by default, and refuses writes once it holds 2 GiB.
+    # etcd never compacts by default, and refuses writes once it holds 2 GiB. Compaction discards older
+    # revisions of all keys, so it is skipped while etcd has keys of other applications. None always skips it.
     compaction_interval_seconds: float | None = 300.0
 
     def __post_init__(self) -> None:
@@ -60,7 +64,12 @@ class EtcdSettings:
 
 
 def build_default_prefix(job_id: str) -> str:
-    return f"/splittune/{job_id}/"
+    return f"{_ROOT_PREFIX}{job_id}/"
+
+
+def _build_range(prefix: str) -> dict[str, object]:
+    # etcd refuses an empty key, and 0xff is greater than every byte of UTF-8.
+    return {"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff"}
 
 
 def _is_valid_url(text: str, schemes: tuple[str, ...]) -> bool:
@@ -93,6 +102,7 @@ class _Entry(msgspec.Struct):
 
 class _Range(msgspec.Struct):
     kvs: list[_Entry] = msgspec.field(default_factory=list)
+    count: int = 0
 
 
 class _OperationResponse(msgspec.Struct):
@@ -163,9 +173,7 @@ class EtcdMetadataStore:
             return read.value
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
-        start = self._encode_key(prefix)
-        # etcd refuses an empty key, and 0xff is greater than every byte of UTF-8.
-        request = {"key": start or b"\0", "range_end": start + b"\xff"}
+        request = _build_range(self._settings.prefix + prefix)
         entries = (await self._send_read("range", request, self._compute_deadline())).kvs
         return {entry.key.decode().removeprefix(self._settings.prefix): entry.value for entry in entries}
 
@@ -268,10 +276,30 @@ class EtcdMetadataStore:
         return response
 
     async def _compact_periodically(self) -> None:
+        has_warned = False
         while interval_seconds := self._settings.compaction_interval_seconds:
             revision = self._revision
             await asyncio.sleep(interval_seconds)
             # etcd answers with an error if another server has already compacted past revision.
             with contextlib.suppress(MetadataUnavailableError):
-                if revision:
+                if not revision:
+                    continue
+                if not (foreign_key_count := await self._count_foreign_keys()):
                     await self._send_write("compaction", {"revision": revision})
+                elif not has_warned:
+                    has_warned = True
+                    _logger.warning(
+                        "not compacting etcd, which has %d keys of other applications; start it with "
+                        "--auto-compaction-retention, or it will fill up",
+                        foreign_key_count,
+                    )
+
+    async def _count_foreign_keys(self) -> int:
+        """Return the number of keys outside this pool's prefix and outside those of pools by default."""
+        shorter, longer = sorted([_ROOT_PREFIX, self._settings.prefix], key=len)
+        prefixes = [shorter] if longer.startswith(shorter) else [shorter, longer]
+        ranges = [_ALL_KEYS, *map(_build_range, prefixes)]
+        request = {"success": [{"request_range": keys | {"count_only": True}} for keys in ranges]}
+        responses = (await self._send_read("txn", request, self._compute_deadline())).responses
+        total_count, *own_counts = (response.response_range.count for response in responses)
+        return total_count - sum(own_counts)
