@@ -1,3 +1,5 @@
+import io
+
 import pytest
 
 from splittune.cli.main import main
@@ -28,6 +30,7 @@ def test_one_device(run_enroll):
     [
         "device_id,site\n007\xa0,Leeds\nhh-2,Ło\u0301dz\u0301\n",
         "device_id,site\n007,Leeds\nhh-2,Łódź\n",
+        'sep=,\ndevice_id,site\n="007",Leeds\n"=""hh-2""",Łódź\n',
         "\ufeffHandhelds;;\r\n\r\nSite;Model;Device ID\r\nLeeds;TC52; 007\r\n;;\r\nŁódź;TC52;hh-2",
         '"device_id"\t"site"\n"007"\t"Leeds"\n007\tLeeds\nhh-2\tŁódź\n',
     ],
@@ -45,6 +48,8 @@ def test_csv_variants_give_the_same_credentials(run_enroll, tmp_path, content):
         ("a,Leeds\n,Leeds", "line 3: device_id=''"),
         ("a,Leeds\nTotal: 1,", "line 3: device_id='Total: 1' has an empty site"),
         ("a,Leeds\na,York", "line 3: device_id='a' has site='York'"),
+        ("a,Leeds\n17.0,York", "line 3: device_id='17.0' is an integer that was saved as a decimal"),
+        ("a\u200c,Leeds", "line 2: device_id='a\\u200c' must be"),
         ("a,Leeds\n3.56938E+14,York", "line 3: device_id='3.56938E+14' is a number"),
     ],
 )
@@ -56,6 +61,19 @@ def test_invalid_csv_enrolls_no_device(run_enroll, tmp_path, capsys, rows, cause
     assert code != 0
     assert device_sites == {}
     assert cause in capsys.readouterr().err
+
+
+def test_decimal_names_joiners_and_wide_spaces_are_valid(run_enroll, tmp_path):
+    (tmp_path / "devices.csv").write_text("device_id,site\n3.0,क्\u200cष\n3.1,東京\u3000倉庫\n")
+
+    assert run_enroll(f"--csv={tmp_path}/devices.csv") == (0, {"3.0": "क्\u200cष", "3.1": "東京 倉庫"})
+
+
+def test_name_that_stdout_cannot_encode_is_escaped(run_enroll, monkeypatch):
+    monkeypatch.setattr("sys.stdout", io.TextIOWrapper(output := io.BytesIO(), "ascii", write_through=True))
+
+    assert run_enroll("--device-id=hh-1", "--site=Malmö") == (0, {"hh-1": "Malmö"})
+    assert b"at site Malm\\xf6" in output.getvalue()
 
 
 def test_csv_with_named_columns_and_encoding(run_enroll, tmp_path, capsys):

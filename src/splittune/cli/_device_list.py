@@ -11,6 +11,7 @@ from splittune.device.notes.text_files import build_line_error
 
 # How a spreadsheet saves a long number, such as an IMEI, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
+_DECIMAL_NUMBER = re.compile(r"\d+[.,](\d+)")
 
 
 def read_device_ids(path: Path, list_format: NotesFormat) -> list[str]:
@@ -21,7 +22,9 @@ def read_device_ids(path: Path, list_format: NotesFormat) -> list[str]:
 def read_device_sites(path: Path, list_format: NotesFormat, default_site: str = "") -> dict[str, str]:
     """Return the site of each device id in path. Raises InvalidInputError with the file, line and cause."""
     device_sites: dict[str, str] = {}
-    for line_number, device_id, row_site in _read_devices(path, list_format):
+    devices = _read_devices(path, list_format)
+    _reject_float_ids(path, devices)
+    for line_number, device_id, row_site in devices:
         site = _parse_name("site", row_site, path, line_number) if row_site else default_site
         if row_site is not None and not site:
             cause = f"{device_id=} has an empty site; fill it in, remove the row or pass --site"
@@ -30,6 +33,20 @@ def read_device_sites(path: Path, list_format: NotesFormat, default_site: str = 
             cause = f"{device_id=} has {site=}, but an earlier row has site={device_sites[device_id]!r}"
             raise build_line_error(path, line_number, cause)
     return device_sites
+
+
+def _reject_float_ids(path: Path, devices: list[tuple[int, str, str | None]]) -> None:
+    """pandas writes the integers of a column with gaps as 17.0. Beside 17.1, such an id is a name."""
+    matches = [
+        (line, match) for line, device_id, _ in devices if (match := _DECIMAL_NUMBER.fullmatch(device_id))
+    ]
+    if matches and not any(int(match[1]) for _, match in matches):
+        line_number, match = matches[0]
+        cause = (
+            f"device_id={match[0]!r} is an integer that was saved as a decimal number; save the column as "
+            "text, or pass --device-id if the id is right"
+        )
+        raise build_line_error(path, line_number, cause)
 
 
 def _read_devices(path: Path, list_format: NotesFormat) -> list[tuple[int, str, str | None]]:

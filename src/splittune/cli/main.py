@@ -9,6 +9,7 @@ import argparse
 import ast
 import contextlib
 import importlib
+import io
 import logging
 import os
 import shutil
@@ -153,6 +154,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else argv
     # Spinning OpenMP threads make PyTorch several times slower whenever another process uses their cores.
     os.environ.setdefault("OMP_WAIT_POLICY", "passive")
+    if isinstance(sys.stdout, io.TextIOWrapper):  # Its encoding may lack a character of a name or a note.
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         with contextlib.ExitStack() as stack:
             if argv and argv[0] in _STAGING_COMMANDS:

@@ -42,7 +42,7 @@ from splittune.common.credentials import (
 )
 from splittune.common.durability import sync_path
 from splittune.common.errors import InvalidInputError
-from splittune.common.names import normalize_name
+from splittune.common.names import is_printable_name, normalize_name
 from splittune.common.signing import SIGNING_KEY_SIZE_BYTES, Identity, Signer
 
 # Percent-encoding triples a byte at most, so an id always fits in a 255-byte file name.
@@ -56,7 +56,7 @@ class _SigningKeyFile(msgspec.Struct, frozen=True):
 
 def validate_name(parameter: str, value: str) -> None:
     """Raise InvalidInputError unless value is usable as a device id, an operator id or a site."""
-    if not value or not value.isprintable() or value != value.strip():
+    if not value or not is_printable_name(value) or value != value.strip():
         raise InvalidInputError(
             f"{parameter}={value[:100]!r} must be non-empty printable text without surrounding spaces"
         )

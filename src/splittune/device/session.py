@@ -204,8 +204,7 @@ class JobSession:
             if token_id == tokenizer.end_of_text_id:
                 break
             token_ids.append(token_id)
-        # Some tokenizers drop the leading space of the first token that they decode.
-        continuation = tokenizer.decode_tokens(token_ids)[len(tokenizer.decode_tokens(prompt_ids)) :]
+        continuation = tokenizer.decode_continuation(prompt_ids, token_ids[len(prompt_ids) :])
         return continuation.lstrip() if text[-1:].isspace() else continuation
 
     def record_digest(self, reason: str) -> None:

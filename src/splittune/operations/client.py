@@ -23,6 +23,7 @@ from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
     OPERATOR_PREFIX,
     Checkpoint,
+    DeviceList,
     DeviceStatus,
     PoolSize,
     PoolVersion,
@@ -146,6 +147,11 @@ class OperatorClient:
 
     def get_device_status(self, device_id: str) -> DeviceStatus:
         return self._request_json("GET", f"/device?{urlencode({'device_id': device_id})}", DeviceStatus)
+
+    def find_unseen_devices(self, device_ids: list[str]) -> list[str]:
+        """Return those of device_ids that have no acked step in this job."""
+        body = msgspec.json.encode(DeviceList(device_ids))
+        return self._request_json("POST", "/unseen-devices", DeviceList, body).device_ids
 
     def get_access_rules(self) -> AccessRules:
         return self._request_json("GET", "/access-rules", AccessRules)

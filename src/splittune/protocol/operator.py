@@ -10,6 +10,7 @@
 | `GET /steps?first_step_number=N&count=N`    | `STEP_RECORD_DTYPE` records as bytes, linearizable   |
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
 | `GET /device?device_id=ID`                  | `DeviceStatus`                                       |
+| `POST /unseen-devices` with a `DeviceList`  | those without an acked step, linearizable            |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
 | `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
@@ -64,6 +65,10 @@ class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):
 class PoolSize(msgspec.Struct, frozen=True, kw_only=True):
     server_count: int  # The most members that the pool has had since it was created or shrunk.
     min_member_count: int  # With fewer members, the pool refuses steps.
+
+
+class DeviceList(msgspec.Struct, frozen=True):
+    device_ids: list[str]
 
 
 class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from tokenizers import Tokenizer, decoders, models
 
 from splittune.device.notes.packer import NotePacker, NoteTokenizer
 from splittune.job.device_settings import DeviceSettings
@@ -108,3 +109,19 @@ def test_restarted_packer_selects_the_same_step(tokenizer):
             assert restarted_packer.pack_step(seed).segment_keys == step.segment_keys
         packer.record_passes(step.segment_keys)
         acked_keys += step.segment_keys
+
+
+@pytest.mark.parametrize("has_byte_fallback", [False, True])
+def test_continuation_has_only_whole_characters(tokenizer, has_byte_fallback, tmp_path):
+    if has_byte_fallback:
+        source = Tokenizer(
+            models.BPE({f"<0x{value:02X}>": value for value in range(256)}, [], byte_fallback=True)
+        )
+        source.decoder = decoders.ByteFallback()
+        source.save(str(tmp_path / "tokenizer.json"))
+        tokenizer = NoteTokenizer(tmp_path / "tokenizer.json", (0, 0))
+    prompt_ids, token_ids = tokenizer.encode_text("北区"), tokenizer.encode_text("货架")
+
+    continuations = [tokenizer.decode_continuation(prompt_ids, token_ids[:count]) for count in range(7)]
+
+    assert continuations == ["", "", "", "货", "货", "货", "货架"]

@@ -31,6 +31,13 @@ def parse_notes(content, path, **options):
     [
         ("a.csv", 'text,device_id,site\n"bin 4, empty",7,north\nパレット破損\u2028x,,\n'),
         ("a.CSV", "Export\n\n Text ;Device ID;SITE;\nbin 4, empty; 7;north;\n;;\n\nパレット破損\u2028x"),
+        ("a.txt", 'Export\nsite\tdevice_id\ttext\nnorth\t7\t"bin 4, empty"\n\t\tパレット破損\u2028x\n'),
+        ("a.csv", 'sep=;\ntext;device_id;site\nbin 4, empty;="7";"=""north"""\nパレット破損\u2028x'),
+        (
+            "a.jsonl",
+            '{"text": "bin 4, empty", "device_id": 7.0, "site": "north"}\n{"text": NaN}\n'
+            '{"text": "パレット破損\u2028x", "device_id": NaN, "weight": Infinity}',
+        ),
         ("a.tsv", "site\tdevice_id\ttext\nnorth\t7\tbin 4, empty\n\t\tパレット破損\u2028x\n"),
         ("a.csv", 'text,device_id,site\n"bin 4, empty",7,north\n\ufeffSite,Text\n,パレット破損\u2028x\n'),
         (
@@ -61,13 +68,22 @@ def test_single_column_keeps_punctuation(name, header):
         ("a.txt", b"okay\nx\0", "a.txt, line 2: contains a NUL byte"),
         ("a.txt", b"caf\xe9", "--encoding cp1252"),
         ("a.csv.gz", gzip.compress(b"text\nx\n", mtime=0), "the file is a gzip archive"),
+        ("a.txt", b"device_id\tnote\nx\ty\n", "a.txt, line 1: .* a row of a table.* --notes-format csv"),
+        ("a.tsv", b'site\ttext\nx\t"wet box\ny\tok\nz\tpipe 12"\n', "line 2: .* quote joins .* to line 4"),
+        ("a.csv", b'site,text\nx,"wet box\nz,pipe 12"\n', "line 2: .* quote joins .* to line 3"),
+        ("a.txt", "ok\r\n".encode("utf-16") + b"torn\r\n", "line 2: text in another encoding was appended"),
         (
             "a.txt",
-            b"site\ttext\nx\ty\n",
-            "a.txt, line 1: .* looks like a row of a table.* --notes-format csv",
+            "ok\n".encode("utf-16") + b"torn pallet\n",
+            "line 2: text in another encoding was appended",
         ),
+        ("a.txt", b'ok\n"12"" pipe"\n', "line 2: .* looks like a quoted cell; add the header 'text'"),
+        ("a.txt", 'ok\r\n"two\nlines"\r\n'.encode("utf-16"), "line 2: .* looks like a quoted cell"),
+        ("a.txt", '"wet, torn"\r\n'.encode("utf-16"), "line 1: .* looks like a quoted cell"),
+        ("a.txt", b"{\\rtf1\\ansi\nbin 4}", "line 1: the file is in Rich Text Format"),
+        ("a.xls", b"<HTML><table>", "line 1: the file is an HTML page"),
         ("a.txt", b"17\tbin 4 empty\n", "a.txt, line 1: .* looks like a row of a table"),
-        ("a", b"Export\ndevice_id;text\n", "a, line 2: .* looks like a row of a table"),
+        ("a", b"Export\ndevice_id;site\n", "a, line 2: .* looks like a row of a table"),
         ("a.log", b'\n{"text": "x"}\n', "a.log, line 2: .* looks like JSON.* --notes-format json"),
         ("a.csv", b",type,remark\n0,text,x\n", "line 1: .* 'type', 'remark'.* --text-column"),
         ("a.csv", b"remark\nx\ntext\ny\n", "line 1: .*'remark'.* --text-column"),
@@ -130,6 +146,27 @@ def test_options_select_format_encoding_and_columns(file_format, content):
     assert notes == [Note("5 € fee", "7", "Malmö")]
     with pytest.raises(InvalidInputError, match="no note has a value in site_column='misspelled'"):
         parse_notes(encoded, path, site_column="misspelled", **options)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+@pytest.mark.parametrize(
+    ("name", "content", "expected_texts"),
+    [
+        ("a.csv", "```csv\ntext\n#TYPE A\n```\n", ["#TYPE A"]),
+        ("a.csv", "sep=;\ntext\nbin 4\n", ["bin 4"]),
+        ("a.csv", '#TYPE System.Object\n"text"\n"a"\n#TYPE System.Object\n"text"\n"b"\n', ["a", "b"]),
+        ("a.txt", 'text\n"wet, 12"" pipe"\n"two\nlines"\n', ['wet, 12" pipe', "two\nlines"]),
+        (
+            "a.csv",
+            'site,text\nx,"wet\nbox, torn"\ny,"lost\n1,000 bolts"\n',
+            ["wet\nbox, torn", "lost\n1,000 bolts"],
+        ),
+        ("a.txt", '"wet" box\n"fragile"\ntext\n', ['"wet" box', '"fragile"', "text"]),
+        ("a.txt", "北区货架上缺货\nਪੈਲੇਟ ਟੁੱਟਿਆ\n", ["北区货架上缺货", "ਪੈਲੇਟ ਟੁੱਟਿਆ"]),
+    ],
+)
+def test_unambiguous_content_is_read(name, content, expected_texts, encoding):
+    assert [note.text for note in parse_notes(content.encode(encoding), Path(name))] == expected_texts
 
 
 def test_text_format_accepts_any_line():

@@ -13,6 +13,7 @@ from splittune.cli.main import main
 from splittune.model.definition import run_back
 from splittune.model.transformer import TorchOperations
 from splittune.operations.client import OperatorClient, OperatorRejectedError
+from splittune.operations.enrollment import enroll_devices
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint, SetSiteLimit, SetTokenBudget
 from splittune.protocol.messages import PredictRequest
 from tests.support.raw_devices import retry_refusals
@@ -131,6 +132,22 @@ def test_commands_change_the_status(operator, run_cli, tmp_path):
     assert operator.get_status().state == "training"
     assert operator.get_device_status("lost/2 &x=").is_revoked
     assert not operator.get_device_status("lost-1").is_revoked
+
+
+def test_revoke_fails_for_listed_ids_that_match_no_enrolled_device(pool, operator, run_cli, device, tmp_path):
+    device.take_step()
+    enroll_devices(pool.secrets, dict.fromkeys(["17", "18", "00123"], ""), tmp_path / "credentials")
+    (tmp_path / "lost.csv").write_text(f"device_id\n17.0\n18\n123\n{device.credential.id}\n")
+
+    output = run_cli("revoke", f"--csv={tmp_path}/lost.csv", expected_exit_code=1)
+    is_revoked = operator.get_device_status(device.credential.id).is_revoked
+    restore_output = run_cli("revoke", "--restore", f"--csv={tmp_path}/lost.csv")
+    pool.secrets.enrolled_devices_path.unlink()
+
+    assert is_revoked
+    assert "2 of the revoked ids match no enrolled device" in output
+    assert "'17.0' (did you mean '17'?), '123' (did you mean '00123'?)" in output
+    assert [line.split("'")[1] for line in restore_output.splitlines()[1:]] == ["17.0", "18", "123"]
 
 
 def test_revoke_normalizes_ids_and_names_those_without_a_step(operator, run_cli, device):

@@ -5,21 +5,19 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
-
 from splittune.device.notes.text_files import MAX_LINE_CHARACTERS, Line, build_line_error
 
 _WHITESPACE = re.compile(r"\s*")
 
 
 def parse_json_lines(lines: Iterator[Line], path: Path) -> Iterator[tuple[int, object]]:
-    decoder = msgspec.json.Decoder(dict[str, object])
     for line_number, line in lines:
         if line.strip():
             try:
-                yield line_number, decoder.decode(line)
-            except (msgspec.DecodeError, RecursionError) as error:
-                cause = f"expected one JSON object per line, or one array of objects ({error})"
+                yield line_number, json.loads(line)  # Unlike msgspec, it reads the NaN that Python writes.
+            except (ValueError, RecursionError) as error:
+                detail = error.msg if isinstance(error, json.JSONDecodeError) else error
+                cause = f"expected one JSON object per line, or one array of objects ({detail}): {line!r:.60}"
                 raise build_line_error(path, line_number, cause) from error
 
 

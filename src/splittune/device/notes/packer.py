@@ -46,6 +46,16 @@ class NoteTokenizer:
     def decode_tokens(self, token_ids: Sequence[int]) -> str:
         return str(self._tokenizer.decode(list(token_ids)))
 
+    def decode_continuation(self, prompt_ids: Sequence[int], token_ids: Sequence[int]) -> str:
+        """Return the text that token_ids add to the prompt, up to the first incomplete character."""
+        # Some tokenizers drop the leading space of the first token that they decode, and one incomplete
+        # character makes some decode all of the byte tokens before it as U+FFFD.
+        prompt = self.decode_tokens(prompt_ids)
+        texts = (self.decode_tokens([*prompt_ids, *token_ids[:end]]) for end in range(len(token_ids) + 1))
+        return max(
+            (text[len(prompt) :].partition("\ufffd")[0] for text in texts if text.startswith(prompt)), key=len
+        )
+
     def encode_segments(self, text: str, max_token_count: int) -> list[TokenIds]:
         """Return the note between its two delimiters, split into segments that overlap by one token.
 

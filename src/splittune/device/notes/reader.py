@@ -4,6 +4,7 @@ Field names ignore case and surrounding whitespace. Values are stripped, and emp
 """
 
 import itertools
+import math
 import re
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -26,6 +27,9 @@ from splittune.device.notes.text_files import Line, TextReader, build_line_error
 MAX_NOTE_BYTES = 2**17  # As UTF-8. The tokenizer needs about 160 bytes of memory for each.
 
 _JSON_START = re.compile(r'\{\s*"[^"]*"\s*:|\[\s*\{\s*"|\[\s*".*"\s*\]$|\[\s*\{?$|\{$')
+_QUOTED_CELL = re.compile(r'"[^"]*+(?:""[^"]*+)++"')  # Has a doubled quote.
+# In its "Unicode Text" format, Excel also quotes a cell that has a comma or a line break.
+_EXCEL_QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+|"[^",]*,[^"]*"')
 _COLUMN_HINT = "; pass --text-column to name the notes' column"
 _MAX_EXACT_FLOAT = 2**53
 
@@ -39,8 +43,9 @@ class Note(msgspec.Struct, frozen=True, gc=False):
 def read_notes(path: Path, notes_format: NotesFormat = DEFAULT_NOTES_FORMAT) -> list[Note]:
     """Return the notes in path. Raises InvalidInputError with the file, line and cause."""
     with open_input_file(path) as file:
-        notes = list(NotesReader(path, notes_format).read_notes(file, is_complete=True))
-    if notes and notes_format.select_file_format(path) != "text":
+        reader = NotesReader(path, notes_format)
+        notes = list(reader.read_notes(file, is_complete=True))
+    if notes and reader.file_format != "text":
         for option, field in (("device_column", "device_id"), ("site_column", "site")):
             column = getattr(notes_format, option)
             if column != field and not any(getattr(note, field) for note in notes):
@@ -63,7 +68,7 @@ class NotesReader:
 
     def __init__(self, path: Path, notes_format: NotesFormat) -> None:
         self._path = path
-        self._file_format = notes_format.select_file_format(path)
+        self.file_format = notes_format.select_file_format(path)
         self._is_format_explicit = notes_format.file_format is not None
         self._columns = notes_format.get_columns()
         self._text_reader = TextReader(path, notes_format.encoding)
@@ -74,12 +79,14 @@ class NotesReader:
     def read_notes(self, file: BinaryIO, *, is_complete: bool) -> Iterator[Note]:
         """Yield the notes after file's position. Unless is_complete, an unfinished row is held back."""
         chunks = self._text_reader.read_chunks(file, is_complete=is_complete)
-        if self._file_format == "json" and not self._has_content:
+        if self.file_format == "json" and not self._has_content:
             chunks = self._detect_json_array(chunks)
         lines = self._text_reader.split_lines(chunks, is_complete=is_complete)
-        if self._file_format == "text":
+        if self.file_format == "text" and not self._is_format_explicit and not self._has_content:
+            lines = self._detect_table(lines)
+        if self.file_format == "text":
             notes = self._parse_text_lines(lines)
-        elif self._file_format == "csv":
+        elif self.file_format == "csv":
             notes = itertools.starmap(
                 self._build_note, self._csv_parser.parse_rows(lines, is_complete=is_complete)
             )
@@ -98,13 +105,37 @@ class NotesReader:
         self.is_appendable = not first_chunk.lstrip().startswith("[")
         return itertools.chain([first_chunk] if first_chunk else [], chunks)
 
+    def _detect_table(self, lines: Iterator[Line]) -> Iterator[Line]:
+        """Select CSV if a file whose name selected plain text has a header, as in Excel's text formats."""
+        first_lines = list(itertools.islice(lines, MAX_HEADER_LINE_NUMBER))
+        for index, line in enumerate(line for _, line in first_lines if line.strip()):
+            for delimiter in CSV_DELIMITERS:
+                names = split_field_names(line, delimiter)
+                is_tab_separated = delimiter == "\t" and (index == 0 or len(names) > 1)
+                if self._columns[0] in names and (is_tab_separated or len({*names} & {*self._columns}) > 1):
+                    self.file_format = "csv"
+        return itertools.chain(first_lines, lines)
+
     def _parse_text_lines(self, lines: Iterator[Line]) -> Iterator[Note]:
         for line_number, line in lines:
             if text := line.strip():
                 if not self._has_content or line_number <= MAX_HEADER_LINE_NUMBER:
                     self._reject_structured_line(line_number, text)
                     self._has_content = True
+                if text.startswith('"') and not self._is_format_explicit:
+                    self._reject_quoted_cell(line_number, text)
                 yield Note(self._validate_text(line_number, text))
+
+    def _reject_quoted_cell(self, line_number: int, line: str) -> None:
+        """Raise if line is quoted like a spreadsheet's cell. A person may have typed those quotes too."""
+        if _QUOTED_CELL.fullmatch(line) or (
+            self._text_reader.is_utf16 and _EXCEL_QUOTED_CELL.fullmatch(line)
+        ):
+            hint = (
+                f"add the header {self._columns[0]!r} as the first line if a spreadsheet saved the file, "
+                "or pass --notes-format text if the quotes belong to the note"
+            )
+            raise build_line_error(self._path, line_number, f"{line!r:.80} looks like a quoted cell; {hint}")
 
     def _reject_structured_line(self, line_number: int, line: str) -> None:
         """Raise if a file whose name selected plain text starts like JSON or a table."""
@@ -146,7 +177,7 @@ class NotesReader:
         value = fields.get(name)
         if isinstance(value, str):
             return value.strip()
-        if value is None:
+        if value is None or (isinstance(value, float) and math.isnan(value)):
             return ""
         # pandas writes the integers of a column with gaps as floats.
         if isinstance(value, float) and value.is_integer() and abs(value) < _MAX_EXACT_FLOAT:

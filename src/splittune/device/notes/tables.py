@@ -19,6 +19,9 @@ from splittune.device.notes.text_files import (
 CSV_DELIMITERS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 20
 _UNUSED_DELIMITER = "\x1f"
+# Lines around a table: Excel's delimiter, the type from PowerShell's Export-Csv, and a Markdown fence.
+_DIRECTIVE = re.compile(r'"?sep=.?"?[,;\t]*$|#TYPE |```')
+_TEXT_FORMULA = re.compile(r'="([^"]*)"')  # Makes a spreadsheet keep a number's leading zeros.
 
 CsvRow = tuple[int, dict[str, str]]  # The line number, and the stripped value of each normalized header name.
 
@@ -38,6 +41,11 @@ def split_field_names(line: str, delimiter: str) -> list[str]:
     return names
 
 
+def _clean_value(value: str) -> str:
+    value = value.strip()
+    return match[1].strip() if value.startswith("=") and (match := _TEXT_FORMULA.fullmatch(value)) else value
+
+
 class CsvParser:
     """The header is the first row that names required_column. Only narrower title rows may precede it."""
 
@@ -49,6 +57,7 @@ class CsvParser:
         self._optional_columns = optional_columns
         self._header_hint = header_hint
         self._title_lines: list[Line] = []
+        self._directives: set[str] = set()
         self._names: list[str] = []
         self._delimiter = ""
         self._row_lines: list[Line] = []  # Of the row that is being parsed.
@@ -80,14 +89,15 @@ class CsvParser:
                 yield line[1] + "\n"
             has_ended = True
 
-        titles = {line for _, line in self._title_lines}
+        titles = {line for _, line in self._title_lines} | self._directives
         name_prefix = self._required_column.partition("_")[0]
         reader = csv.reader(record_lines(), delimiter=self._delimiter, skipinitialspace=True, strict=True)
         try:
             for row in reader:
                 line_number, line = self._row_lines[0]
+                self._reject_joined_rows()
                 self._row_lines.clear()
-                values = [value.strip() for value in row]
+                values = [_clean_value(value) for value in row]
                 if not any(values) or line in titles:
                     continue
                 if name_prefix in line.lower() and self._is_repeated_header(line):
@@ -99,6 +109,20 @@ class CsvParser:
                 detail = str(error).replace(f"'{_UNUSED_DELIMITER}'", "end of line")
                 cause = f'invalid CSV ({detail}); enclose a value in quotes and write its own quotes as ""'
                 raise build_line_error(self._path, self._row_lines[0][0], cause) from error
+
+    def _reject_joined_rows(self) -> None:
+        """Raise if each line of a multi-line row is a whole row too, as when a writer escapes no quotes."""
+        if len(self._row_lines) == 1 or len(self._names) == 1:
+            return
+        # In prose, a space or a digit follows a comma or a semicolon.
+        prose_delimiter = re.compile(rf"[{re.escape(self._delimiter)}](?<!\t)(\s|$|(?<=\d,)\d)")
+        if all(
+            line.count(self._delimiter) == len(self._names) - 1 and not prose_delimiter.search(line)
+            for _, line in self._row_lines
+            if line
+        ):
+            last_line_number = self._row_lines[-1][0]
+            raise csv.Error(f"a quote joins the rows of this line to line {last_line_number} into one value")
 
     def _build_row(self, line_number: int, values: list[str]) -> dict[str, str]:
         names = self._names
@@ -112,6 +136,9 @@ class CsvParser:
 
     def _find_header(self, lines: Iterator[Line]) -> bool:
         for line_number, line in lines:
+            if _DIRECTIVE.match(line):
+                self._directives.add("```" if line.startswith("`") else line)
+                continue
             for delimiter in CSV_DELIMITERS:
                 if self._required_column in (names := split_field_names(line, delimiter)):
                     self._reject_data_row(len(names), delimiter)

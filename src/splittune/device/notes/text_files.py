@@ -3,6 +3,7 @@
 import codecs
 import io
 import json
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -19,6 +20,15 @@ _BINARY_FORMAT_NAMES = {
     ".gz": "a gzip archive",
     ".parquet": "a Parquet table",
 }
+_MARKUP_FORMAT_NAMES = {
+    "{\\rtf": "in Rich Text Format (RTF)",
+    "%pdf-": "a PDF document",
+    "<?xml": "an XML document",
+    **dict.fromkeys(("<!doctype html", "<html"), "an HTML page"),
+}
+_CONVERSION_HINT = "the file is {}; extract or save it as CSV, JSON Lines or plain text"
+# How UTF-16 decodes 8-bit text that ends with CRLF or LF, as `echo >>` appends it to a file from PowerShell.
+_APPENDED_8_BIT_LINE = re.compile("\u0a0d|[\u2027-\u7e7e]{2}[\u0a20-\u0a7e]")
 
 Line = tuple[int, str]  # The line number, and the content without its line ending.
 
@@ -53,6 +63,10 @@ class TextReader:
         self._partial_line = ""
         self._has_returned_partial_line = False
 
+    @property
+    def is_utf16(self) -> bool:
+        return codecs.lookup(self._encoding).name.startswith("utf-16")
+
     def read_chunks(self, file: BinaryIO, *, is_complete: bool) -> Iterator[str]:
         """Yield text with "\\n" as line ending. Unless is_complete, a partial character is held back."""
         while True:
@@ -83,6 +97,7 @@ class TextReader:
             yield self._line_count + 1, line.removeprefix("\ufeff")
 
     def _decode_chunk(self, content: bytes, *, is_final: bool) -> str:
+        is_first_chunk = self._decoder is None
         if self._decoder is None:
             if not content:
                 return ""
@@ -101,13 +116,23 @@ class TextReader:
             raise self._build_decode_error("", str(error)) from error
         if (offset := text.find("\0")) >= 0:
             raise self._build_decode_error(text[:offset], "contains a NUL byte")
+        if self.is_utf16 and (match := _APPENDED_8_BIT_LINE.search(text)):
+            cause = (
+                "text in another encoding was appended to this UTF-16 file; save it as UTF-8 and correct it"
+            )
+            raise build_line_error(
+                self._path, self._line_count + text.count("\n", 0, match.start()) + 1, cause
+            )
+        for prefix, format_name in _MARKUP_FORMAT_NAMES.items() if is_first_chunk else ():
+            if text[:100].lstrip().lower().startswith(prefix):
+                raise build_line_error(self._path, 1, _CONVERSION_HINT.format(format_name))
         self._line_count += text.count("\n")
         return text
 
     def _build_decode_error(self, prefix: str, cause: str) -> InvalidInputError:
         hint = "save the file as UTF-8, or pass its encoding, such as --encoding cp1252 for Windows-1252"
         if format_name := _BINARY_FORMAT_NAMES.get(self._path.suffix.lower()):
-            hint = f"the file is {format_name}; extract or save it as CSV, JSON Lines or text"
+            hint = _CONVERSION_HINT.format(format_name)
         return build_line_error(self._path, self._line_count + prefix.count("\n") + 1, f"{cause}; {hint}")
 
 

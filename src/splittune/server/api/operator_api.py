@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Annotated, TypeVar
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -28,6 +29,7 @@ from splittune.protocol.messages import RejectionCause
 from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
     OPERATOR_PREFIX,
+    DeviceList,
     DeviceStatus,
     ShrinkRequest,
 )
@@ -132,6 +134,7 @@ class OperatorApi:
             ("GET", "/steps", self._get_steps),
             ("GET", "/acks", self._get_acks),
             ("GET", "/device", self._get_device),
+            ("POST", "/unseen-devices", self._find_unseen_devices),
             ("POST", "/commands", self._execute_command),
             ("POST", "/shrink", self._shrink_pool),
             ("GET", REPORT_PATH, self._get_report),
@@ -248,6 +251,23 @@ class OperatorApi:
             recent_loss=compute_mean_loss(records) if acks else None,
         )
         return encode_response(status, is_json=True)
+
+    async def _find_unseen_devices(self, request: web.Request) -> web.Response:
+        async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
+            body = await read_body(request, MAX_COMMAND_BYTES)
+        try:
+            device_ids = msgspec.json.decode(body, type=DeviceList).device_ids
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise InvalidInputError(f"the body is not a list of devices: {error}") from error
+        keys = await asyncio.to_thread(
+            lambda: np.array(
+                [derive_device_key(parse_name("device_id", name)) for name in device_ids], np.uint64
+            )
+        )
+        await self._services.member.wait_until_current()
+        sequences = self._services.member.ledger.get_sessions(keys)["record"]["sequence"]
+        unseen_ids = [device_ids[index] for index in np.flatnonzero(sequences == 0)]
+        return encode_response(DeviceList(unseen_ids), is_json=True)
 
     async def _execute_command(self, request: web.Request) -> web.Response:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
