@@ -1,6 +1,7 @@
 """The credential file of a device, operator or monitor, and the TLS context that trusts only its pool."""
 
 import os
+import re
 import socket
 import ssl
 from enum import StrEnum
@@ -51,6 +52,10 @@ def read_credential(path: Path) -> Credential:
     if credential.format_version != CREDENTIAL_FORMAT_VERSION:
         raise InvalidInputError(
             f"{path} has format_version={credential.format_version}; expected {CREDENTIAL_FORMAT_VERSION}"
+        )
+    if not re.fullmatch(r"[!-~]+", credential.token):
+        raise InvalidInputError(
+            f"the token in {path} has a space, a line break or another invalid character; copy the file again"
         )
     return credential
 

@@ -1,8 +1,11 @@
+import errno
 import fcntl
+import tempfile
 
 import numba
 import pytest
 
+from splittune.cli.main import main
 from splittune.engine.kernels import code_cache
 from splittune.engine.kernels.compilation import compile_entry_point
 
@@ -19,6 +22,7 @@ def is_loaded_from_cache():
 
 @pytest.fixture
 def cache_path(tmp_path, monkeypatch):
+    monkeypatch.setattr(code_cache, "_storage_errors", [])
     monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path))
     monkeypatch.setattr(numba.config, "CACHE_DIR", str(tmp_path))
     assert [is_loaded_from_cache(), is_loaded_from_cache()] == [False, True]
@@ -40,6 +44,31 @@ def test_inaccessible_file_only_disables_caching(cache_path):
     cache_path.unlink()
     cache_path.mkdir()
     assert [is_loaded_from_cache(), is_loaded_from_cache()] == [False, False]
+
+
+def test_read_only_directory_is_read(cache_path, monkeypatch):
+    create_file = tempfile.TemporaryFile
+
+    def create_file_elsewhere(dir):  # Numba tests a directory this way. Permissions do not apply to root.
+        if dir == str(cache_path.parent):
+            raise OSError(errno.EROFS, "Read-only file system")
+        return create_file(dir=dir)
+
+    monkeypatch.setattr(tempfile, "TemporaryFile", create_file_elsewhere)
+    function = compile_entry_point(double_value)
+
+    assert function(21) == 42
+    assert function.stats.cache_hits and function.stats.cache_path == str(cache_path.parent)
+    assert code_cache.get_storage_error() is None
+
+
+def test_compile_kernels_fails_if_it_stored_nothing(cache_path, monkeypatch, capsys):
+    monkeypatch.setenv("NUMBA_CACHE_DIR", str(cache_path / "cache"))
+    monkeypatch.setattr(numba.config, "CACHE_DIR", str(cache_path / "cache"))
+    monkeypatch.setattr("splittune.engine.precompilation.compile_kernels", is_loaded_from_cache)
+
+    assert main(["compile-kernels"]) == 1
+    assert f"error: cannot store compiled kernels in {cache_path}/cache" in capsys.readouterr().err
 
 
 def test_failed_compilation_releases_the_file_lock(cache_path):

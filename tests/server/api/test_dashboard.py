@@ -2,6 +2,7 @@
 
 import urllib.request
 
+import msgspec
 import pytest
 from selenium.common import JavascriptException
 from selenium.webdriver.common.by import By
@@ -56,9 +57,11 @@ def test_monitor_signs_in_and_the_token_stays_private(pool, device, browser, tmp
 
     browser.get(pool.urls[1])
     write_credential(tmp_path / "device.json", device.credential)
+    write_credential(tmp_path / "wrapped.json", msgspec.structs.replace(device.credential, token="a\nb"))
     other_job = copy_tiny_job(tmp_path / "other")
     for path, expected in (
         (tmp_path / "device.json", "role=device"),
+        (tmp_path / "wrapped.json", "the token in wrapped.json has a space, a line break"),
         (pool.secrets.ca_certificate_path, "ca.crt is not a credential file"),
         (other_job.secrets_directory / "operator.json", "token"),
     ):
@@ -134,6 +137,37 @@ def test_figures_match_the_status_and_names_stay_text(pool, operator, browser):
     assert browser.get_log("browser") == []
     with pytest.raises(JavascriptException, match="TrustedHTML"):
         browser.execute_script("document.body.innerHTML = '<b>text</b>'")
+
+
+def test_idle_pool_loss_change_slow_look_up_and_outdated_banner(pool, device, browser):
+    device.take_step()
+    browser.get(pool.urls[0])
+    sign_in(browser, pool.secrets.operator_credential_path)
+    wait_for_text(browser, "job", "training")
+    look_up_device(browser, device.credential.id)
+
+    browser.execute_script("""
+        const fetchOriginal = fetch;
+        window.fetch = async (url, options) => {
+          if (url.includes("device?")) return new Promise(() => {});
+          const status = await (await fetchOriginal(url, options)).json();
+          status.health.loss_age_seconds = 300;
+          for (const site of status.sites) Object.assign(site, { initial_loss: 8, first_pass: { loss: 2 } });
+          return Response.json(status);
+        };
+    """)
+    browser.find_element(By.ID, "device-id").send_keys("-other\n")
+
+    assert get_text(browser, "device") == "Looking up the device…"
+    wait_for_text(browser, "job", "idle, last step 5 min ago")
+    assert count_elements(browser, "#job .healthy") == 0
+    assert "8.000 2.000 -75.0%" in get_text(browser, "quality")
+
+    browser.set_window_size(1360, 500)
+    browser.execute_script("window.fetch = () => Promise.reject(new Error('offline')); scrollTo(0, 1e6)")
+    wait_for_text(browser, "error", "Out of date")
+    top, offset = browser.execute_script("return [error.getBoundingClientRect().top, scrollY]")
+    assert top == 0 and offset > 500
 
 
 def test_new_pool_and_server_outage_are_shown(browser, tmp_path):

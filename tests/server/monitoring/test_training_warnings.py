@@ -177,7 +177,9 @@ def test_rise_of_first_pass_loss_names_the_site(training, repeated_loss, expecte
     [
         (3.0, [6, 3, 3.2], []),
         (1.0, [6, 3, 3.4], ["overfitting"]),
-        (0.4, [6, 6.1], ["overfitting"]),
+        (0.4, [3, 3.05], ["overfitting"]),
+        (0.4, [6, 6.1], ["regression"]),  # The devices' unseen notes score 3, so these are other notes.
+        (3.0, [6, 6.5], ["regression"]),
         (0.4, [6, 5], []),
         (3.0, [6, 3, 4], ["regression"]),
         (3.0, [6, 3, 8], ["divergence"]),

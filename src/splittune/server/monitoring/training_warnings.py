@@ -81,9 +81,17 @@ def _check_heldout_loss(health: TrainingHealth) -> Iterator[PoolWarning]:
     rise = f"held-out loss rose from {best.loss:.3f} at version={best.version} to {last.loss:.3f}"
     loss = health.loss_curve[-1].median_loss
     # Overfitting on very few notes can leave no low point on the curve.
-    if (last.loss > best.loss and loss < _MAX_GAP_LOSS_RATIO * best.loss) or (
+    has_gap = (last.loss > best.loss and loss < _MAX_GAP_LOSS_RATIO * best.loss) or (
         _has_risen(last.loss, best.loss, _OVERFITTING_LIMIT) and loss < _MAX_MEMORIZED_LOSS_RATIO * best.loss
-    ):
+    )
+    unseen_loss = health.first_pass.loss if health.first_pass else math.inf
+    if has_gap and unseen_loss < _MAX_MEMORIZED_LOSS_RATIO * best.loss:  # Memorization cannot explain it.
+        message = (
+            f"{rise}, while the devices' unseen notes score {unseen_loss:.3f}; the held-out notes differ "
+            "from theirs, so check that --heldout is a sample of the devices' notes"
+        )
+        yield PoolWarning(WarningKind.REGRESSION, message)
+    elif has_gap:
         message = f"{rise}, while training loss is {loss:.3f}; add notes, or pause the job"
         yield PoolWarning(WarningKind.OVERFITTING, message)
     elif _has_risen(last.loss, best.loss, _REGRESSION_LIMIT):

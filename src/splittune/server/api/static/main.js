@@ -1,6 +1,6 @@
 /** Sign-in and polling. The token is sent only in the Authorization header, never in a URL or a cookie. */
 
-import { createElement } from "./elements.js";
+import { createElement, createPlaceholder } from "./elements.js";
 import { buildDevice, createBadge, PANEL_BUILDERS } from "./panels.js";
 
 const TOKEN_KEY = "splittune-token";
@@ -79,6 +79,10 @@ async function readToken(file) {
   if (credential?.format_version !== 1 || typeof credential.token !== "string") {
     throw new Error(`${file.name} is not a credential file with format_version=1`);
   }
+  // The browser's own error for an invalid header would quote the token.
+  if (!/^[!-~]+$/.test(credential.token)) {
+    throw new Error(`the token in ${file.name} has a space, a line break or another invalid character; copy the file again`);
+  }
   return credential.token;
 }
 
@@ -104,6 +108,8 @@ function signOut() {
 function lookUpDevice(event) {
   event.preventDefault();
   lookup = { deviceId: getElement("device-id").value.trim(), isPending: false };
+  renderPanel(getElement("device"), [createPlaceholder("Looking up the device…")]);
+  getElement("device-updated").textContent = "";
   refreshDevice();
 }
 

@@ -27,6 +27,7 @@ const STATE_CLASSES = {
   outlying: "critical",
 };
 const OLD_VERSION_COUNT = 100;
+const IDLE_SECONDS = 120;
 const ZERO_REFUSAL_COUNTS = { overloaded: 0, rate_limited: 0, stale: 0, unavailable: 0, paused: 0, finished: 0 };
 
 /** Maps an element id to a function of the status and the element's width that returns its children. */
@@ -66,8 +67,11 @@ export function buildDevice(device) {
   return [figures, table];
 }
 
-function buildJob({ job_id, pool_state: state, warnings }) {
-  const badge = createBadge(state);
+function buildJob({ job_id, pool_state: state, warnings, health, servers, step_count: stepCount }) {
+  const uptimeSeconds = Math.max(0, ...servers.map(({ figures }) => figures?.uptime_seconds ?? 0));
+  const isIdle = state === "training" && (health.loss_age_seconds ?? uptimeSeconds) >= IDLE_SECONDS;
+  const lastStep = stepCount ? `last step ${formatAge(health.loss_age_seconds)}` : "no step yet";
+  const badge = createBadge(isIdle ? `idle, ${lastStep}` : state);
   if (state === "training" && warnings.length) {
     badge.className = "badge warning";
     badge.append(`, ${warnings.length} ${warnings.length === 1 ? "warning" : "warnings"}`);
@@ -200,14 +204,22 @@ function buildQuality({ sites }) {
     Site: ({ site, is_outlying }) =>
       createElement("span", "", site || "(no site)", ...(is_outlying ? [" ", createBadge("outlying")] : [])),
     "First-pass accuracy": ({ first_pass }) => formatPercent(first_pass?.accuracy),
+    "Initial loss": (site) => formatNumber(site.initial_loss, 3),
     "First-pass loss": ({ first_pass }) => formatNumber(first_pass?.loss, 3),
-    Best: ({ first_pass }) => formatNumber(first_pass?.best_loss, 3),
+    "Change since start": formatLossChange,
+    "Lowest so far": ({ first_pass }) => formatNumber(first_pass?.best_loss, 3),
     "Last first pass": ({ first_pass }) => createAge(first_pass?.age_seconds, first_pass?.age_versions) || "–",
     "Training loss": (site) => formatNumber(site.recent_loss, 3),
     "Last step": (site) => formatAge(site.loss_age_seconds),
     Tokens: (site) => formatNumber(site.acked_token_count),
   });
   return [table];
+}
+
+function formatLossChange({ initial_loss: initialLoss, first_pass: firstPass }) {
+  if (initialLoss == null || firstPass == null) return "–";
+  const percent = 100 * (firstPass.loss / initialLoss - 1);
+  return createElement("span", percent < 0 ? "healthy" : "warning", (percent < 0 ? "" : "+") + formatPercent(percent));
 }
 
 function buildSites({ sites }) {
