@@ -47,3 +47,5 @@ install_in_venv etcd 'etcd-server etcd-client' etcd etcdctl
 install_in_venv '' prometheus prometheus promtool # conda-forge's package has no promtool.
 install_in_system 'chromium chromium-driver' chromium chromedriver
 install_in_system 'nodejs npm' node npm
+install_in_venv '' qemu-user-static qemu-aarch64-static
+scripts/install-arm64-python.sh
