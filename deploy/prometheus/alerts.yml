@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "The pool warns of {{ $labels.kind }}; `splittune status` names the site or device."
 
+      - alert: SplittuneSharedCredential
+        expr: max by (job) (splittune_warnings{kind="shared_credential"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Several processes use one device credential; `splittune status` names the device."
+
       - alert: SplittuneNoisyScalars
         expr: max by (job) (splittune_warnings{kind="noisy_scalars"}) > 0
         for: 10m

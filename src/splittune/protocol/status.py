@@ -159,6 +159,7 @@ class WarningKind(StrEnum):
     OVERFITTING = "overfitting"
     OUTLYING_DEVICE = "outlying_device"
     OUTLYING_SITE = "outlying_site"
+    SHARED_CREDENTIAL = "shared_credential"
     MANY_REFUSALS = "many_refusals"
     SITE_PAUSED = "site_paused"
     NOISY_SCALARS = "noisy_scalars"

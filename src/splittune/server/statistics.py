@@ -13,6 +13,7 @@ from splittune.protocol.messages import Ack, Refusal, Rejection
 from splittune.protocol.status import RequestCounters
 from splittune.replication.interface import RoundReport
 from splittune.replication.state.statistics import OTHER_SITES
+from splittune.server.sequence_conflicts import SequenceConflicts
 from splittune.server.step_histograms import (
     FIGURES,
     StepHistograms,
@@ -67,6 +68,7 @@ class ServerStatistics:
     def __init__(self, settings: PoolSettings, get_time: Callable[[], float] = time.monotonic) -> None:
         self.counters = RequestCounters()
         self.site_refusal_counts: Counter[str] = Counter()
+        self.conflicts = SequenceConflicts(get_time)
         self._get_time = get_time
         self._start_time = get_time()
         self._first_unserved_time: float | None = None

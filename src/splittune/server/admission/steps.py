@@ -70,6 +70,7 @@ class StepService:
     ) -> Permit | Ack:
         self.check_access(caller)
         if ack := await self._check_step(caller, sequence, chain_hash, last_ticket):
+            self._statistics.conflicts.record_conflict(caller.device_id, sequence)
             return ack
         if is_device_deferred(self._member.ledger, caller.device_key, time.time()):
             raise build_refusal(RefusalCause.RATE_LIMITED, _QUARANTINE_RETRY_SECONDS)
@@ -84,6 +85,7 @@ class StepService:
         self.check_access(caller)
         ticket = upload.ticket
         if ack := await self._check_step(caller, ticket.sequence, ticket.chain_hash, ticket):
+            self._detect_conflict(caller, ack, upload.payload_hash)
             return Receipt(ack=ack)
         device, requests_next_grant = self._devices.get_state(caller), upload.requests_next_grant
         step = self._pending_steps.get((caller.device_key, ticket.sequence))
@@ -91,8 +93,10 @@ class StepService:
             step = self._enqueue_step(device, upload)
         else:
             self._statistics.counters.duplicate_count += 1
+        payload_hash = upload.payload_hash
         del upload  # Frees the payload of a concurrent duplicate before the wait.
         ack = await self._wait_for_ack(step)
+        self._detect_conflict(caller, ack, payload_hash)
         if (
             requests_next_grant
             and self._get_blocking_cause(caller.site) is None
@@ -109,6 +113,10 @@ class StepService:
         """Answer every waiting submit. Call only after the member has stopped."""
         for step in self._pending_steps.values():
             step.set_outcome(RefusalCause.UNAVAILABLE)
+
+    def _detect_conflict(self, caller: Caller, ack: Ack, payload_hash: bytes) -> None:
+        if ack.payload_hash != payload_hash:
+            self._statistics.conflicts.record_conflict(caller.device_id, ack.sequence)
 
     async def _wait_for_ack(self, step: QueuedStep) -> Ack:
         # Unlike awaiting the outcome itself, this does not cancel it for the other attempts.
@@ -161,6 +169,8 @@ class StepService:
             self._statistics.counters.duplicate_count += 1
             return result
         if result is not None:
+            if result.cause is RejectionCause.BEHIND:
+                self._statistics.conflicts.record_conflict(caller.device_id, sequence)
             raise RequestError(result)
         if cause := self._get_blocking_cause(caller.site):
             raise build_default_refusal(cause)

@@ -10,6 +10,7 @@ from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberState
 from splittune.server.monitoring.training_warnings import find_training_warnings, join_names
 
+_MIN_CONFLICT_COUNT = 8
 _MIN_REFUSAL_COUNT = 20
 _MAX_REFUSED_FRACTION = 1 / 3
 
@@ -21,6 +22,7 @@ def find_warnings(
     stall_timeout_seconds: float,
     size_limited_fraction: float,
     recent_refusal_counts: Mapping[str, int],
+    conflict_counts: Mapping[str, int] | None = None,
     is_access_confirmed: bool = True,
     rollback_evidence: str = "",
 ) -> Iterator[PoolWarning]:
@@ -36,6 +38,7 @@ def find_warnings(
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
         yield PoolWarning(WarningKind.STALL, message)
     yield from find_training_warnings(status)
+    yield from _find_shared_credentials(conflict_counts or {})
     yield from _find_refused_devices(status, recent_refusal_counts)
     if size_limited_fraction > 0.5:
         message = (
@@ -57,6 +60,15 @@ def describe_rollback(evidence: str) -> str:
         "back, or repeat the lost revocations and site limits and run `splittune confirm-access`. "
         f"The evidence: {evidence}"
     )
+
+
+def _find_shared_credentials(conflict_counts: Mapping[str, int]) -> Iterator[PoolWarning]:
+    if names := sorted(repr(name) for name, count in conflict_counts.items() if count >= _MIN_CONFLICT_COUNT):
+        message = (
+            f"several processes use the credential of device {join_names(names)} and train one front on "
+            "different notes; enroll each under its own id, or run `splittune revoke` if it was stolen"
+        )
+        yield PoolWarning(WarningKind.SHARED_CREDENTIAL, message)
 
 
 def _find_refused_devices(status: PoolStatus, refusal_counts: Mapping[str, int]) -> Iterator[PoolWarning]:

@@ -27,6 +27,7 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=3):
     window_seconds: float
     stalled_seconds: float
     site_refusal_counts: dict[str, int]
+    conflict_counts: dict[str, int] = {}  # By device id; see `server.sequence_conflicts`.
 
 
 @dataclass(kw_only=True)
@@ -92,4 +93,5 @@ class ServerReporter:
             window_seconds=window_seconds,
             stalled_seconds=statistics.stalled_seconds,
             site_refusal_counts=dict(statistics.site_refusal_counts),
+            conflict_counts=statistics.conflicts.get_counts(),
         )

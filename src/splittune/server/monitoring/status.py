@@ -153,6 +153,7 @@ class StatusCollector:
             stall_timeout_seconds=self._settings.pool.max_upload_seconds
             + self._settings.pool.get_request_timeout_seconds(),
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
+            conflict_counts=sum((Counter(report.conflict_counts) for report in reports), Counter[str]()),
             recent_refusal_counts=window.refusal_counts,
             is_access_confirmed=not ledger.control.is_access_unconfirmed,
             rollback_evidence=ledger.control.rollback_evidence,
