@@ -3,7 +3,7 @@
 import numpy as np
 
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
-from splittune.emulation.fleet.workload import Schedule, Workload
+from splittune.emulation.fleet.workload import StepSchedule, Workload
 
 ACK_SECONDS = 1.4
 
@@ -13,7 +13,7 @@ for min_interval_seconds in (0.01, 1.0, 2.0):
     workload = Workload(
         stage_rates=(8000 / 2.6,), duration_seconds=600, min_interval_seconds=min_interval_seconds
     )
-    rates = 1 / Schedule(workload, sites, seed=0).intervals[0]
+    rates = 1 / StepSchedule(workload, sites, seed=0).intervals[0]
     skipped_fraction = 1 - np.minimum(rates, 1 / ACK_SECONDS).sum() / rates.sum()
     intervals = np.percentile(1 / rates, [0, 50, 99, 100]).round(1)
     site_shares = np.bincount(site_indexes, rates) / rates.sum()

@@ -1,7 +1,6 @@
 """The order of operator commands, revocation and the spelling of names, with three server processes."""
 
 import json
-import time
 import unicodedata
 
 import msgspec
@@ -76,8 +75,9 @@ def test_upload_that_began_before_the_revocation_does_not_commit(operator, devic
     request = SubmitRequest(ticket=device.obtain_grant().ticket, payload=device.build_payload())
     body = msgspec.msgpack.encode(request)
     with open_tls_socket(device) as connection:
-        connection.sendall(format_submit_header(device, len(body)) + body[:-1])
-        time.sleep(0.1)  # The server authenticates the request and waits for the last byte.
+        connection.sendall(format_submit_header(device, len(body))[:-2] + b"Expect: 100-continue\r\n\r\n")
+        assert connection.recv(1024).startswith(b"HTTP/1.1 100")  # The server has authenticated the request.
+        connection.sendall(body[:-1])
         operator.execute_command(SetRevoked([device.device_id]))
         connection.sendall(body[-1:])
         assert connection.recv(12) == b"HTTP/1.1 403"

@@ -63,11 +63,11 @@ def run_command(arguments: argparse.Namespace) -> int:
             ).decode()
         )
     else:
-        print(f"{_format_figures(figures)}\n\n{verification.format_text()}")
+        print(f"{_format_metrics(figures)}\n\n{verification.format_text()}")
     return 1 if verification.has_violation else 0
 
 
-def _format_figures(figures: Mapping[str, Any]) -> str:
+def _format_metrics(figures: Mapping[str, Any]) -> str:
     from splittune.emulation.fleet.report import format_stage
 
     sharing = ", on the servers' cores" if figures["load_shares_server_cores"] else ""

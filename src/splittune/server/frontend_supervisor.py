@@ -36,7 +36,7 @@ from splittune.server.statistics import ServerStatistics
 FRONT_END_COMMAND = (sys.executable, "-P", "-m", "splittune.server.frontend")
 
 _logger = logging.getLogger(__name__)
-_SILENCE_TIMEOUT_SECONDS = 10.0
+_INACTIVITY_TIMEOUT_SECONDS = 10.0
 _START_TIMEOUT_SECONDS = 120.0
 _EXIT_TIMEOUT_SECONDS = 1.0
 _LINK_BUFFER_BYTES = 2 << 20  # Lets one system call send a batch of uploads.
@@ -72,7 +72,7 @@ class FrontEndSupervisor:
         self._link: Link[FrontEndMessage] | None = None
         self._calls: set[asyncio.Task[None]] = set()
         self._has_reported = False
-        self._silent_seconds = 0.0
+        self._inactive_seconds = 0.0
         self._start_process()  # Its imports overlap with the loading of the model.
 
     def count_connections(self) -> int:
@@ -91,7 +91,7 @@ class FrontEndSupervisor:
 
         while True:
             link = self._link = Link(msgspec.msgpack.Decoder(list[FrontEndMessage]), receive_message)
-            self._has_reported, self._silent_seconds = False, 0.0
+            self._has_reported, self._inactive_seconds = False, 0.0
             await asyncio.get_running_loop().connect_accepted_socket(lambda: link, self._link_socket)  # noqa: B023
             link.send_message(backend.start)
             await self._wait_for_failure(link)
@@ -132,17 +132,17 @@ class FrontEndSupervisor:
 
     async def _wait_for_failure(self, link: Link[FrontEndMessage]) -> None:
         # Counting intervals, unlike reading a clock, ignores the time for which this process was paused.
-        while not link.is_closed.is_set() and self._silent_seconds < (
-            _SILENCE_TIMEOUT_SECONDS if self._has_reported else _START_TIMEOUT_SECONDS
+        while not link.is_closed.is_set() and self._inactive_seconds < (
+            _INACTIVITY_TIMEOUT_SECONDS if self._has_reported else _START_TIMEOUT_SECONDS
         ):
             link.send_message(Tick())
             await asyncio.sleep(TICK_INTERVAL_SECONDS)
-            self._silent_seconds += TICK_INTERVAL_SECONDS
+            self._inactive_seconds += TICK_INTERVAL_SECONDS
 
     def _receive_message(
         self, backend: Backend, link: Link[FrontEndMessage], message: FrontEndMessage
     ) -> None:
-        self._silent_seconds = 0.0
+        self._inactive_seconds = 0.0
         result: Awaitable[Result]
         match message:
             case Report():
@@ -160,12 +160,12 @@ class FrontEndSupervisor:
                 )
             case DescribeCall():
                 result = backend.describe_job(message.caller)
-        call = asyncio.create_task(_answer_call(link, message.call_id, result))
+        call = asyncio.create_task(_handle_call(link, message.call_id, result))
         self._calls.add(call)
         call.add_done_callback(self._calls.discard)
 
 
-async def _answer_call(link: Link[FrontEndMessage], call_id: int, pending_result: Awaitable[Result]) -> None:
+async def _handle_call(link: Link[FrontEndMessage], call_id: int, pending_result: Awaitable[Result]) -> None:
     try:
         result = await pending_result
     except Exception as error:

@@ -15,7 +15,7 @@ from splittune.replication.interface import RoundReport
 from splittune.replication.state.statistics import OTHER_SITES
 from splittune.server.sequence_conflicts import SequenceConflicts
 from splittune.server.step_histograms import (
-    FIGURES,
+    METRIC_NAMES,
     StepHistograms,
     build_histograms,
     merge_histograms,
@@ -76,7 +76,7 @@ class ServerStatistics:
         self._slices = deque([(self._start_time, Window())], maxlen=_SLICE_COUNT)
         self._sites: set[str] = set()
         self._step_sites: list[str] = []  # Of the last slice's steps that its histograms lack.
-        self._step_values: list[float] = []  # FIGURES for each of those steps.
+        self._step_values: list[float] = []  # METRIC_NAMES for each of those steps.
         self._step_counts: OrderedDict[int, int] = OrderedDict()  # By version.
         self._max_version_count = settings.get_max_staleness_versions() + 8
 
@@ -153,7 +153,7 @@ class ServerStatistics:
     def _flush_steps(self) -> None:
         if self._step_sites:
             labels = {site: self._get_site_label(site) for site in dict.fromkeys(self._step_sites)}
-            values = np.array(self._step_values, np.float64).reshape(-1, len(FIGURES))
+            values = np.array(self._step_values, np.float64).reshape(-1, len(METRIC_NAMES))
             steps = build_histograms([labels[site] for site in self._step_sites], values)
             window = self._slices[-1][1]
             window.steps = merge_histograms([window.steps, steps]) if window.steps.sites else steps

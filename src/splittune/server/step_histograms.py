@@ -11,7 +11,7 @@ from splittune.common.histogram import compute_bucket_indexes, compute_upper_bou
 from splittune.protocol.status import Distribution
 
 # The fields of `StepFigures`, and whether their values are integers.
-FIGURES = {
+METRIC_NAMES = {
     "ack_seconds": False,
     "staleness_versions": True,
     "staleness_steps": True,
@@ -37,15 +37,19 @@ class StepHistograms(msgspec.Struct, frozen=True, array_like=True):
 
     def count_steps(self) -> dict[str, int]:
         cells = np.frombuffer(self.cells, _CELL_DTYPE)
-        counts = np.bincount(cells["key"] // _BUCKET_COUNT, cells["count"], len(self.sites) * len(FIGURES))
-        return dict(zip(self.sites, counts[:: len(FIGURES)].astype(int).tolist(), strict=True))
+        counts = np.bincount(
+            cells["key"] // _BUCKET_COUNT, cells["count"], len(self.sites) * len(METRIC_NAMES)
+        )
+        return dict(zip(self.sites, counts[:: len(METRIC_NAMES)].astype(int).tolist(), strict=True))
 
     def build_distributions(self) -> dict[str, dict[str, Distribution]]:
         """Return the distributions by site and figure."""
         cells, rows = np.frombuffer(self.cells, _CELL_DTYPE), np.frombuffer(self.rows, _ROW_DTYPE)
         row_indexes, bucket_indexes = np.divmod(cells["key"], _BUCKET_COUNT)
         bounds = np.minimum(_UPPER_BOUNDS[bucket_indexes], rows["maximum"][row_indexes])
-        np.floor(bounds, out=bounds, where=np.array(list(FIGURES.values()))[row_indexes % len(FIGURES)])
+        np.floor(
+            bounds, out=bounds, where=np.array(list(METRIC_NAMES.values()))[row_indexes % len(METRIC_NAMES)]
+        )
         # Rounding gives adjacent cells equal bounds, and those form one bucket.
         starts = np.flatnonzero(np.diff(row_indexes, prepend=-1) | (np.diff(bounds, prepend=-1) != 0))
         bounds, counts = bounds[starts], np.add.reduceat(cells["count"], starts, dtype=np.int64)
@@ -75,11 +79,11 @@ class StepHistograms(msgspec.Struct, frozen=True, array_like=True):
                 strict=True,
             )
         )
-        return {site: {name: next(distributions) for name in FIGURES} for site in self.sites}
+        return {site: {name: next(distributions) for name in METRIC_NAMES} for site in self.sites}
 
 
 def build_histograms(sites: Sequence[str], values: npt.NDArray[np.float64]) -> StepHistograms:
-    """Count steps. values is [step_count, len(FIGURES)]; a negative one is unknown, except for the first."""
+    """Count values [step_count, len(METRIC_NAMES)]. A negative one is unknown, except in the first column."""
     site_indexes: dict[str, int] = {}
     row_indexes = _index_rows(sites, site_indexes)[values.ravel() >= 0]
     values = values[values >= 0]
@@ -111,7 +115,7 @@ def merge_histograms(parts: Sequence[StepHistograms], *, site: str | None = None
 def _index_rows(sites: Sequence[str], site_indexes: dict[str, int]) -> _Integers:
     """Add new sites to site_indexes, and return the rows of each of sites."""
     indexes = np.array([site_indexes.setdefault(site, len(site_indexes)) for site in sites], np.int64)
-    return np.add.outer(indexes * len(FIGURES), np.arange(len(FIGURES))).ravel()
+    return np.add.outer(indexes * len(METRIC_NAMES), np.arange(len(METRIC_NAMES))).ravel()
 
 
 def _combine_entries(
@@ -125,7 +129,7 @@ def _combine_entries(
     unique_keys = np.flatnonzero(key_counts > 0)
     cells = np.empty(len(unique_keys), _CELL_DTYPE)
     cells["key"], cells["count"] = unique_keys, key_counts[unique_keys]
-    rows = np.zeros(len(sites) * len(FIGURES), _ROW_DTYPE)
+    rows = np.zeros(len(sites) * len(METRIC_NAMES), _ROW_DTYPE)
     np.add.at(rows["total"], row_indexes, row_entries["total"])
     np.maximum.at(rows["maximum"], row_indexes, row_entries["maximum"])
     return StepHistograms(sites, cells.tobytes(), rows.tobytes())

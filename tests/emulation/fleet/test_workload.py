@@ -3,7 +3,7 @@ import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
-from splittune.emulation.fleet.workload import Schedule, SecondShift, Workload, distribute_total
+from splittune.emulation.fleet.workload import SecondShift, StepSchedule, Workload, distribute_total
 
 
 def list_due_times(schedule):
@@ -27,7 +27,7 @@ def test_distribute_total_preserves_the_total_the_limits_and_the_proportions(see
 
 def test_skewed_schedule_offers_the_nominal_rate_of_each_stage() -> None:
     workload = Workload(stage_rates=(200, 2000 / 2.6, 1000), duration_seconds=60, drain_seconds=5)
-    schedule = Schedule(workload, list(map(PickNoteGenerator().get_site, range(2000))), seed=0)
+    schedule = StepSchedule(workload, list(map(PickNoteGenerator().get_site, range(2000))), seed=0)
 
     due_times = list_due_times(schedule)
 
@@ -40,13 +40,13 @@ def test_skewed_schedule_offers_the_nominal_rate_of_each_stage() -> None:
 
 def test_rate_that_the_devices_cannot_offer_is_rejected() -> None:
     with pytest.raises(InvalidInputError, match="needs at least 200 devices"):
-        Schedule(Workload(stage_rates=(100,), duration_seconds=1), ["site"] * 199, seed=0)
+        StepSchedule(Workload(stage_rates=(100,), duration_seconds=1), ["site"] * 199, seed=0)
 
 
 def test_second_shift_connects_during_the_run_and_replaces_the_first():
     shift = SecondShift(device_count=1000, start_seconds=30, overlap_seconds=30)
     workload = Workload(stage_rates=(400,), duration_seconds=100, arrival_seconds=10, second_shift=shift)
-    schedule = Schedule(workload, ["site"] * 2000, seed=0)
+    schedule = StepSchedule(workload, ["site"] * 2000, seed=0)
 
     due_times = list_due_times(schedule)
 
@@ -60,7 +60,7 @@ def test_second_shift_connects_during_the_run_and_replaces_the_first():
 def test_groups_step_in_phase_without_changing_the_rate():
     workload = Workload(stage_rates=(400,), duration_seconds=50, in_phase_fraction=0.5, phase_group_count=2)
 
-    due_times = np.concatenate(list_due_times(Schedule(workload, ["site"] * 1000, seed=0)))
+    due_times = np.concatenate(list_due_times(StepSchedule(workload, ["site"] * 1000, seed=0)))
 
     _, counts = np.unique(due_times, return_counts=True)
     assert len(due_times) == pytest.approx(400 * 50, rel=0.01)
@@ -69,7 +69,7 @@ def test_groups_step_in_phase_without_changing_the_rate():
 
 def test_enrolled_devices_come_and_go_and_each_has_one_slot():
     workload = Workload(stage_rates=(40,), duration_seconds=300, enrolled_device_count=750, visit_seconds=20)
-    schedule = Schedule(workload, ["site"] * 100, seed=0)
+    schedule = StepSchedule(workload, ["site"] * 100, seed=0)
 
     slots = [{visit.device_index for visit in schedule.list_visits(index)} for index in range(100)]
 
@@ -80,6 +80,6 @@ def test_enrolled_devices_come_and_go_and_each_has_one_slot():
 def test_busiest_devices_can_be_far_above_the_mean():
     workload = Workload(stage_rates=(100,), duration_seconds=1, device_sigma=1.5)
 
-    rates = 1 / Schedule(workload, ["site"] * 2000, seed=0).intervals[0]
+    rates = 1 / StepSchedule(workload, ["site"] * 2000, seed=0).intervals[0]
 
     assert rates.max() == pytest.approx(10 * rates.mean())

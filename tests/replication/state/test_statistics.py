@@ -1,7 +1,7 @@
 import msgspec
 
 from splittune.replication.state.ledger import Ledger
-from splittune.replication.state.outliers import MAX_SUSPECT_COUNT, MIN_NAMED_SCORE
+from splittune.replication.state.outliers import MAX_SUSPECT_COUNT, WARNING_SCORE_THRESHOLD
 from splittune.replication.state.statistics import MAX_SITE_COUNT, OTHER_SITES, POOL_INDEX, TrainingStatistics
 from tests.support.rounds import ScoredStep, build_update, commit_round
 
@@ -24,7 +24,7 @@ def test_ledger_from_a_snapshot_continues_with_the_same_bytes():
 
     assert copy.export_state() == ledger.export_state()
     assert copy.statistics.sites["step_count"].tolist() == [307, 108, 102, 96, 1]
-    assert copy.statistics.suspects.device_ids.tolist() == ["faulty"]
+    assert copy.statistics.outliers.device_ids.tolist() == ["faulty"]
 
 
 def test_snapshot_and_update_without_statistics_open_with_an_equal_digest():
@@ -42,7 +42,7 @@ def test_snapshot_and_update_without_statistics_open_with_an_equal_digest():
 
 def test_tables_are_bounded_and_keep_the_strongest_evidence():
     ledger = Ledger("job", 10**9)
-    for _ in range(MIN_NAMED_SCORE):
+    for _ in range(WARNING_SCORE_THRESHOLD):
         commit_round(ledger, STEPS)
     commit_round(
         ledger, [ScoredStep(f"d{index}", "site-0", 12.0) for index in range(2 * MAX_SUSPECT_COUNT)], 2000
@@ -50,8 +50,8 @@ def test_tables_are_bounded_and_keep_the_strongest_evidence():
     commit_round(ledger, [ScoredStep(f"e{index}", f"s{index}", 2.0) for index in range(2 * MAX_SITE_COUNT)])
 
     statistics = ledger.statistics
-    assert len(statistics.suspects.rows) == MAX_SUSPECT_COUNT
-    assert statistics.suspects.device_ids[0] == "faulty"
+    assert len(statistics.outliers.rows) == MAX_SUSPECT_COUNT
+    assert statistics.outliers.device_ids[0] == "faulty"
     assert list(statistics.site_indexes)[MAX_SITE_COUNT:] == [OTHER_SITES]
     assert statistics.sites["step_count"][1:].sum() == ledger.step_count
 

@@ -12,7 +12,7 @@ from splittune.emulation.fleet.assignment import assign_devices
 from splittune.emulation.fleet.pick_notes import DEFAULT_NOTE_COUNT, PickNoteGenerator, format_device_id
 from splittune.emulation.fleet.settings import FleetSettings
 from splittune.emulation.fleet.worker_table import EmulatedDevice
-from splittune.emulation.fleet.workload import Schedule, Visit
+from splittune.emulation.fleet.workload import StepSchedule, Visit
 from splittune.job.device_settings import DeviceSettings
 from splittune.job.settings import JobDirectory
 
@@ -46,7 +46,9 @@ def plan_slots(settings: FleetSettings, device_settings: DeviceSettings) -> list
 
     slot_indexes = range(settings.shard_index, slot_count, settings.shard_count)
     if workload:
-        schedule = Schedule(workload, [get_identity(index)[1] for index in range(slot_count)], settings.seed)
+        schedule = StepSchedule(
+            workload, [get_identity(index)[1] for index in range(slot_count)], settings.seed
+        )
         slots = [schedule.list_visits(index) for index in slot_indexes]
     else:
         slots = [[Visit(index, [], is_connected_early=True)] for index in slot_indexes]

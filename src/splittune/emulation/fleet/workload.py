@@ -132,7 +132,7 @@ class Visit(msgspec.Struct, frozen=True):
     is_connected_early: bool = False  # Otherwise the device connects when its first step is due.
 
 
-class Schedule:
+class StepSchedule:
     """Each slot steps periodically, with a random phase and a log-normal share of its shift's load."""
 
     def __init__(self, workload: Workload, sites: Sequence[str], seed: int) -> None:

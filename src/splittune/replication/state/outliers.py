@@ -6,8 +6,8 @@ import numpy as np
 import numpy.typing as npt
 
 MAX_SUSPECT_COUNT = 2048
-MIN_NAMED_SCORE = 12
-_MAX_SCORE = 2 * MIN_NAMED_SCORE
+WARNING_SCORE_THRESHOLD = 12
+_MAX_SCORE = 2 * WARNING_SCORE_THRESHOLD
 _ORDINARY_STEP_SCORE = -2  # So the score grows only if more than two thirds of the steps are outlying.
 SUSPECT_DTYPE = np.dtype(
     [
@@ -21,7 +21,7 @@ SUSPECT_DTYPE = np.dtype(
 )
 
 
-class SuspectTable:
+class OutlierScores:
     """A cumulative-sum test for each device. A device leaves the table when its score falls to 0."""
 
     def __init__(self, rows: bytes = b"", device_ids: Sequence[str] = ()) -> None:

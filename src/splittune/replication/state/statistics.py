@@ -14,13 +14,13 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.protocol.step_records import StepRecords, is_uploaded
-from splittune.replication.state.outliers import SUSPECT_DTYPE, SuspectTable
+from splittune.replication.state.outliers import SUSPECT_DTYPE, OutlierScores
 from splittune.replication.state.step_observations import OBSERVATION_DTYPE, Observations
 
 OTHER_SITES = "(other)"
 MAX_SITE_COUNT = 4096
 POOL_INDEX = 0  # The row that covers all sites.
-MIN_NAMED_SITE_SCORE = 32
+SITE_WARNING_SCORE_THRESHOLD = 32
 # A recent mean covers about an eighth of its tokens so far, within these limits.
 _MIN_WINDOW_TOKENS, _MAX_WINDOW_TOKENS = 512, 8192
 _MIN_BEST_TOKENS = 4096  # Fewer give a minimum that is mostly noise.
@@ -66,7 +66,7 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     site_names: list[str] = []
     sites: bytes = bytes(_SITE_DTYPE.itemsize)
-    suspects: bytes = b""
+    outliers: bytes = b""
     suspect_ids: list[str] = []
     scalar_samples: bytes = b""
     site_device_keys: bytes = b""
@@ -82,7 +82,7 @@ class TrainingStatistics:
         state = msgspec.msgpack.decode(encoded_state, type=_State) if encoded_state else _State()
         self.site_indexes = {name: index for index, name in enumerate(state.site_names, 1)}
         self.sites = np.frombuffer(state.sites, _SITE_DTYPE).copy()
-        self.suspects = SuspectTable(state.suspects, state.suspect_ids)
+        self.outliers = OutlierScores(state.outliers, state.suspect_ids)
         self.scalar_samples = np.frombuffer(state.scalar_samples, _SAMPLE_DTYPE)  # Oldest first.
         self.generated_device_count = state.generated_device_count  # Of rehearsal.
         # For each site and each remainder of a device key, the last such device, or 0.
@@ -94,15 +94,15 @@ class TrainingStatistics:
         """Return statistics whose `add_round` does not change these."""
         other = copy.copy(self)
         other.site_indexes, other.sites = dict(self.site_indexes), self.sites.copy()
-        other.suspects, other._site_device_keys = copy.copy(self.suspects), self._site_device_keys.copy()
+        other.outliers, other._site_device_keys = copy.copy(self.outliers), self._site_device_keys.copy()
         return other
 
     def export_state(self) -> bytes:
         state = _State(
             site_names=list(self.site_indexes),
             sites=self.sites.tobytes(),
-            suspects=self.suspects.rows.tobytes(),
-            suspect_ids=self.suspects.device_ids.tolist(),
+            outliers=self.outliers.rows.tobytes(),
+            suspect_ids=self.outliers.device_ids.tolist(),
             scalar_samples=self.scalar_samples.tobytes(),
             site_device_keys=self._site_device_keys.tobytes(),
             generated_device_count=self.generated_device_count,
@@ -111,7 +111,7 @@ class TrainingStatistics:
 
     def find_rejected_sites(self, revoked_device_keys: Set[int]) -> set[str]:
         """Return the sites that are outlying, and those in whose sample most devices are revoked."""
-        is_rejected = self.sites["outlier_score"] >= MIN_NAMED_SITE_SCORE
+        is_rejected = self.sites["outlier_score"] >= SITE_WARNING_SCORE_THRESHOLD
         for index, keys in enumerate(self._site_device_keys.tolist() if revoked_device_keys else ()):
             revoked_count = sum(key in revoked_device_keys for key in keys)
             is_rejected[index] |= 2 * revoked_count > len(keys) - keys.count(0)
@@ -136,14 +136,14 @@ class TrainingStatistics:
 
         token_counts = records["token_count"].astype(np.float64)
         step_losses = np.minimum(records["loss"], MAX_LOSS_NATS) * token_counts
-        is_ordinary = ~rows["is_outlying"] & is_uploaded(records)
+        is_inlier = ~rows["is_outlying"] & is_uploaded(records)
         reference_sums = (
-            sum_by_site(token_counts * is_ordinary),
-            sum_by_site(step_losses * is_ordinary),
+            sum_by_site(token_counts * is_inlier),
+            sum_by_site(step_losses * is_inlier),
         )
         _add_tokens(sites["reference"], *reference_sums, 0.0, version, unix_time)
         limits = self._compute_outlier_limits()
-        is_kept = ~self._add_suspects(records, rows, site_indexes, parts, unix_time, limits)
+        is_kept = ~self._add_outliers(records, rows, site_indexes, parts, unix_time, limits)
         is_kept &= is_uploaded(records)
         unseen_tokens, unseen_losses, correct_counts, tokens, loss_sums = (
             sum_by_site(values * is_kept)
@@ -164,12 +164,14 @@ class TrainingStatistics:
         sites["token_count"] += sum_by_site(token_counts).astype(np.uint64)
         kept_counts = sum_by_site(is_kept)
         # A model that has learned little is near a uniform guess on all text, so that alone names no site.
-        is_far = rows["is_outlying"] & (records["loss"] > limits[POOL_INDEX])
-        is_outlying = 2 * sum_by_site(is_ordinary & is_kept) < kept_counts
-        changes = np.where(is_outlying, 2 * sum_by_site(is_far & is_kept) > kept_counts, -2) * (
+        exceeds_loss_limit = rows["is_outlying"] & (records["loss"] > limits[POOL_INDEX])
+        is_outlying = 2 * sum_by_site(is_inlier & is_kept) < kept_counts
+        changes = np.where(is_outlying, 2 * sum_by_site(exceeds_loss_limit & is_kept) > kept_counts, -2) * (
             kept_counts > 0
         )
-        sites["outlier_score"] = np.clip(sites["outlier_score"] + changes, 0, 2 * MIN_NAMED_SITE_SCORE)
+        sites["outlier_score"] = np.clip(
+            sites["outlier_score"] + changes, 0, 2 * SITE_WARNING_SCORE_THRESHOLD
+        )
         self._update_baselines()
         self._add_samples(records, rows)
         self._add_devices(records, site_indexes)
@@ -198,7 +200,7 @@ class TrainingStatistics:
         has_reference = reference["token_count"] >= _MIN_REFERENCE_TOKENS
         return np.where(has_reference, compute_means(reference) + _OUTLIER_MARGIN_NATS, np.inf)
 
-    def _add_suspects(
+    def _add_outliers(
         self,
         records: StepRecords,
         rows: npt.NDArray[np.void],
@@ -220,7 +222,7 @@ class TrainingStatistics:
         outliers["unix_time"] = unix_time
         device_ids = np.array([device_id for part in parts for device_id in part.outlying_device_ids], object)
         counted_ids = device_ids[is_counted[rows["is_outlying"]]].tolist()
-        self.suspects.add_steps(records["device_key"], outliers, counted_ids)
+        self.outliers.add_steps(records["device_key"], outliers, counted_ids)
         return is_counted
 
     def _update_baselines(self) -> None:

@@ -11,7 +11,7 @@ _MAX_DELAY_SECONDS = 600.0
 
 def is_device_deferred(ledger: Ledger, device_key: int, unix_time: float) -> bool:
     """Return whether the device must not get a grant yet."""
-    step_times = ledger.statistics.suspects.max_score_times
+    step_times = ledger.statistics.outliers.max_score_times
     # If half of the devices are outlying, the fault is the model's.
     if device_key not in step_times or 2 * len(step_times) >= ledger.device_count:
         return False

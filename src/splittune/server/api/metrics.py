@@ -46,7 +46,7 @@ def encode_metrics(status: PoolStatus) -> bytes:
     samples = _Samples({}, {})
     _add_pool(samples, status)
     _add_health(samples, status.health)
-    _add_step_figures(samples, "", status.recent)
+    _add_step_metrics(samples, "", status.recent)
     for server in status.servers:
         server_samples = samples.bind_labels(server=server.member_id)
         server_samples.add_sample(
@@ -150,7 +150,7 @@ def _add_first_pass(samples: _Samples, prefix: str, figures: FirstPassFigures | 
         samples.add_sample(prefix + name, description, value)
 
 
-def _add_step_figures(samples: _Samples, prefix: str, figures: StepFigures) -> None:
+def _add_step_metrics(samples: _Samples, prefix: str, figures: StepFigures) -> None:
     samples.add_sample(f"{prefix}steps_per_second", "Recent acked steps", figures.steps_per_second)
     for name, description, distribution in (
         ("ack_seconds", "Recent time from the end of the upload to the ack", figures.ack_seconds),
@@ -187,7 +187,7 @@ def _add_server(samples: _Samples, figures: ServerFigures) -> None:
 
 
 def _add_site(samples: _Samples, site: SiteStatus) -> None:
-    _add_step_figures(samples, "site_", site.recent)
+    _add_step_metrics(samples, "site_", site.recent)
     _add_first_pass(samples, "site_", site.first_pass)
     samples.add_sample("site_loss", "Latest training loss", site.recent_loss)
     samples.add_sample("site_loss_age_seconds", "Time since the site's last step", site.loss_age_seconds)

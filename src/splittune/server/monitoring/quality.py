@@ -16,8 +16,8 @@ from splittune.protocol.status import (
     TrainingHealth,
 )
 from splittune.replication.state.ledger import Ledger
-from splittune.replication.state.outliers import MIN_NAMED_SCORE
-from splittune.replication.state.statistics import MIN_NAMED_SITE_SCORE, POOL_INDEX
+from splittune.replication.state.outliers import WARNING_SCORE_THRESHOLD
+from splittune.replication.state.statistics import POOL_INDEX, SITE_WARNING_SCORE_THRESHOLD
 
 _MAX_LISTED_DEVICE_COUNT = 100
 _MIN_AGREEMENT_SAMPLE_COUNT = 24
@@ -61,7 +61,7 @@ def build_site_fields(row: np.void, version: int, unix_time: float) -> dict[str,
         "loss_age_seconds": _compute_age(row["training"]["unix_time"], unix_time),
         "initial_loss": float(row["initial_loss"]) or None,
         "first_pass": _build_first_pass(row, version, unix_time),
-        "is_outlying": bool(row["outlier_score"] >= MIN_NAMED_SITE_SCORE),
+        "is_outlying": bool(row["outlier_score"] >= SITE_WARNING_SCORE_THRESHOLD),
     }
 
 
@@ -106,8 +106,8 @@ def _build_first_pass(row: np.void, version: int, unix_time: float) -> FirstPass
 
 def _list_outlying_devices(ledger: Ledger, unix_time: float) -> list[OutlyingDevice]:
     """Return the devices that are not revoked, with the most outlying steps first."""
-    suspects, sites = ledger.statistics.suspects, list(ledger.statistics.site_indexes)
-    is_named = suspects.rows["score"] >= MIN_NAMED_SCORE
+    outliers, sites = ledger.statistics.outliers, list(ledger.statistics.site_indexes)
+    is_named = outliers.rows["score"] >= WARNING_SCORE_THRESHOLD
     devices = [
         OutlyingDevice(
             device_id=device_id,
@@ -116,7 +116,7 @@ def _list_outlying_devices(ledger: Ledger, unix_time: float) -> list[OutlyingDev
             loss=float(row["loss_sum"] / row["step_count"]),
             age_seconds=_compute_age(row["unix_time"], unix_time) or 0.0,
         )
-        for row, device_id in zip(suspects.rows[is_named], suspects.device_ids[is_named], strict=True)
+        for row, device_id in zip(outliers.rows[is_named], outliers.device_ids[is_named], strict=True)
         if int(row["device_key"]) not in ledger.revoked_device_keys
     ]
     return sorted(devices, key=lambda device: (-device.step_count, device.device_id))

@@ -29,9 +29,9 @@ from splittune.server.monitoring.roster import Roster
 from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerList
 from splittune.server.peers import PeerClient
 from splittune.server.statistics import Window, merge_windows
-from splittune.server.step_histograms import FIGURES, StepHistograms, merge_histograms
+from splittune.server.step_histograms import METRIC_NAMES, StepHistograms, merge_histograms
 
-_NO_STEPS = dict.fromkeys(FIGURES, Distribution())
+_NO_STEPS = dict.fromkeys(METRIC_NAMES, Distribution())
 # The least time between collections, for each server. It bounds the CPU time that many viewers take.
 _COLLECTION_INTERVAL_SECONDS = 0.02
 

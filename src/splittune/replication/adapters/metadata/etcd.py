@@ -109,7 +109,7 @@ class _OperationResponse(msgspec.Struct):
     response_range: _Range = msgspec.field(default_factory=_Range)
 
 
-class _Response(msgspec.Struct):
+class _EtcdResponse(msgspec.Struct):
     """The gateway omits fields with default values, and writes bytes as base64 and int64 as strings."""
 
     header: _Header
@@ -127,11 +127,11 @@ class _KeyRead:
     value: bytes | None = None
 
 
-class _RequestError(Exception):
+class _EtcdRequestError(Exception):
     """One endpoint failed. The request may have been applied."""
 
 
-class _ConnectError(_RequestError):
+class _ConnectError(_EtcdRequestError):
     """The request was not sent."""
 
 
@@ -208,10 +208,10 @@ class EtcdMetadataStore:
         entries = response.response_range.kvs
         return entries[0].value if entries else None
 
-    async def _send_read(self, method: str, request: object, deadline: float) -> _Response:
+    async def _send_read(self, method: str, request: object, deadline: float) -> _EtcdResponse:
         """Return the first answer of any endpoint to a request that changes nothing."""
         remaining_endpoints = list(self._endpoints)
-        tasks: set[asyncio.Task[_Response]] = set()
+        tasks: set[asyncio.Task[_EtcdResponse]] = set()
         failures: list[str] = []
         try:
             async with asyncio.timeout_at(deadline):
@@ -229,7 +229,7 @@ class EtcdMetadataStore:
                         tasks.remove(task)
                         try:
                             return task.result()
-                        except _RequestError as error:
+                        except _EtcdRequestError as error:
                             failures.append(str(error))
         except TimeoutError:
             failures.append(self._describe_timeout(", ".join(self._endpoints)))
@@ -239,7 +239,7 @@ class EtcdMetadataStore:
             await asyncio.gather(*tasks, return_exceptions=True)
         raise MetadataUnavailableError(f"etcd is unavailable: {'; '.join(failures)}")
 
-    async def _send_write(self, method: str, request: object) -> _Response:
+    async def _send_write(self, method: str, request: object) -> _EtcdResponse:
         failures: list[str] = []
         try:
             async with asyncio.timeout(self._settings.timeout_seconds):
@@ -248,7 +248,7 @@ class EtcdMetadataStore:
                         return await self._post_request(endpoint, method, request)
                     except _ConnectError as error:
                         failures.append(str(error))
-        except (TimeoutError, _RequestError) as error:
+        except (TimeoutError, _EtcdRequestError) as error:
             self._endpoints.sort(key=lambda candidate: candidate == endpoint)
             failures.append(str(error) or self._describe_timeout(endpoint))
         raise MetadataUnavailableError(f"etcd is unavailable: {'; '.join(failures)}")
@@ -256,7 +256,7 @@ class EtcdMetadataStore:
     def _describe_timeout(self, endpoint: str) -> str:
         return f"{endpoint}: no answer within timeout_seconds={self._settings.timeout_seconds}"
 
-    async def _post_request(self, endpoint: str, method: str, request: object) -> _Response:
+    async def _post_request(self, endpoint: str, method: str, request: object) -> _EtcdResponse:
         url, data = f"{endpoint}/v3/kv/{method}", msgspec.json.encode(request)
         try:
             async with self._session.post(url, data=data, allow_redirects=False) as http_response:
@@ -265,12 +265,12 @@ class EtcdMetadataStore:
                 if _NO_SPACE_ERROR in content:
                     raise MetadataFullError(_NO_SPACE_MESSAGE)
                 detail = " ".join(content[:200].decode(errors="replace").split())
-                raise _RequestError(f"{endpoint}: HTTP status {http_response.status}: {detail}")
-            response = msgspec.json.decode(content, type=_Response, strict=False)
+                raise _EtcdRequestError(f"{endpoint}: HTTP status {http_response.status}: {detail}")
+            response = msgspec.json.decode(content, type=_EtcdResponse, strict=False)
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
             raise _ConnectError(f"{endpoint}: {error}") from error
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise _RequestError(f"{endpoint}: {error}") from error
+            raise _EtcdRequestError(f"{endpoint}: {error}") from error
         self._endpoints.sort(key=lambda candidate: candidate != endpoint)
         self._revision = response.header.revision
         return response
