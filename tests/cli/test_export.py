@@ -19,6 +19,7 @@ from splittune.model.job_weights import load_base_weights
 from splittune.operations.client import OperatorClient
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.control import SetAccessConfirmed, SetRevoked, SetSiteLimit
+from splittune.protocol.messages import WeightKind
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import SAMPLE_NOTES
 
@@ -85,6 +86,32 @@ def test_export_combines_the_selected_checkpoint_and_front(tmp_path, pool, clien
     front = replay_acks(job, client.read_device_acks(DEVICE_ID)[:3])
     expected |= pinned_back | {name: torch.from_numpy(weight) for name, weight in front.weights.items()}
     torch.testing.assert_close(load_exported_weights(tmp_path / "pinned"), expected, atol=0, rtol=0)
+
+
+def test_checkpoint_pin_and_export_have_the_live_weights(tmp_path, pool, client, device, capsys):
+    assert device.train(6) == 6
+    chunks = []
+    client.stream_body("/checkpoint", chunks.extend)
+    tensors = safetensors.torch.load(b"".join(chunks))
+    average, live = (
+        safetensors.torch.load(client.download_checkpoint(weights=kind).safetensors) for kind in WeightKind
+    )
+    assert not torch.equal(average["head.weight"], live["head.weight"])
+    expected = average | {f"live.{name}": tensor for name, tensor in live.items()}
+    torch.testing.assert_close(tensors, expected, atol=0, rtol=0)
+
+    def check_export(expected_kind, expected_back, *arguments):
+        directory = tmp_path / "".join(["model", *arguments])
+        assert run_export(pool.job, pool, directory, *arguments) == 0
+        assert json.loads(capsys.readouterr().out)["weights"] == expected_kind
+        expected = load_base_weights(pool.job) | expected_back
+        torch.testing.assert_close(load_exported_weights(directory), expected, atol=0, rtol=0)
+
+    check_export("live", live, "--weights=live")
+    assert client.pin_checkpoint(WeightKind.LIVE).weights is WeightKind.LIVE
+    assert device.train(1) == 1
+    check_export("live", live, "--pinned")
+    check_export("average", average, "--pinned", "--weights=average")
 
 
 def test_downloaded_checkpoint_has_no_name_that_a_crash_could_leave(tmp_path, pool, monkeypatch):

@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 
 from splittune.engine.engine import Engine
+from splittune.engine.interface import TileDelta
 from splittune.engine.trainer import EngineTrainer
 from tests.support.engines import ARCHITECTURES, PROGRESS, build_settings, generate_payloads, generate_weights
 
@@ -30,7 +31,9 @@ def test_round_equals_the_synchronous_round(trainer):
 
         scores = await trainer.compute_steps(0, payloads, start_reduction)
         assert len(reductions) == len(trainer.tile_sizes)
-        await trainer.apply_updates({index: await task for index, task in reductions.items()})
+        await trainer.advance_tiles(
+            {index: TileDelta(None, [await task]) for index, task in reductions.items()}
+        )
         return scores, await trainer.compute_digest()
 
     with closing(Engine(build_settings(), generate_weights(ARCHITECTURE))) as engine:
@@ -41,21 +44,22 @@ def test_round_equals_the_synchronous_round(trainer):
 def test_write_waits_for_a_cancelled_read(trainer, monkeypatch):
     has_started, may_finish, observed_sums = threading.Event(), threading.Event(), []
 
-    def sum_head_slowly(is_averaged):
+    def sum_head_slowly(tile_index):
         has_started.set()
         may_finish.wait()
         observed_sums.append(float(abs(trainer.engine.weights["head.weight"][0]).sum()))
 
-    monkeypatch.setattr(trainer.engine, "copy_weights", sum_head_slowly)
+    monkeypatch.setattr(trainer.engine, "export_tile", sum_head_slowly)
 
     async def run_scenario():
-        read = asyncio.create_task(trainer.export_weights())
+        read = asyncio.create_task(trainer.export_tile(0))
         await asyncio.to_thread(has_started.wait)
         read.cancel()
-        write = asyncio.create_task(trainer.import_tile(0, bytes(4 * trainer.tile_sizes[0])))
+        delta = TileDelta(bytes(4 * trainer.tile_sizes[0]), [])
+        write = asyncio.create_task(trainer.advance_tiles({0: delta}))
         await asyncio.wait([write], timeout=0.2)
         may_finish.set()
-        await trainer.export_weights()
+        await trainer.export_tile(0)
 
     asyncio.run(run_scenario())
     assert observed_sums[0] > 0
@@ -75,7 +79,7 @@ def test_cancelled_computation_emits_nothing_further_and_does_not_affect_the_nex
         await asyncio.wait([task])
         emitted_indexes.clear()
         assert await trainer.compute_steps(0, payloads[:9], lambda *_: None) == expected
-        await trainer.apply_updates({})
+        await trainer.advance_tiles({})
 
     asyncio.run(run_scenario())
     assert emitted_indexes == []

@@ -7,7 +7,7 @@ import xxhash
 from splittune.common.errors import InvalidInputError
 from splittune.engine.codecs import build_state_update, build_update
 from splittune.engine.engine import Engine
-from splittune.engine.weight_store import split_exported_tile
+from splittune.engine.tile_state import split_exported_tile
 from splittune.job.training_settings import TensorEncoding
 from tests.support.engines import ARCHITECTURES, build_settings, encode_values, generate_weights
 

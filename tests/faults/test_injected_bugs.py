@@ -107,7 +107,10 @@ def test_step_past_the_staleness_bound_violates_p5(start_with_bug) -> None:
     assert named_steps == {ack.step_number for ack in list_acks(deployment) if ack.staleness > 4}
 
 
-@pytest.mark.parametrize(("bug", "is_deep"), [("serve_old_checkpoint", False), ("serve_old_weights", True)])
+@pytest.mark.parametrize(
+    ("bug", "is_deep"),
+    [("serve_old_checkpoint", False), ("serve_old_weights", True), ("serve_old_live_weights", True)],
+)
 def test_old_checkpoint_read_violates_p4(start_with_bug, bug: str, is_deep: bool) -> None:
     deployment = start_with_bug(bug)
     with deployment.create_client([1]) as client:

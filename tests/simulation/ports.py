@@ -1,9 +1,11 @@
 """Simulated implementations of `replication.ports`. Each call is a point where a crash can occur."""
 
 import asyncio
+import contextlib
 import errno
 import struct
 import zlib
+from types import SimpleNamespace
 
 import msgspec
 
@@ -120,9 +122,19 @@ class SimulatedTrainer:
         gradient = sum(int.from_bytes(value, "little") for value in gradients)
         return _PAIR.pack(gradient, state + gradient)
 
-    async def apply_updates(self, updates):
+    async def advance_tiles(self, deltas):
         assert not self._computed_versions
-        await self._add_updates(updates)
+        for tile_index, (state, updates) in deltas.items():
+            if state is not None:
+                self.process.reach_point("import")
+                self.weights[tile_index] = _PAIR.unpack(state)
+            for update in filter(None, updates):
+                await self._add_updates({tile_index: update})
+
+    @contextlib.asynccontextmanager
+    async def hold_version(self):
+        assert self._old_weights is None
+        yield SimpleNamespace(export_tile=[_PAIR.pack(*pair) for pair in self.weights].__getitem__)
 
     async def _add_updates(self, updates):
         for count, (tile_index, update) in enumerate(updates.items()):
@@ -133,10 +145,6 @@ class SimulatedTrainer:
 
     async def export_tile(self, tile_index):
         return _PAIR.pack(*self.weights[tile_index])
-
-    async def import_tile(self, tile_index, weights):
-        self.process.reach_point("import")
-        self.weights[tile_index] = _PAIR.unpack(weights)
 
     async def compute_digest(self):
         return repr(self.weights).encode()

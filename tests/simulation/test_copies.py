@@ -103,7 +103,8 @@ def test_pool_restores_the_copies_of_tiles_without_a_holder(server_count, lost_n
         version = simulation.record.version
         survivor = simulation.processes[min(set(simulation.names) - set(lost_names))].member
         if server_count == 5:  # The two survivors cannot commit.
-            assert (await survivor.export_state()).header.version == version
+            async with survivor.hold_state() as state:
+                assert state.header.version == version
         for name in lost_names if is_replaced else ():
             simulation.start_server(name)
 
@@ -145,7 +146,8 @@ def test_state_export_outlasts_commits():
         states = []
         for _ in range(20):
             with suppress(PoolUnavailableError):
-                states.append(await simulation.processes["s3"].member.export_state())
+                async with simulation.processes["s3"].member.hold_state() as state:
+                    states.append(state)
             await asyncio.sleep(0.1)
         assert len(states) >= 10
         assert len({state.header.version for state in states}) > 5

@@ -65,7 +65,7 @@ def format_pool_status(status: PoolStatus) -> str:
         "Traffic": f"{_format_bytes(counters.upload_bytes)} uploaded, "
         f"{_format_bytes(counters.peer_sent_bytes)} between servers, "
         f"{_format_bytes(counters.disk_written_bytes)} to disk",
-        "Pinned": f"version {pinned.version:,}" if pinned else "none",
+        "Pinned": f"version {pinned.version:,}, {pinned.weights} weights" if pinned else "none",
     }
     sections = [
         _format_table(list(summary.items())),

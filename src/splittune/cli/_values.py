@@ -3,6 +3,8 @@
 import argparse
 import math
 
+from splittune.protocol.messages import WeightKind
+
 
 def parse_count(text: str) -> int:
     """Parse an integer of at least 1."""
@@ -37,3 +39,7 @@ def _parse_float(text: str) -> float:
         return float(text)
     except ValueError:
         return math.nan
+
+
+def add_weights_argument(parser: argparse.ArgumentParser, help_text: str) -> None:
+    parser.add_argument("--weights", type=WeightKind, choices=list(WeightKind), help=help_text)

@@ -1,11 +1,14 @@
 """Report a model's loss and next-token accuracy on held-out notes."""
 
 import argparse
+import logging
 from pathlib import Path
 
 import msgspec
 
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
+
+_logger = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -25,6 +28,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.evaluation.models import score_base_model, score_exported_model
     from splittune.evaluation.scores import compute_site_scores
     from splittune.job.settings import JobDirectory
+    from splittune.model.preparation.export_source import read_export_source
     from splittune.model.scoring import Score
 
     texts = [note.text for note in notes]
@@ -33,9 +37,13 @@ def run_command(arguments: argparse.Namespace) -> int:
     else:
         totals = score_exported_model(arguments.model, texts)
     overall, sites = Score.from_totals(totals), compute_site_scores(notes, totals)
+    source = arguments.model and read_export_source(Path(arguments.model))
     if arguments.json:
-        print(msgspec.json.encode(msgspec.structs.asdict(overall) | {"sites": sites}).decode())
+        origin = {"version": source.version, "weights": source.weights} if source else {}
+        print(msgspec.json.encode(msgspec.structs.asdict(overall) | {"sites": sites} | origin).decode())
         return 0
+    if source:
+        _logger.info("Evaluated %s", source.describe())
     for label, score in [("all notes", overall), *((f"site {site!r}", sites[site]) for site in sites)]:
         print(f"{label}: loss {score.loss:.4f}, accuracy {score.accuracy:.2f}%, {score.token_count:,} tokens")
     return 0

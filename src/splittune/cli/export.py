@@ -5,7 +5,9 @@ import logging
 from pathlib import Path
 
 from splittune.cli._operator import print_result
+from splittune.cli._values import add_weights_argument
 from splittune.common.errors import InvalidInputError
+from splittune.protocol.messages import WeightKind
 
 _logger = logging.getLogger(__name__)
 
@@ -17,23 +19,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
     parser.add_argument("--device-id", help="export this device's front instead of the base front")
     parser.add_argument("--pinned", action="store_true", help="export the pinned checkpoint, not the latest")
+    add_weights_argument(parser, "the weights to export (default: average, or with --pinned the pin's)")
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from safetensors import safe_open
-    from safetensors.torch import load_file
-
     from splittune.common.credentials import read_credential
     from splittune.common.secrets import SecretsDirectory
     from splittune.common.staging import check_directory_is_empty
     from splittune.device.replay.front import replay_front
     from splittune.job.settings import JobDirectory
+    from splittune.model.checkpoint_files import map_checkpoint
     from splittune.model.preparation.export import write_model
-    from splittune.operations.client import OperatorClient
+    from splittune.model.preparation.export_source import ExportSource
+    from splittune.operations.client import OperatorClient, get_checkpoint_path
     from splittune.operations.downloads import download_temporary_file
     from splittune.protocol.access import write_access_rules
-    from splittune.protocol.operator import decode_checkpoint_metadata
 
     job = JobDirectory(arguments.job_directory)
     settings = job.load_settings()
@@ -47,11 +48,14 @@ def run_command(arguments: argparse.Namespace) -> int:
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
     with OperatorClient(arguments.url, credential, timeout_seconds) as client:
         access_rules = client.get_access_rules()
-        request_path = "/checkpoint/pinned" if arguments.pinned else "/checkpoint"
+        kind = arguments.weights
+        if kind is None and arguments.pinned and (pinned := client.get_status().pinned_checkpoint):
+            kind = pinned.weights
+        kind = kind or WeightKind.AVERAGE
+        request_path = get_checkpoint_path(arguments.pinned, kind)
         with download_temporary_file(client, request_path, existing_directory) as path:
-            with safe_open(path, framework="pt") as tensors:
-                checkpoint = decode_checkpoint_metadata(tensors.metadata())
-            back_weights = load_file(path)  # The memory mapping outlives the descriptor.
+            checkpoint_file = map_checkpoint(path)
+        checkpoint, back_weights = checkpoint_file.pool_version, checkpoint_file.get_weights(kind)
         acks = [] if arguments.device_id is None else client.read_device_acks(arguments.device_id)
     job.check_job_id(checkpoint.job_id)
     if arguments.device_id is not None and not acks:
@@ -60,7 +64,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     # Later steps are excluded, so that the front and the back are from the same version.
     steps = [(ack.seed, ack.scalar) for ack in acks if ack.step_number <= checkpoint.step_count]
     front = replay_front(job.bundle_directory, steps)
-    write_model(job, back_weights, output_directory, front.weights)
+    source = ExportSource(version=checkpoint.version, weights=kind)
+    write_model(job, back_weights, output_directory, front.weights, source)
     try:
         write_access_rules(job.secrets_directory, access_rules)
     except OSError as error:  # The job directory may be read-only.
@@ -69,12 +74,13 @@ def run_command(arguments: argparse.Namespace) -> int:
     summary = {
         "version": checkpoint.version,
         "step_count": checkpoint.step_count,
+        "weights": kind,
         "device_id": arguments.device_id,
         "device_step_count": len(steps),
         "front_digest": front.compute_digest(),
     }
     front_name = f"the front of {arguments.device_id} ({len(steps):,} steps)" if acks else "the base front"
-    version_name = f"version {checkpoint.version} ({checkpoint.step_count:,} steps)"
+    version_name = f"{source.describe()} ({checkpoint.step_count:,} steps)"
     print_result(
         arguments, summary, f"Exported {version_name} with {front_name} to {arguments.output_directory}"
     )

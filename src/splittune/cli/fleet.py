@@ -17,7 +17,8 @@ from splittune.emulation.fleet.workload import (
     Workload,
 )
 
-_CHECKPOINT_READ_INTERVAL_SECONDS = 120.0
+_MIN_CHECKPOINT_INTERVAL_SECONDS = 120.0
+_CHECKPOINT_BYTES_PER_SECOND = 1e6  # On average. `verify` reads the last checkpoint in any case.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -124,11 +125,13 @@ def run_command(arguments: argparse.Namespace) -> int:
         if (pool_job_id := client.get_version().job_id) != job_id:
             raise InvalidInputError(f"the pool has job_id={pool_job_id}, but {job.path} has job_id={job_id}")
         if settings.shard_index == 0:  # Evidence for P4. Reads from every shard would load the pool.
+            checkpoint_seconds = 2 * job.back_weights_path.stat().st_size / _CHECKPOINT_BYTES_PER_SECOND
             stack.enter_context(
                 ReadRecorder(
                     client,
                     arguments.output_directory,
-                    checkpoint_interval_seconds=_CHECKPOINT_READ_INTERVAL_SECONDS,
+                    checkpoint_interval_seconds=max(checkpoint_seconds, _MIN_CHECKPOINT_INTERVAL_SECONDS),
+                    first_checkpoint_seconds=max(checkpoint_seconds - _MIN_CHECKPOINT_INTERVAL_SECONDS, 0),
                 )
             )
         report = run_fleet(settings, report_progress=stack.enter_context(ProgressPrinter()).show_progress)

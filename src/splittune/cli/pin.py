@@ -2,8 +2,12 @@
 
 import argparse
 
+import msgspec
+
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.cli._values import add_weights_argument
 from splittune.protocol.control import SetPinnedCheckpoint
+from splittune.protocol.messages import WeightKind
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -12,6 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="delete the pinned checkpoint; completions use the latest version",
     )
+    add_weights_argument(parser, "the weights that completions and exports use (default: average)")
     add_operator_arguments(parser)
 
 
@@ -21,6 +26,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             result = client.execute_command(SetPinnedCheckpoint(None))
             print_result(arguments, result, "No checkpoint is pinned.")
         else:
-            checkpoint = client.pin_checkpoint()
-            print_result(arguments, checkpoint, f"Pinned version {checkpoint.version:,}.")
+            checkpoint = client.pin_checkpoint(arguments.weights or WeightKind.AVERAGE)
+            text = f"Pinned version {checkpoint.version:,}. Completions use its {checkpoint.weights} weights."
+            print_result(arguments, msgspec.structs.asdict(checkpoint), text)
     return 0

@@ -4,6 +4,7 @@ On one CPU type, results are a pure function of the base and current weights, th
 other than thread_count. `WeightStore` says which calls may overlap, and `EngineTrainer` enforces that.
 """
 
+import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
@@ -24,7 +25,7 @@ from splittune.engine.tiles import build_tiles
 from splittune.engine.weight_store import WeightStore
 from splittune.engine.workers import WorkerPool
 from splittune.model.weight_arrays import WeightArrays, WeightSource
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.messages import StepPayload, WeightKind
 
 _MAX_SCALAR = float(np.finfo(np.float32).max)
 
@@ -32,7 +33,8 @@ _MAX_SCALAR = float(np.finfo(np.float32).max)
 class Engine:
     """Holds a copy of the back's weights. Call close() when done.
 
-    `weights` is the whole base model: its front serves to calibrate the gradient limits.
+    `weights` is the whole base model: its front serves to calibrate the gradient limits. The engine keeps
+    views of its back, which must not change.
     """
 
     def __init__(self, settings: EngineSettings, weights: WeightSource) -> None:
@@ -51,7 +53,8 @@ class Engine:
 
     def copy_weights(self, *, is_averaged: bool = False) -> WeightArrays:
         """Return a copy of the committed weights or of their running average, by canonical name."""
-        return self.store.copy_weights(is_averaged=is_averaged)
+        with contextlib.closing(self.store.hold_version()) as held:
+            return held.copy_weights(WeightKind.AVERAGE if is_averaged else WeightKind.LIVE)
 
     def close(self) -> None:
         self._scheduler.close()

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -64,6 +65,16 @@ class ComputeReport:
     def set_dropped_step_count(self, step_count: int) -> None:
         self.dropped_step_count = step_count
         self.is_step_count_final.set()
+
+
+class TileDelta(NamedTuple):
+    state: Buffer | None  # A result of export_tile, which replaces the tile's state.
+    updates: Sequence[Buffer]  # They are then added in order, as commits do.
+
+
+class HeldTiles(Protocol):
+    def export_tile(self, tile_index: int) -> Buffer:
+        """Like `Trainer.export_tile`, but it blocks, and any thread may call it."""
 
 
 class Trainer(Protocol):
@@ -128,17 +139,17 @@ class Trainer(Protocol):
         The caller first cancels its calls of compute_steps.
         """
 
-    async def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
-        """Add updates to their committed tiles as a commit does, for catching up tile by tile.
+    async def advance_tiles(self, deltas: Mapping[int, TileDelta]) -> None:
+        """Change committed tiles on all threads, for catching up tile by tile.
 
-        After this call or import_tile, nothing may be staged or computed before a call of discard_staged.
+        After this call, nothing may be staged or computed before a call of discard_staged.
         """
+
+    def hold_version(self) -> AbstractAsyncContextManager[HeldTiles]:
+        """Keep the committed version readable in the block. A few later versions can commit meanwhile."""
 
     async def export_tile(self, tile_index: int) -> Buffer:
         """Return a copy of one tile's committed state, including its optimizer state."""
-
-    async def import_tile(self, tile_index: int, weights: Buffer) -> None:
-        """Replace one tile's committed state with the result of export_tile."""
 
     async def compute_digest(self) -> bytes:
         """Return a hash of the committed state."""

@@ -1,5 +1,6 @@
 """The partition of the back's weights into tiles, the unit of gradient exchange and optimization."""
 
+import itertools
 import math
 from dataclasses import dataclass
 
@@ -63,26 +64,43 @@ def _split_range(size: int, max_part_size: int) -> list[slice]:
     return [slice(start, min(size, start + max_part_size)) for start in range(0, size, max_part_size)]
 
 
-class TiledTensors:
-    """Float32 weights or gradients, initially zero, addressable by canonical name and by tile."""
+def locate_vectors(shapes: WeightShapes) -> dict[str, slice]:
+    """Return each vector's columns in the matrix VECTORS_NAME."""
+    sizes = {name: shape[0] for name, shape in shapes.items() if len(shape) == 1}
+    stops = itertools.accumulate(sizes.values())
+    return {name: slice(stop - size, stop) for (name, size), stop in zip(sizes.items(), stops, strict=True)}
 
-    def __init__(self, shapes: WeightShapes) -> None:
-        vector_sizes = {name: shape[0] for name, shape in shapes.items() if len(shape) == 1}
-        matrix_shapes = {name: shape for name, shape in shapes.items() if len(shape) == 2}
-        matrix_shapes[VECTORS_NAME] = (1, sum(vector_sizes.values()))
-        self.matrices = {name: np.zeros(shape, np.float32) for name, shape in matrix_shapes.items()}
-        vectors = np.split(self.matrices[VECTORS_NAME][0], np.cumsum(list(vector_sizes.values()))[:-1])
-        tensors = self.matrices | dict(zip(vector_sizes, vectors, strict=True))
-        self.by_name = {name: tensors[name] for name in shapes}
+
+class TiledTensors:
+    """Float32 weights or gradients, addressable by canonical name and by tile."""
+
+    def __init__(self, shapes: WeightShapes, source: WeightSource | None = None) -> None:
+        """The tensors are zero, or those of source, with which the matrices share their memory."""
+        tensors = (
+            {} if source is None else {name: _view_tensor(source, name, shapes[name]) for name in shapes}
+        )
+        self.matrices = {
+            name: tensors[name] if tensors else np.zeros(shape, np.float32)
+            for name, shape in shapes.items()
+            if len(shape) == 2
+        }
+        vector_columns = locate_vectors(shapes)
+        vectors = np.zeros(sum(shapes[name][0] for name in vector_columns), np.float32)
+        for name, columns in vector_columns.items() if tensors else ():
+            vectors[columns] = tensors[name]
+        self.matrices[VECTORS_NAME] = vectors[None]
+        self.by_name = {
+            name: vectors[vector_columns[name]] if name in vector_columns else self.matrices[name]
+            for name in shapes
+        }
 
     def get_tile(self, tile: Tile) -> npt.NDArray[np.float32]:
-        """Return a writable view with the tile's shape."""
+        """Return a view with the tile's shape."""
         return self.matrices[tile.matrix_name][tile.rows, tile.columns]
 
-    def load_tensors(self, source: WeightSource) -> None:
-        """Copy each tensor from source, which may contain further tensors."""
-        for name, tensor in self.by_name.items():
-            shape = tuple(np.shape(source[name])) if name in source else None
-            if shape != tensor.shape:
-                raise InvalidInputError(f"weight {name} has shape={shape}, expected {tensor.shape}")
-            tensor[:] = np.asarray(source[name])
+
+def _view_tensor(source: WeightSource, name: str, expected_shape: tuple[int, ...]) -> npt.NDArray[np.float32]:
+    shape = tuple(np.shape(source[name])) if name in source else None
+    if shape != expected_shape:
+        raise InvalidInputError(f"weight {name} has {shape=}, expected {expected_shape}")
+    return np.require(np.asarray(source[name]), np.float32, ("C_CONTIGUOUS", "ALIGNED"))

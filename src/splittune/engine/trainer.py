@@ -1,22 +1,26 @@
 """Adapts an `Engine` to the event loop, as an `interface.Trainer`."""
 
 import asyncio
+import contextlib
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass, field
 from enum import Flag, auto
 from functools import partial
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 from splittune.common.buffers import Buffer
 from splittune.engine.arithmetic import detect_arithmetic
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
-from splittune.engine.interface import ComputeReport, RoundProgress, StepScore
+from splittune.engine.held_version import HeldVersion
+from splittune.engine.interface import ComputeReport, RoundProgress, StepScore, TileDelta
 from splittune.engine.kernels.task_graph import WAITING
 from splittune.engine.scheduler import RoundControl
 from splittune.job.settings import JobDirectory
-from splittune.model.weight_arrays import WeightArrays, load_base_arrays
+from splittune.model.tensor_files import map_tensors
+from splittune.model.weight_arrays import load_front_arrays
 from splittune.protocol.messages import StepPayload
 
 Result = TypeVar("Result")
@@ -32,10 +36,12 @@ class _Access(Flag):
     STAGED = auto()  # The packed weights, and the meaning of version numbers.
 
 
-class _Call(NamedTuple):
-    future: Future[Any]
-    access: _Access
-    is_write: bool
+@dataclass
+class _Users:
+    """The unfinished calls that use one bit of _Access."""
+
+    last_write: Future[Any] | None = None  # It runs after all earlier calls.
+    reads: set[Future[Any]] = field(default_factory=set)  # Since that write.
 
 
 class EngineTrainer:
@@ -51,11 +57,16 @@ class EngineTrainer:
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="trainer")
         # Rounds wait for updates, so they must not occupy the threads that commits and reads need.
         self._round_executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="round")
-        self._pending_calls: list[_Call] = []
+        self._users = {bit: _Users() for bit in _Access}
+        self._held_versions: set[HeldVersion] = set()
+        self._is_closed = False
         self._cancellations: set[threading.Event] = set()
 
     def close(self) -> None:
         """Cancel rounds, wait for running calls, then close the engine."""
+        self._is_closed = True
+        for held in self._held_versions:
+            held.close()
         self._cancel_rounds()
         self._round_executor.shutdown()
         self._executor.shutdown()
@@ -116,23 +127,34 @@ class EngineTrainer:
         task = partial(self.engine.compute_update, tile_index, list(gradients), last_update, progress)
         return await asyncio.wrap_future(self.engine.workers.submit(task))
 
-    async def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
-        await self._replace_state(partial(self.engine.apply_updates, dict(updates)))
+    async def advance_tiles(self, deltas: Mapping[int, TileDelta]) -> None:
+        await self._replace_state(partial(self.engine.store.advance_tiles, dict(deltas)))
 
     async def export_tile(self, tile_index: int) -> Buffer:
         return await self._run_call(partial(self.engine.export_tile, tile_index))
 
-    async def import_tile(self, tile_index: int, weights: Buffer) -> None:
-        await self._replace_state(partial(self.engine.import_tile, tile_index, weights))
-
     async def compute_digest(self) -> bytes:
-        if all(call.future.done() for call in self._pending_calls if call.is_write):
-            return self.engine.compute_digest()  # It takes less time than a switch to another thread.
-        return await self._run_call(self.engine.compute_digest)
+        await self._wait_for_writes()
+        return self.engine.compute_digest()  # It takes less time than a switch to another thread.
 
-    async def export_weights(self, *, is_averaged: bool = False) -> WeightArrays:
-        """See `Engine.copy_weights`."""
-        return await self._run_call(partial(self.engine.copy_weights, is_averaged=is_averaged))
+    @contextlib.asynccontextmanager
+    async def hold_version(self) -> AsyncIterator[HeldVersion]:
+        await self._wait_for_writes()
+        held, last_write = self.engine.store.hold_version(), self._users[_Access.COMMITTED].last_write
+        self._held_versions.add(held)
+        try:
+            yield held
+        finally:
+            held.close()
+            self._held_versions.remove(held)
+            has_new_write = self._users[_Access.COMMITTED].last_write is not last_write
+            if (has_new_write or self.engine.store.has_deferred_versions) and not self._is_closed:
+                self._submit_call(self.engine.store.apply_deferred, _Access.COMMITTED, is_write=True)
+
+    async def _wait_for_writes(self) -> None:
+        """Only the event loop submits calls, so no write runs until the caller next awaits."""
+        while (write := self._users[_Access.COMMITTED].last_write) and not write.done():
+            await asyncio.wait([_wrap_call(write)])
 
     def _cancel_rounds(self) -> None:
         for cancellation in self._cancellations:
@@ -145,29 +167,39 @@ class EngineTrainer:
     async def _run_call(
         self, function: Callable[[], Result], access: _Access = _Access.COMMITTED, *, is_write: bool = False
     ) -> Result:
-        self._pending_calls = [call for call in self._pending_calls if not call.future.done()]
-        conflicts = [
-            call.future
-            for call in self._pending_calls
-            if call.access & access and (call.is_write or is_write)
-        ]
+        return await asyncio.shield(_wrap_call(self._submit_call(function, access, is_write=is_write)))
+
+    def _submit_call(
+        self, function: Callable[[], Result], access: _Access, *, is_write: bool
+    ) -> Future[Result]:
+        all_users = [self._users[bit] for bit in access]
+        conflicts = [users.last_write for users in all_users if users.last_write]
+        conflicts += [call for users in all_users if is_write for call in users.reads.copy()]
 
         def run_after_conflicts() -> Result:
             # Each executor starts calls in order, so the earliest unfinished call is always running.
             wait(conflicts)
             return function()
 
-        call = (self._round_executor if access is _Access.STAGED else self._executor).submit(
-            run_after_conflicts
-        )
-        self._pending_calls.append(_Call(call, access, is_write))
-        result = asyncio.wrap_future(call)
-        # If the caller is cancelled, nobody else retrieves the exception, and asyncio would log it.
-        result.add_done_callback(lambda future: future.cancelled() or future.exception())
-        return await asyncio.shield(result)
+        executor = self._round_executor if access is _Access.STAGED else self._executor
+        call = executor.submit(run_after_conflicts)
+        for users in all_users:
+            if is_write:
+                users.last_write, users.reads = call, set()
+            else:
+                users.reads.add(call)
+                call.add_done_callback(users.reads.discard)
+        return call
+
+
+def _wrap_call(call: Future[Result]) -> asyncio.Future[Result]:
+    result = asyncio.wrap_future(call)
+    # If the caller is cancelled, nobody else retrieves the exception, and asyncio would log it.
+    result.add_done_callback(lambda future: future.cancelled() or future.exception())
+    return result
 
 
 def load_engine(job: JobDirectory, thread_count: int) -> Engine:
     """Return an engine that holds the job's base weights."""
     settings = EngineSettings.from_job(job.load_settings(), thread_count)
-    return Engine(settings, load_base_arrays(job))
+    return Engine(settings, load_front_arrays(job) | map_tensors(job.back_weights_path)[0])

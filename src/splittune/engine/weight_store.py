@@ -5,61 +5,71 @@ staged updates, so nothing uncommitted ever has to be undone. A tile's optimizer
 of its last non-empty update, so the store keeps that update.
 """
 
-import struct
-from collections.abc import Mapping, Sequence
+import threading
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
+from typing import TypeVar
 
 import numpy as np
 import numpy.typing as npt
 import xxhash
 
 from splittune.common.buffers import Buffer
-from splittune.common.errors import InvalidInputError
 from splittune.engine.codecs import UpdateView, view_update
-from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
+from splittune.engine.held_version import Array, HeldVersion
+from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, TileDelta
 from splittune.engine.kernels import weight_tiles
-from splittune.engine.kernels.elements import FLOAT32_BYTES
 from splittune.engine.kernels.matrices import Matrix, build_table, view_array
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.synchronization import EventCount, get_element_address
 from splittune.engine.kernels.weight_tiles import NO_VERSION, WeightTiles
 from splittune.engine.optimizer import TileKind
-from splittune.engine.tiles import Tile, TiledTensors
+from splittune.engine.tile_state import join_exported_tile, split_exported_tile
+from splittune.engine.tiles import TILE_SIDE, Tile, TiledTensors
 from splittune.engine.workers import WorkerPool
+from splittune.model.tensor_files import release_mapped_pages
 from splittune.model.weight_arrays import WeightArrays, WeightSource
+from splittune.protocol.messages import WeightKind
 
-# Of an exported tile that has an optimizer state: a float32 NaN, the format version and the matrix count.
-_EXPORT_HEADER = struct.Struct("<4sHH")
-_EXPORT_MAGIC = b"ST\xff\xff"
-_EXPORT_FORMAT_VERSION = 2
+Result = TypeVar("Result")
+
+# Each keeps a round's updates in memory: at least an eighth of the weights' size (journal/0290).
+MAX_DEFERRED_VERSION_COUNT = 3
 
 
 class WeightStore:
-    """stage_update and commit_version may overlap with rounds and with each other; other writes may not.
+    """stage_update, commit_version and apply_deferred may overlap with rounds; other writes may not.
 
-    No write but stage_update may overlap with a read of the committed state.
+    No write but stage_update may overlap with another write, or with a read other than of a `HeldVersion`.
+
+    While a version is held, the arrays do not change. A commit then computes only the hashes, and defers its
+    updates. Whoever reads a later version adds them to a copy of one tile at a time. A commit beyond
+    MAX_DEFERRED_VERSION_COUNT, and any write that replaces state, waits until no version is held.
     """
 
     def __init__(
         self, tiles: Sequence[Tile], packed_weights: PackedWeights, weights: WeightSource, workers: WorkerPool
     ) -> None:
+        """The store keeps views of weights, which must not change."""
         self.version = 0  # The committed one.
         self.events = EventCount()  # Wakes the compute threads.
-        self._tiles, self._packed_weights, self._workers = tiles, packed_weights, workers
+        self.tiles = tiles
+        self._packed_weights, self._workers = packed_weights, workers
+        self._stored_version = 0  # That of the arrays. Later committed versions are deferred.
+        self._hold_count = 0
+        self._hold_condition = threading.Condition()
+        self._has_any_average = False  # At the committed version.
         # The pages of the average take no memory until it is first written.
-        self._weights, self._average = (
-            TiledTensors(packed_weights.shapes),
-            TiledTensors(packed_weights.shapes),
-        )
-        self._base_weights = TiledTensors(packed_weights.shapes)
-        self._base_weights.load_tensors(weights)
-        self._weights.load_tensors(weights)
-        self._staged_updates: dict[int, dict[int, UpdateView]] = {}  # By version and tile index.
+        self._weights, self._average = (TiledTensors(packed_weights.shapes) for _ in range(2))
+        self._base_weights = TiledTensors(packed_weights.shapes, weights)
+        self._thread_arrays = threading.local()
+        self._staged_updates: dict[int, dict[int, UpdateView]] = {}  # By version and tile; also deferred.
         self._last_updates: list[Buffer] = [b""] * len(tiles)  # Empty if it carried no optimizer state.
         self._last_update_hashes = np.zeros(len(tiles), np.uint64)
         hash_stops = np.cumsum([tile.shape[1] for tile in tiles])
         self._column_hashes = np.zeros((2, hash_stops[-1]), np.uint32)  # Of the weights and of the average.
         locations = map(self._locate_tile, tiles, np.split(self._column_hashes, hash_stops, axis=1))
-        staging_row_count = MAX_STAGED_VERSION_COUNT * len(tiles)
+        staging_row_count = (MAX_STAGED_VERSION_COUNT + MAX_DEFERRED_VERSION_COUNT) * len(tiles)
         self.table = WeightTiles(
             locations=np.array(list(locations), np.int64),
             mutexes=np.zeros(len(tiles), weight_tiles.MUTEX_DTYPE),
@@ -71,26 +81,70 @@ class WeightStore:
             staged_versions=np.full(staging_row_count, NO_VERSION, np.int64),
         )
         weight_tiles.initialize_mutexes(self.table.mutexes)
+        workers.run_tasks(self._load_base_matrix, self._weights.matrices)
         self.apply_updates(dict.fromkeys(range(len(tiles)), b""))
 
     @property
     def weights(self) -> WeightArrays:
         """The live committed weights by canonical name. Callers must not write to them."""
+        if self.has_deferred_versions:
+            raise AssertionError(f"the arrays hold version={self._stored_version}, not {self.version}")
         return self._weights.by_name
 
-    def copy_weights(self, *, is_averaged: bool = False) -> WeightArrays:
-        """Return a copy of the committed weights or of their average, by canonical name."""
-        copy = TiledTensors(self._packed_weights.shapes)
-        for tile, has_average in zip(self._tiles, self.table.has_average, strict=True):
-            source = self._average if is_averaged and has_average else self._weights
-            copy.get_tile(tile)[:] = source.get_tile(tile)
-        return copy.by_name
+    @property
+    def has_deferred_versions(self) -> bool:
+        return self._stored_version != self.version
+
+    def hold_version(self) -> HeldVersion:
+        """Return the committed version. The caller closes it soon."""
+
+        def release_hold() -> None:
+            with self._hold_condition:
+                self._hold_count -= 1
+                self._hold_condition.notify_all()
+
+        with self._hold_condition:
+            self._hold_count += 1
+        shapes = self._packed_weights.shapes
+        return HeldVersion(self, shapes, self.version, self._last_updates.copy(), release_hold)
+
+    def read_tile(self, version: int, tile_index: int, *, renews_hashes: bool = False) -> Sequence[Array]:
+        """Return a tile's weights at a held or the committed version, followed by any average.
+
+        The result is valid until this thread's next call.
+        """
+        tile, has_average = self.tiles[tile_index], self.table.has_average[tile_index : tile_index + 1].copy()
+        stored = [source.get_tile(tile) for source in (self._weights, self._average)[: 1 + has_average[0]]]
+        if version == self._stored_version:
+            return stored
+        if not hasattr(self._thread_arrays, "values"):
+            self._thread_arrays.values = np.empty((2, TILE_SIDE**2), np.float32)
+        copies = [values[: tile.size].reshape(tile.shape) for values in self._thread_arrays.values]
+        for copy, matrix in zip(copies, stored, strict=False):
+            copy[:] = matrix
+        hashes = None if renews_hashes else np.empty((2, 1, tile.shape[1]), np.uint32)
+        table = self.table._replace(
+            locations=weight_tiles.relocate_tile(self.table.locations[tile_index], copies, hashes),
+            mutexes=self.table.mutexes[tile_index : tile_index + 1],
+            committed_versions=np.zeros(1, np.int64),
+            has_average=has_average,
+        )
+        _add_updates(table, [(0, view) for view in self._list_deferred(version, tile_index)], version)
+        return copies[: 1 + has_average[0]]
+
+    def find_tensors(self, version: int, kind: WeightKind) -> TiledTensors | None:
+        """See `held_version.TileSource`."""
+        if version != self._stored_version:
+            return None
+        if kind is WeightKind.LIVE or not self.table.has_average.any():
+            return self._weights
+        return self._average if self.table.has_average.all() else None
 
     def stage_update(self, version: int, tile_index: int, update: Buffer) -> None:
         """See `Trainer.stage_update`."""
         if not self.version < version <= self.version + MAX_STAGED_VERSION_COUNT:
             raise AssertionError(f"cannot stage {version=} after committed version={self.version}")
-        view = view_update(update, self._tiles[tile_index].shape)
+        view = view_update(update, self.tiles[tile_index].shape)
         if self._staged_updates.setdefault(version, {}).setdefault(tile_index, view) is not view:
             raise AssertionError(f"{tile_index=} of {version=} is already staged")
         row = weight_tiles.get_staging_row(self.table, version, tile_index)
@@ -117,59 +171,125 @@ class WeightStore:
     def commit_version(self, version: int) -> None:
         """See `Trainer.commit_version`."""
         updates = self._staged_updates.get(version, {})
-        if version != self.version + 1 or len(updates) != len(self._tiles):
+        if version != self.version + 1 or len(updates) != len(self.tiles):
             raise AssertionError(
                 f"cannot commit {version=} with {len(updates)} staged tiles after version={self.version}"
             )
-        self._update_tiles(updates, version)
+        if version - self._stored_version > MAX_DEFERRED_VERSION_COUNT:
+            self._wait_until_released()
+        if self._hold_count:
+            self._has_any_average = any(self._run_shares(partial(self._hash_version, version), updates))
+        else:
+            self._store_version(version)
+        self._run_shares(lambda indexes: self._store_last_updates((i, updates[i]) for i in indexes), updates)
         self.version = version
-        del self._staged_updates[version]
+        self._drop_stored_updates()
+
+    def apply_deferred(self) -> None:
+        """Add the deferred updates to the arrays, unless a version is held."""
+        if self.has_deferred_versions and not self._hold_count:
+            self._store_version(self.version)
+            self._drop_stored_updates()
 
     def discard_staged(self, version: int) -> None:
         """See `Trainer.discard_staged`."""
-        self._staged_updates.clear()
-        self.table.staged_versions[:] = self.table.packed_versions[:] = NO_VERSION
-        self.table.committed_versions[:] = self.version = version
+        if version != self.version:
+            self._wait_until_released()
+            self.apply_deferred()
+        for staged_version in [key for key in list(self._staged_updates) if key > self.version]:
+            del self._staged_updates[staged_version]
+        self.table.packed_versions[:] = NO_VERSION
+        if self.has_deferred_versions:
+            self.table.staged_versions[self.table.staged_versions > version] = NO_VERSION
+        else:
+            self.table.staged_versions[:] = NO_VERSION
+            self.table.committed_versions[:] = self.version = self._stored_version = version
+
+    def advance_tiles(self, deltas: Mapping[int, TileDelta]) -> None:
+        """See `Trainer.advance_tiles`. If one delta is malformed, none is applied."""
+        states: dict[int, tuple[Array, UpdateView]] = {}
+        views: dict[int, list[UpdateView]] = {}
+        for index, (state, updates) in deltas.items():
+            tile = self.tiles[index]
+            if state is not None:
+                matrices, last_update = split_exported_tile(state, tile)
+                states[index] = matrices, view_update(last_update, tile.shape)
+            views[index] = [view_update(update, tile.shape) for update in updates or [b""]]
+        self._wait_until_released()
+        self.apply_deferred()
+        self.table.packed_versions[list(deltas)] = NO_VERSION
+
+        def advance_tile(index: int) -> None:
+            last_views = [view for view in views[index] if len(view.buffer)]
+            if index in states:
+                matrices, last_view = states[index]
+                for target, matrix in zip((self._weights, self._average), matrices, strict=False):
+                    target.get_tile(self.tiles[index])[:] = matrix
+                self.table.has_average[index] = len(matrices) == 2
+                last_views.insert(0, last_view)
+            _add_updates(self.table, [(index, view) for view in views[index]], self.version)
+            if last_views:  # The update is copied, because it may be a part of a much larger buffer.
+                self._store_last_update(index, bytes(_select_last_update(last_views[-1])))
+
+        self._run_shares(lambda indexes: list(map(advance_tile, indexes)), deltas)
+        self._finish_write()
 
     def apply_updates(self, updates: Mapping[int, Buffer]) -> None:
-        """See `Trainer.apply_updates`. If one update is malformed, none is applied."""
-        views = {index: view_update(update, self._tiles[index].shape) for index, update in updates.items()}
-        self.table.packed_versions[list(views)] = NO_VERSION
-        self._update_tiles(views, self.version)
+        self.advance_tiles({index: TileDelta(None, [update]) for index, update in updates.items()})
 
     def export_tile(self, tile_index: int) -> Buffer:
-        """Return a copy of one tile's row-major float32 weights, followed by its average if it has one.
-
-        If the tile has an optimizer state, _EXPORT_HEADER precedes them, and its last update follows.
-        """
-        sources = (self._weights, self._average)[: 1 + self.table.has_average[tile_index]]
-        values = np.stack([source.get_tile(self._tiles[tile_index]) for source in sources])
-        matrices = values.reshape(-1).view(np.uint8).data
-        if not len(update := self._last_updates[tile_index]):
-            return matrices
-        header = _EXPORT_HEADER.pack(_EXPORT_MAGIC, _EXPORT_FORMAT_VERSION, len(sources))
-        return b"".join([header, matrices, update])
+        """Return a copy of one tile's committed state; see `tile_state`."""
+        return join_exported_tile(self.read_tile(self.version, tile_index), self._last_updates[tile_index])
 
     def import_tile(self, tile_index: int, state: Buffer) -> None:
-        """Replace one tile's committed state with a result of export_tile."""
-        tile = self._tiles[tile_index]
-        matrices, update = split_exported_tile(state, tile)
-        view = view_update(bytes(update), tile.shape)
-        for target, matrix in zip((self._weights, self._average), matrices, strict=False):
-            target.get_tile(tile)[:] = matrix
-        self.table.has_average[tile_index] = len(matrices) == 2
-        self._store_last_update(tile_index, view)
-        self.apply_updates({tile_index: b""})
+        self.advance_tiles({tile_index: TileDelta(state, [])})
 
     def compute_digest(self) -> bytes:
         """Return a hash of the committed state, from the hashes that each write computes."""
-        digest = xxhash.xxh3_128(self._column_hashes[: 1 + self.table.has_average.any()].data)
+        digest = xxhash.xxh3_128(self._column_hashes[: 1 + self._has_any_average].data)
         if self._last_update_hashes.any():
             digest.update(self._last_update_hashes.data)
         return digest.digest()
 
-    def _store_last_update(self, tile_index: int, view: UpdateView) -> None:
-        update = self._last_updates[tile_index] = _select_last_update(view)
+    def _load_base_matrix(self, name: str) -> None:
+        self._weights.matrices[name][:] = self._base_weights.matrices[name]
+        release_mapped_pages([self._base_weights.matrices[name]])
+
+    def _wait_until_released(self) -> None:
+        with self._hold_condition:
+            self._hold_condition.wait_for(lambda: not self._hold_count)
+
+    def _list_deferred(self, version: int, tile_index: int) -> list[UpdateView]:
+        return [self._staged_updates[key][tile_index] for key in range(self._stored_version + 1, version + 1)]
+
+    def _hash_version(self, version: int, indexes: list[int]) -> bool:
+        """Return whether one of the tiles has an average."""
+        return max(len(self.read_tile(version, index, renews_hashes=True)) for index in indexes) == 2
+
+    def _store_version(self, version: int) -> None:
+        def store_share(indexes: list[int]) -> None:
+            updates = [(index, view) for index in indexes for view in self._list_deferred(version, index)]
+            _add_updates(self.table, updates, version)
+
+        self._run_shares(store_share, range(len(self.tiles)))
+        self._stored_version = version
+        self._finish_write()
+
+    def _finish_write(self) -> None:
+        self._has_any_average = bool(self.table.has_average.any())
+        release_mapped_pages(self._base_weights.matrices.values())  # Only a weight decay reads them.
+
+    def _drop_stored_updates(self) -> None:
+        for version in [key for key in list(self._staged_updates) if key <= self._stored_version]:
+            del self._staged_updates[version]
+
+    def _store_last_updates(self, updates: Iterable[tuple[int, UpdateView]]) -> None:
+        for index, view in updates:
+            if len(view.buffer):
+                self._store_last_update(index, _select_last_update(view))
+
+    def _store_last_update(self, tile_index: int, update: Buffer) -> None:
+        self._last_updates[tile_index] = update
         self._last_update_hashes[tile_index] = xxhash.xxh3_64_intdigest(update) if len(update) else 0
 
     def _locate_tile(self, tile: Tile, column_hashes: npt.NDArray[np.uint32]) -> list[int]:
@@ -181,41 +301,23 @@ class WeightStore:
         arrays = *(source.get_tile(tile) for source in sources), *column_hashes[:, None]
         return [*(field for array in arrays for field in view_array(array)), *addresses]
 
-    def _update_tiles(self, updates: Mapping[int, UpdateView], version: int) -> None:
-        def update_share(indexes: list[int]) -> None:
-            weight_tiles.update_tiles(
-                self.table,
-                np.array(indexes, np.int64),
-                build_table([updates[index].matrix for index in indexes]),
-                np.array([updates[index].average_weight for index in indexes], np.float32),
-                np.array([updates[index].decay_fraction for index in indexes], np.float32),
-                version,
-            )
-            for index in indexes:
-                if len(updates[index].buffer):
-                    self._store_last_update(index, updates[index])
-
+    def _run_shares(self, function: Callable[[list[int]], Result], indexes: Iterable[int]) -> list[Result]:
         # One tile takes less time than passing the GIL to another thread, so each thread gets one task.
-        task_count = min(len(updates), self._workers.thread_count)
-        self._workers.run_tasks(
-            update_share, [list(updates)[start::task_count] for start in range(task_count)]
-        )
+        indexes = list(indexes)
+        task_count = min(len(indexes), self._workers.thread_count)
+        return self._workers.run_tasks(function, [indexes[start::task_count] for start in range(task_count)])
 
 
-def split_exported_tile(state: Buffer, tile: Tile) -> tuple[npt.NDArray[np.float32], Buffer]:
-    """Return views of the matrices and of the last update in a result of `WeightStore.export_tile`."""
-    values, update, matrix_bytes = memoryview(state), memoryview(b""), FLOAT32_BYTES * tile.size
-    if len(values) >= _EXPORT_HEADER.size and values[: len(_EXPORT_MAGIC)] == _EXPORT_MAGIC:
-        _, format_version, matrix_count = _EXPORT_HEADER.unpack_from(values)
-        if format_version != _EXPORT_FORMAT_VERSION:
-            raise InvalidInputError(f"unsupported tile {format_version=}")
-        update_offset = _EXPORT_HEADER.size + matrix_count * matrix_bytes
-        values, update = values[_EXPORT_HEADER.size : update_offset], values[update_offset:]
-    if len(values) not in (matrix_bytes, 2 * matrix_bytes):
-        raise InvalidInputError(
-            f"{tile.shape=} needs {matrix_bytes} or {2 * matrix_bytes} bytes, not {len(values)}"
-        )
-    return np.frombuffer(values, "<f4").reshape(-1, *tile.shape), update
+def _add_updates(table: WeightTiles, updates: Sequence[tuple[int, UpdateView]], version: int) -> None:
+    """Add (tile index, update) pairs in order. Those of one tile are adjacent, and take it to version."""
+    weight_tiles.update_tiles(
+        table,
+        np.array([index for index, _ in updates], np.int64),
+        build_table([view.matrix for _, view in updates]),
+        np.array([view.average_weight for _, view in updates], np.float32),
+        np.array([view.decay_fraction for _, view in updates], np.float32),
+        version,
+    )
 
 
 def _select_last_update(view: UpdateView) -> Buffer:

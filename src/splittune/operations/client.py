@@ -10,6 +10,8 @@ import numpy as np
 
 from splittune.common.credentials import Credential
 from splittune.common.errors import SplittuneError
+from splittune.model.checkpoint_files import decode_pool_version
+from splittune.model.tensor_files import decode_header
 from splittune.protocol.access import AccessRules
 from splittune.protocol.connection import (
     PROGRESS_PREFERENCE,
@@ -18,7 +20,7 @@ from splittune.protocol.connection import (
     UntrustedServerError,
 )
 from splittune.protocol.control import Command, PinnedCheckpoint
-from splittune.protocol.messages import Ack, HistoryPage, Refusal, Rejection
+from splittune.protocol.messages import Ack, HistoryPage, Refusal, Rejection, WeightKind
 from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
     OPERATOR_PREFIX,
@@ -28,7 +30,6 @@ from splittune.protocol.operator import (
     PoolSize,
     PoolVersion,
     ShrinkRequest,
-    decode_checkpoint_metadata,
 )
 from splittune.protocol.status import JobState, PoolStatus
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
@@ -50,8 +51,9 @@ class OperatorRejectedError(SplittuneError):
         self.rejection = rejection
 
 
-class _SafetensorsHeader(msgspec.Struct):
-    metadata: dict[str, str] = msgspec.field(name="__metadata__", default_factory=dict)
+def get_checkpoint_path(is_pinned: bool, weights: WeightKind) -> str:
+    """Return the path of the smallest download that has those weights."""
+    return "/checkpoint/pinned" if is_pinned else f"/checkpoint?weights={weights}"
 
 
 class OperatorClient:
@@ -104,20 +106,24 @@ class OperatorClient:
         """Return a version that contains every step acked before the call."""
         return self._request_json("GET", "/version", PoolVersion)
 
-    def download_checkpoint(self, is_pinned: bool = False) -> Checkpoint:
-        """Return the pinned checkpoint, or else one that contains every step acked before the call."""
-        content = self._send_request("GET", "/checkpoint/pinned" if is_pinned else "/checkpoint")
-        header = content[8 : 8 + int.from_bytes(content[:8], "little")]
-        version = decode_checkpoint_metadata(msgspec.json.decode(header, type=_SafetensorsHeader).metadata)
+    def download_checkpoint(
+        self, is_pinned: bool = False, weights: WeightKind = WeightKind.AVERAGE
+    ) -> Checkpoint:
+        """Return the whole pinned checkpoint, or else weights that contain every step acked before the call.
+
+        The result is in memory; `operations.downloads` suits a large model.
+        """
+        content = self._send_request("GET", get_checkpoint_path(is_pinned, weights))
+        version = decode_pool_version(decode_header(content)[1])
         return Checkpoint(**msgspec.structs.asdict(version), safetensors=content)
 
     def stream_body(self, path: str, consume_body: _BodyConsumer) -> None:
         """Pass the body of `GET path` to consume_body in chunks. Each attempt calls it anew."""
         self._send_request("GET", path, consume_body=consume_body)
 
-    def pin_checkpoint(self) -> PinnedCheckpoint:
-        """Pin the current version, which predictions use from then on."""
-        query = urlencode({"after_version": self.get_version().version})
+    def pin_checkpoint(self, weights: WeightKind = WeightKind.AVERAGE) -> PinnedCheckpoint:
+        """Pin the current version. From then on, predictions use its weights of that kind by default."""
+        query = urlencode({"after_version": self.get_version().version, "weights": weights})
         return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
 
     def read_steps(self, first_step_number: int, count: int) -> StepRecords:

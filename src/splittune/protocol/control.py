@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splittune.common.names import normalize_name
+from splittune.protocol.messages import WeightKind
 
 
 class _Command(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,9 +50,11 @@ class RecordRollback(_Command, frozen=True, kw_only=True, tag="record_rollback")
     evidence: str = ""  # Empty for a rollback that an operator requested.
 
 
-class PinnedCheckpoint(msgspec.Struct, frozen=True):
+# The ledger's digest covers this encoding, so a pin of release 0.2.0 must keep its bytes.
+class PinnedCheckpoint(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     sha256: str
+    weights: WeightKind = WeightKind.AVERAGE  # Those that completions and exports use by default.
 
 
 class SetPinnedCheckpoint(_Command, frozen=True, tag="set_pinned_checkpoint"):

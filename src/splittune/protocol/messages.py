@@ -29,6 +29,13 @@ class Encoding(StrEnum):
     INT8 = "int8"
 
 
+class WeightKind(StrEnum):
+    """The two sets of weights that each version of the back has."""
+
+    AVERAGE = "average"  # The running average of the live weights, which is usually more accurate.
+    LIVE = "live"  # Those on which steps are scored. They contain the whole update of every acked step.
+
+
 class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Both perturbed passes of one step, as little-endian arrays.
 
@@ -73,9 +80,10 @@ class HistoryRequest(msgspec.Struct, frozen=True, kw_only=True):
     cursor: int | None = None
 
 
-class PredictRequest(msgspec.Struct, frozen=True, kw_only=True):
+class PredictRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     job_id: str
     activations: bytes  # float16 [token_count, hidden_size] of one unfinished note
+    weights: WeightKind | None = None  # None selects those of the pin, or else the average.
 
 
 class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
@@ -114,6 +122,7 @@ class HistoryPage(msgspec.Struct, frozen=True, kw_only=True, tag="history"):
 class Prediction(msgspec.Struct, frozen=True, kw_only=True, tag="prediction"):
     token_id: int
     version: int
+    weights: WeightKind = WeightKind.AVERAGE
 
 
 class BundleFile(msgspec.Struct, frozen=True, kw_only=True):

@@ -4,8 +4,8 @@
 |---------------------------------------------|------------------------------------------------------|
 | `GET /status`                               | `PoolStatus`                                         |
 | `GET /version`                              | `PoolVersion`, linearizable                          |
-| `GET /checkpoint`                           | the back as safetensors, linearizable                |
-| `GET /checkpoint/pinned`                    | the pinned back as safetensors                       |
+| `GET /checkpoint[?weights=KIND]`            | see `model.checkpoint_files`; linearizable           |
+| `GET /checkpoint/pinned`                    | the pinned checkpoint, likewise                      |
 | `POST /checkpoint/pinned?after_version=N`   | `PinnedCheckpoint`; pins the current version         |
 | `GET /steps?first_step_number=N&count=N`    | `STEP_RECORD_DTYPE` records as bytes, linearizable   |
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
@@ -19,6 +19,9 @@
 A command and a pin carry after_version, which the client reads from `GET /version` before its first attempt.
 They get the rejection `conflict` if another command has since set the same value differently.
 
+A checkpoint has both kinds of weights, unless `weights` selects one. A pin always has both, and
+`&weights=KIND` selects its default.
+
 `/steps` refuses a range with a record that no reachable server holds; `&skip_missing=true` omits it.
 
 Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
@@ -28,18 +31,15 @@ A monitor's token allows only `GET /metrics`, `GET /status` and `GET /device`, t
 With `Prefer: processing`, a serving member sends `102 Processing` every second until its response starts.
 """
 
-from collections.abc import Mapping
 from typing import Annotated
 
 import msgspec
 
-from splittune.common.errors import InvalidInputError
 from splittune.protocol.arithmetic import ArithmeticHistory
 from splittune.protocol.messages import Ack
 
 OPERATOR_PREFIX = "/v1/operator"
 MAX_STEP_RECORDS_PER_REQUEST = 131_072
-CHECKPOINT_FORMAT_VERSION = 1
 
 
 class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,7 +54,7 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):
-    safetensors: bytes  # The back in float32, with the tensor names of back.safetensors.
+    safetensors: bytes  # See `model.checkpoint_files`.
 
 
 class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -77,23 +77,3 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True):
     acked_step_count: int
     recent_acks: list[Ack]  # Ascending sequences. Empty for a monitor.
     recent_loss: float | None  # Token-weighted mean over the recent steps.
-
-
-def encode_checkpoint_metadata(version: PoolVersion) -> dict[str, str]:
-    """Return the safetensors metadata of a checkpoint."""
-    return {
-        "format_version": str(CHECKPOINT_FORMAT_VERSION),
-        "pool_version": msgspec.json.encode(version).decode(),
-    }
-
-
-def decode_checkpoint_metadata(metadata: Mapping[str, str]) -> PoolVersion:
-    """Return the version in a checkpoint's safetensors metadata. Raises InvalidInputError."""
-    if (format_version := metadata.get("format_version")) != str(CHECKPOINT_FORMAT_VERSION):
-        raise InvalidInputError(
-            f"the checkpoint has format_version={format_version}; expected {CHECKPOINT_FORMAT_VERSION}"
-        )
-    try:
-        return msgspec.json.decode(metadata.get("pool_version", ""), type=PoolVersion)
-    except msgspec.DecodeError as error:
-        raise InvalidInputError(f"the checkpoint has an invalid pool_version: {error}") from error

@@ -38,7 +38,7 @@ from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, Stat
 from splittune.replication.recovery.roll_forward import roll_record_forward
 from splittune.replication.recovery.spill import spill_tiles_forever
 from splittune.replication.recovery.startup import check_member_id_unused, fence_restored_store, open_pool
-from splittune.replication.recovery.state_export import ExportedState, collect_state
+from splittune.replication.recovery.state_export import HeldState, hold_state
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.ledger import Ledger
@@ -202,10 +202,12 @@ class Member:
                 raise PoolUnavailableError("this server is copying the committed state")
             yield version
 
-    async def export_state(self) -> ExportedState:
-        """See `state_export.collect_state`. The result includes every step acked before the call."""
+    @asynccontextmanager
+    async def hold_state(self) -> AsyncIterator[HeldState]:
+        """See `state_export.hold_state`. The state includes every step acked before the call."""
         await self.wait_until_current()
-        return await collect_state(self._context, self.hold_version())
+        async with hold_state(self._context, self.hold_version()) as state:
+            yield state
 
     async def shrink_pool(self, request: ShrinkRequest) -> PoolSize:
         """See `copies.shrink_pool`."""

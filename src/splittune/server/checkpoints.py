@@ -1,5 +1,7 @@
 """Checkpoint files, and the replication of the pinned one.
 
+A download is first written to a temporary file, so that a slow client never holds a version.
+
 A pinned checkpoint cannot be recomputed. It is durable on 3 members (or on all, if there are fewer)
 before the command that pins it commits, and every other member then copies it in the background. Each
 server rereads its copy at intervals, so that damage is repaired while other copies are intact.
@@ -12,16 +14,17 @@ import logging
 import math
 import os
 import random
+import shutil
 import time
 import uuid
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 
-import safetensors.numpy
-
 from splittune.common.durability import commit_file, evict_cached_pages, hash_file, sync_path
+from splittune.model.checkpoint_files import write_checkpoint
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
-from splittune.protocol.operator import PoolVersion, encode_checkpoint_metadata
+from splittune.protocol.messages import WeightKind
+from splittune.protocol.operator import PoolVersion
 from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
@@ -34,6 +37,7 @@ _MIN_SCRUB_INTERVAL_SECONDS = 5.0
 _SCRUB_TIME_FRACTION = 0.001  # Of one core and of the disk.
 # In timeouts. A file that is not pinned may belong to a pin that has not committed yet.
 _UNPINNED_LIFETIME = 30
+_SPARE_COPY_COUNT = 1  # Of the weights: covers the optimizer state, and the next rounds of the log.
 
 
 class CheckpointStore:
@@ -61,15 +65,28 @@ class CheckpointStore:
         return self._directory / f"{sha256}.safetensors"
 
     @contextlib.asynccontextmanager
-    async def export_latest(self) -> AsyncIterator[tuple[Path, PoolVersion]]:
+    async def export_latest(self, kinds: Iterable[WeightKind]) -> AsyncIterator[tuple[Path, PoolVersion]]:
         """Yield a temporary checkpoint file that contains every step acked before the call."""
         async with self._create_temporary_path() as path:
-            yield path, await self._write_latest(path)
+            async with self._export_lock, self._reader.hold_latest() as (pool_version, held):
+                weights = {kind: held.get_weights(kind) for kind in kinds}
+                self._check_free_space(len(weights))
+                await asyncio.to_thread(write_checkpoint, path, pool_version, held.shapes, weights)
+            yield path, pool_version
 
-    async def pin_latest(self, after_version: int) -> None:
+    @contextlib.asynccontextmanager
+    async def export_state(self) -> AsyncIterator[Path]:
+        """Like export_latest, for the stream of `state_export`."""
+        async with self._create_temporary_path() as path:
+            async with self._export_lock, self._member.hold_state() as state:
+                self._check_free_space(len(WeightKind))
+                await asyncio.to_thread(state.write_file, path)
+            yield path
+
+    async def pin_latest(self, after_version: int, default_kind: WeightKind) -> None:
         """Pin the current version, unless a command has set or cleared the pin since after_version."""
         with contextlib.ExitStack() as stack:
-            async with self.export_latest() as (path, pool_version):
+            async with self.export_latest(WeightKind) as (path, pool_version):
                 sha256 = await asyncio.to_thread(hash_file, path)
                 self._pending_sha256s.append(sha256)
                 stack.callback(self._pending_sha256s.remove, sha256)
@@ -78,7 +95,7 @@ class CheckpointStore:
             peers = await self._replicate_file(sha256, [])
             # The first copies may have expired while later ones were sent. Confirming a copy renews it.
             peers = await self._replicate_file(sha256, peers)
-            checkpoint = PinnedCheckpoint(pool_version.version, sha256)
+            checkpoint = PinnedCheckpoint(pool_version.version, sha256, default_kind)
             await self._member.execute_command(SetPinnedCheckpoint(checkpoint, after_version=after_version))
             # No timeout bounds a pause before the commit, so success is reported only after this check.
             await self._replicate_file(sha256, peers)
@@ -152,15 +169,14 @@ class CheckpointStore:
                 reasons.append(f"{peer.member_id}: {str(error) or type(error).__name__}")
         raise PoolUnavailableError(f"cannot copy the checkpoint with sha256={sha256}: {'; '.join(reasons)}")
 
-    async def _write_latest(self, path: Path) -> PoolVersion:
-        async with self._export_lock:
-            back = await self._reader.read_weights()
-            metadata = encode_checkpoint_metadata(back.pool_version)
-            try:
-                await asyncio.to_thread(safetensors.numpy.save_file, back.weights, path, metadata)
-            except safetensors.SafetensorError as error:
-                raise OSError(f"cannot write {path}: {error}") from error
-            return back.pool_version
+    def _check_free_space(self, kind_count: int) -> None:
+        """Refuse a temporary file that would fill the disk, which would stop the round log."""
+        required_bytes = (kind_count + _SPARE_COPY_COUNT) * self._reader.weight_bytes
+        if (free_bytes := shutil.disk_usage(self._directory).free) < required_bytes:
+            _logger.warning(
+                message := f"{self._directory} has {free_bytes=}; an export has {required_bytes=}"
+            )
+            raise PoolUnavailableError(message)
 
     def _shuffle_peers(self, members: Sequence[MemberInfo]) -> list[MemberInfo]:
         member_id = self._member.get_status().member_id

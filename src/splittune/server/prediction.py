@@ -1,17 +1,19 @@
 """Next-token prediction on the pinned checkpoint, or on the latest version if none is pinned."""
 
 import asyncio
+import contextlib
 import time
+from collections.abc import AsyncIterator
 from concurrent.futures import Executor
 
 import numpy as np
-import safetensors.numpy
 
 from splittune.job.settings import JobSettings
+from splittune.model.checkpoint_files import CheckpointFile, map_checkpoint
 from splittune.model.definition import run_back
 from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.model.weight_arrays import WeightSource
-from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause
+from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause, WeightKind
 from splittune.replication.member import Member
 from splittune.server.admission.rate_limits import TokenBucket
 from splittune.server.checkpoints import CheckpointStore
@@ -43,9 +45,9 @@ class Predictor:
         self._lock = asyncio.Lock()
         self._waiting_devices: set[int] = set()
         self._core_seconds = TokenBucket(_CORE_FRACTION, _BURST_CORE_SECONDS)
-        self._pinned: tuple[str, WeightSource] | None = None  # (sha256, weights)
+        self._pinned: tuple[str, CheckpointFile] | None = None  # With its sha256.
 
-    async def predict_token(self, device_key: int, activations: bytes) -> Prediction:
+    async def predict_token(self, device_key: int, activations: bytes, kind: WeightKind | None) -> Prediction:
         """Return the most likely token after validated activations. Raises RequestError."""
         if device_key in self._waiting_devices:
             raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
@@ -55,29 +57,34 @@ class Predictor:
         try:
             async with self._lock:
                 await asyncio.sleep(self._core_seconds.get_delay_seconds(time.monotonic()))
-                version, weights = await self._select_weights()
-                start_time = time.monotonic()
-                try:
-                    token_id = await asyncio.wrap_future(
-                        self._executor.submit(self._compute_token, weights, activations)
-                    )
-                finally:
-                    self._core_seconds.consume(time.monotonic() - start_time, time.monotonic())
-                return Prediction(token_id=token_id, version=version)
+                async with self._select_weights(kind) as (version, kind, weights):
+                    start_time = time.monotonic()
+                    try:
+                        token_id = await asyncio.wrap_future(
+                            self._executor.submit(self._compute_token, weights, activations)
+                        )
+                    finally:
+                        self._core_seconds.consume(time.monotonic() - start_time, time.monotonic())
+                return Prediction(token_id=token_id, version=version, weights=kind)
         finally:
             self._waiting_devices.remove(device_key)
 
-    async def _select_weights(self) -> tuple[int, WeightSource]:
+    @contextlib.asynccontextmanager
+    async def _select_weights(
+        self, kind: WeightKind | None
+    ) -> AsyncIterator[tuple[int, WeightKind, WeightSource]]:
         await self._member.wait_until_current()
         pinned = self._member.ledger.control.pinned_checkpoint
         if pinned is None:
-            self._pinned = None
-            latest = await self._reader.read_weights()
-            return latest.pool_version.version, latest.weights
+            self._pinned, kind = None, kind or WeightKind.AVERAGE
+            async with self._reader.hold_latest() as (pool_version, held):
+                yield pool_version.version, kind, held.get_weights(kind)
+            return
         if self._pinned is None or self._pinned[0] != pinned.sha256:
             path = await self._checkpoints.fetch_verified_file(pinned.sha256)
-            self._pinned = pinned.sha256, await asyncio.to_thread(safetensors.numpy.load_file, path)
-        return pinned.version, self._pinned[1]
+            self._pinned = pinned.sha256, await asyncio.to_thread(map_checkpoint, path)
+        kind = kind or pinned.weights
+        yield pinned.version, kind, self._pinned[1].get_weights(kind)
 
     @np.errstate(all="ignore")
     def _compute_token(self, weights: WeightSource, activations: bytes) -> int:

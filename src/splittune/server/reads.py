@@ -1,13 +1,17 @@
 """Linearizable reads of the member's state. Each raises PoolUnavailableError instead of an old answer."""
 
 import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 import numpy as np
 
+from splittune.engine.held_version import HeldVersion
+from splittune.engine.kernels.elements import FLOAT32_BYTES
 from splittune.engine.trainer import EngineTrainer
 from splittune.model.weight_arrays import WeightArrays
-from splittune.protocol.messages import HistoryPage
+from splittune.protocol.messages import HistoryPage, WeightKind
 from splittune.protocol.operator import PoolVersion
 from splittune.protocol.step_records import StepRecords, build_ack
 from splittune.replication.member import Member
@@ -28,26 +32,28 @@ class PoolReader:
         self._job_id = job_id
         self._member = member
         self._trainer = trainer
-        self._copy: BackWeights | None = None
-        self._copy_lock = asyncio.Lock()
+        self.weight_bytes = FLOAT32_BYTES * sum(trainer.tile_sizes)
 
     async def read_version(self) -> PoolVersion:
         await self._member.wait_until_current()
         return self._get_local_version()
 
+    @contextlib.asynccontextmanager
+    async def hold_latest(self) -> AsyncIterator[tuple[PoolVersion, HeldVersion]]:
+        """Yield a version that contains every step acked before the call. Rounds continue meanwhile.
+
+        The block must depend only on local work, because a long one delays commits; see `WeightStore`.
+        """
+        await self._member.wait_until_current()
+        async with contextlib.AsyncExitStack() as stack:
+            async with self._member.hold_version():
+                pool_version = self._get_local_version()
+                held = await stack.enter_async_context(self._trainer.hold_version())
+            yield pool_version, held
+
     async def read_weights(self) -> BackWeights:
-        """Concurrent and repeated reads of one version share a copy."""
-        min_version = await self._member.wait_until_current()
-        async with self._copy_lock:
-            if self._copy is None or self._copy.pool_version.version < min_version:
-                self._copy = None
-                async with self._member.hold_version():
-                    pool_version = self._get_local_version()
-                    export = asyncio.create_task(self._trainer.export_weights(is_averaged=True))
-                    # Once the task has started, the trainer runs writes after it. Acks need not wait.
-                    await asyncio.sleep(0)
-                self._copy = BackWeights(pool_version, await export)
-            return self._copy
+        async with self.hold_latest() as (pool_version, held):
+            return BackWeights(pool_version, await asyncio.to_thread(held.copy_weights, WeightKind.AVERAGE))
 
     async def read_steps(
         self, first_step_number: int, count: int, *, skip_missing: bool = False

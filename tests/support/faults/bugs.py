@@ -1,9 +1,10 @@
 """Silent server bugs, each of which breaks one promise. Bugs in one step record its payload hash."""
 
 import asyncio
+import contextlib
 import copy
-import dataclasses
 import itertools
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ from splittune.engine.trainer import EngineTrainer
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.activations import decode_passes, encode_passes
 from splittune.protocol.identifiers import hash_payload
+from splittune.protocol.messages import WeightKind
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.server.reads import PoolReader
@@ -139,25 +141,38 @@ def ignore_staleness_bound(injector: Injector) -> None:
 def serve_old_checkpoint(injector: Injector) -> None:
     """Cache the first checkpoint forever."""
 
-    @wrap_function(PoolReader, "read_weights")
-    async def read_weights(original, reader):
+    @wrap_function(PoolReader, "hold_latest")
+    @contextlib.asynccontextmanager
+    async def hold_latest(original, reader):
         if not cache:
-            cache.append(await original(reader))
-        return cache[0]
+            async with original(reader) as (pool_version, held):
+                cache.append((pool_version, _copy_version(held)))
+        yield cache[0]
 
     cache = []
 
 
-def serve_old_weights(injector: Injector) -> None:
+def serve_old_weights(injector: Injector, kinds=tuple(WeightKind)) -> None:
     """Label the weights of the previous version with the current one."""
     previous_weights = {}
 
     @wrap_function(EngineTrainer, "commit_version")
     async def commit_version(original, trainer, version):
-        previous_weights.update(await trainer.export_weights())
+        async with trainer.hold_version() as held:
+            previous_weights.update({kind: held.copy_weights(kind) for kind in kinds})
         await original(trainer, version)
 
-    @wrap_function(PoolReader, "read_weights")
-    async def read_weights(original, reader):
-        back = await original(reader)
-        return dataclasses.replace(back, weights=dict(previous_weights) or back.weights)
+    @wrap_function(PoolReader, "hold_latest")
+    @contextlib.asynccontextmanager
+    async def hold_latest(original, reader):
+        async with original(reader) as (pool_version, held):
+            yield pool_version, _copy_version(held, **previous_weights)
+
+
+def serve_old_live_weights(injector: Injector) -> None:
+    serve_old_weights(injector, [WeightKind.LIVE])
+
+
+def _copy_version(held, **replacements):
+    weights = {kind: held.copy_weights(kind) for kind in WeightKind} | replacements
+    return SimpleNamespace(shapes=held.shapes, get_weights=weights.__getitem__)

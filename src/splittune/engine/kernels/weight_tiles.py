@@ -1,5 +1,6 @@
 """The passes over one tile's weights: adding a committed update, and packing a version for the kernels."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from splittune.engine.kernels.matrices import (
     load_vector,
     read_matrix,
     store_vector,
+    view_array,
 )
 from splittune.engine.kernels.synchronization import (
     MUTEX_BYTES,
@@ -52,6 +54,17 @@ class WeightTiles(NamedTuple):
     staged_updates: Int64Array  # Rows for `read_matrix`.
     staged_decay_fractions: npt.NDArray[np.float32]
     staged_versions: Int64Array  # Each is published after its row of the two arrays above.
+
+
+def relocate_tile(
+    location: Int64Array, copies: Sequence[npt.NDArray[np.float32]], hashes: npt.NDArray[np.uint32] | None
+) -> Int64Array:
+    """Return one row of `locations` with other arrays for the weights, the average and any hashes."""
+    location = location.copy()
+    location[_WEIGHTS:_BASE] = *view_array(copies[0]), *view_array(copies[1])
+    if hashes is not None:
+        location[_HASHES:_ADDRESSES] = *view_array(hashes[0]), *view_array(hashes[1])
+    return location[None]
 
 
 @compile_entry_point
@@ -151,25 +164,31 @@ def update_tiles(
     decay_fractions: npt.NDArray[np.float32],
     version: int,
 ) -> None:
-    """Add each update that is present to its tile and the tile's average, and renew the tile's hashes."""
+    """Add each update that is present to its tile and the tile's average, and renew the tile's hashes.
+
+    The updates of one tile are adjacent. A concurrent repacking sees none or all of them.
+    """
     for position, index in enumerate(indexes):
         weights, average = (
             read_matrix(tiles.locations, index, _WEIGHTS),
             read_matrix(tiles.locations, index, _AVERAGE),
         )
+        if position == 0 or indexes[position - 1] != index:
+            lock_mutex(get_element_address(tiles.mutexes, index))
         update, is_averaged = read_matrix(updates, position, 0), average_weights[position] < 1
         if update.address and is_averaged and not tiles.has_average[index]:
             copy_matrix(weights, average)
-        lock_mutex(get_element_address(tiles.mutexes, index))
         _apply_update(weights, read_matrix(tiles.locations, index, _BASE), update, decay_fractions[position])
-        tiles.committed_versions[index] = version
-        unlock_mutex(get_element_address(tiles.mutexes, index))
-        _hash_columns(weights, read_matrix(tiles.locations, index, _HASHES))
+        is_last = position + 1 == len(indexes) or indexes[position + 1] != index
+        if is_last:
+            tiles.committed_versions[index] = version
+            unlock_mutex(get_element_address(tiles.mutexes, index))
+            _hash_columns(weights, read_matrix(tiles.locations, index, _HASHES))
         if update.address:
             tiles.has_average[index] = is_averaged
             if is_averaged:
                 _interpolate_matrix(average, weights, average_weights[position])
-        if tiles.has_average[index]:
+        if is_last and tiles.has_average[index]:
             _hash_columns(average, read_matrix(tiles.locations, index, _AVERAGE_HASHES))
-        else:
+        elif is_last:
             clear_matrix(read_matrix(tiles.locations, index, _AVERAGE_HASHES))

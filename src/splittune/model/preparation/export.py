@@ -20,6 +20,7 @@ from splittune.job.architecture import WeightShapes
 from splittune.job.settings import JobDirectory
 from splittune.model.families import ModelConfig, convert_from_canonical, list_transformers_4_options
 from splittune.model.job_weights import load_front_weights
+from splittune.model.preparation.export_source import ExportSource, write_export_source
 from splittune.model.preparation.model_card import MODEL_CARD_NAME, build_model_card
 from splittune.model.preparation.source_model import (
     SourceTokenizer,
@@ -38,6 +39,7 @@ def write_model(
     back_weights: NamedArrays,
     output_directory: Path,
     front_weights: NamedArrays | None = None,
+    source: ExportSource | None = None,
 ) -> None:
     """Write the unsplit model, its tokenizer and a model card, replacing files of the same names.
 
@@ -57,6 +59,8 @@ def write_model(
     with stage_directory(output_directory, transformers.CONFIG_NAME) as staging_directory:
         model.save_pretrained(staging_directory)
         _write_description(job, model.config, staging_directory)
+        if source is not None:
+            write_export_source(staging_directory, source)
 
 
 def check_export(job: JobDirectory) -> None:

@@ -184,9 +184,13 @@ def _check_checkpoint_contents(findings: Findings, reads: list[ReadRecord]) -> N
     for read in reads:
         if read.checkpoint_digest is None:
             continue
-        if by_step_count.setdefault(read.step_count, read).checkpoint_digest != read.checkpoint_digest:
+        other = by_step_count.setdefault(read.step_count, read)
+        live_digests = {other.live_digest, read.live_digest} - {None}
+        if other.checkpoint_digest != read.checkpoint_digest or len(live_digests) > 1:
             message = f"{read.describe()} differs from another checkpoint with step_count={read.step_count}"
             findings.add_violation(Violation(message, []))
-        elif (other := by_digest.setdefault(read.checkpoint_digest, read)).step_count != read.step_count:
+        elif (
+            other := by_digest.setdefault(read.live_digest or read.checkpoint_digest, read)
+        ).step_count != read.step_count:
             message = f"{read.describe()} returned the weights of version {other.version}"
             findings.add_violation(Violation(message, [max(read.step_count, other.step_count)]))

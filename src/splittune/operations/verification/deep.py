@@ -27,7 +27,7 @@ from splittune.operations.verification.report import Findings, Violation
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.messages import StepPayload, WeightKind
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, StepRecords, is_uploaded
 
 _UNRECORDED_ARITHMETIC = Arithmetic(software="splittune 0.1.0")
@@ -183,8 +183,12 @@ class RoundChecker:
 
     def _find_wrong_reads(self, reference: Reference, applied: _Round) -> list[ReadRecord]:
         reads = self._list_checkpoint_reads(int(applied.steps["step_number"][-1]))
-        digest = reference.compute_digest() if reads else None
-        return [read for read in reads if read.checkpoint_digest != digest]
+        average, live = map(reference.compute_digest, WeightKind) if reads else (None, None)
+        return [
+            read
+            for read in reads
+            if read.checkpoint_digest != average or read.live_digest not in (None, live)
+        ]
 
     def _diagnose_round(self, reference: Reference, suspect: _Round, following: _Round) -> Scores | None:
         """Report the step of suspect whose lost or doubled gradient reproduces the following losses.

@@ -16,14 +16,15 @@ from typing import Literal, Self
 import msgspec
 import numpy as np
 import numpy.typing as npt
-import safetensors.numpy
 
 from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.model.checkpoint_files import digest_checkpoint
 from splittune.operations.client import OperatorClient
 from splittune.operations.verification.device_evidence import list_event_logs
 from splittune.protocol.events import AckFields, Event
 from splittune.protocol.identifiers import derive_device_key, derive_seed
-from splittune.protocol.operator import Checkpoint
+from splittune.protocol.messages import WeightKind
+from splittune.protocol.operator import PoolVersion
 
 EVIDENCE_DIRECTORY_NAME = "verification"
 _SAMPLED_LOG_COUNT = 64
@@ -40,7 +41,8 @@ class ReadRecord(msgspec.Struct, frozen=True, kw_only=True):
     min_version: int  # The highest version known to be committed when the read began.
     version: int
     step_count: int
-    checkpoint_digest: str | None  # None for a read of the version alone.
+    checkpoint_digest: str | None  # Of the average. None for a read of the version alone.
+    live_digest: str | None = None  # Of the live weights. Releases before 0.3.0 did not read them.
 
     def describe(self) -> str:
         return f"a {'checkpoint ' if self.checkpoint_digest else ''}read of version {self.version}"
@@ -66,7 +68,7 @@ class PoolReader:
         paths = list_event_logs(self._run_directory)
         sampled_paths = random.sample(paths, min(len(paths), _SAMPLED_LOG_COUNT))
         acks = [ack for path in sampled_paths for ack in read_last_acks(path)]
-        result = self._client.download_checkpoint() if is_checkpoint else self._client.get_version()
+        result, digests = self._digest_checkpoint() if is_checkpoint else (self._client.get_version(), {})
 
         # A log may also hold the acks of other jobs; the seed identifies an ack's job.
         job_id = result.job_id
@@ -84,13 +86,15 @@ class PoolReader:
             min_version=max(version for _, version in bounds),
             version=result.version,
             step_count=result.step_count,
-            checkpoint_digest=(
-                digest_weights(safetensors.numpy.load(result.safetensors))
-                if isinstance(result, Checkpoint)
-                else None
-            ),
+            checkpoint_digest=digests.get(WeightKind.AVERAGE),
+            live_digest=digests.get(WeightKind.LIVE),
         )
         return self._last_reads[job_id]
+
+    def _digest_checkpoint(self) -> tuple[PoolVersion, dict[WeightKind, str]]:
+        results = []
+        self._client.stream_body("/checkpoint", lambda chunks: results.append(digest_checkpoint(chunks)))
+        return results[-1]
 
 
 class ReadRecorder:
@@ -103,11 +107,13 @@ class ReadRecorder:
         *,
         interval_seconds: float = 0.5,
         checkpoint_interval_seconds: float = 20.0,
+        first_checkpoint_seconds: float = 0.0,
     ) -> None:
         self._reader = PoolReader(client, run_directory)
         self._run_directory = run_directory
         self._interval_seconds = interval_seconds
         self._checkpoint_interval_seconds = checkpoint_interval_seconds
+        self._first_checkpoint_seconds = first_checkpoint_seconds
         self._stop_requested = threading.Event()
         self._thread = threading.Thread(target=self._record_reads, name="read-recorder", daemon=True)
 
@@ -123,7 +129,7 @@ class ReadRecorder:
 
     def _record_reads(self) -> None:
         path = create_read_log(self._run_directory)
-        next_checkpoint_time = 0.0
+        next_checkpoint_time = time.monotonic() + self._first_checkpoint_seconds
         while not self._stop_requested.wait(self._interval_seconds):
             try:
                 read = self._reader.read_pool(is_checkpoint=time.monotonic() >= next_checkpoint_time)

@@ -14,7 +14,6 @@ from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.rehearsal.teacher import load_step_generator
 from splittune.job.settings import JobDirectory
-from splittune.model.weight_arrays import WeightArrays
 from splittune.operations.verification.executors import (
     LocalExecutor,
     ProcessExecutor,
@@ -24,7 +23,7 @@ from splittune.operations.verification.executors import (
 )
 from splittune.operations.verification.read_recorder import digest_weights
 from splittune.protocol.arithmetic import Arithmetic
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.messages import StepPayload, WeightKind
 from splittune.replication.formats.placement import place_tiles
 
 
@@ -92,12 +91,9 @@ class Reference:
         """Return the rehearsal steps that the current average generates from each seed."""
         return self._get_executor(arithmetic).call_function(_generate_batches, self._job, seeds)
 
-    def compute_digest(self) -> str:
-        return digest_weights(self.copy_average())
-
-    def copy_average(self) -> WeightArrays:
-        """Return what a checkpoint of the current version holds."""
-        return self._engine.copy_weights(is_averaged=True)
+    def compute_digest(self, kind: WeightKind) -> str:
+        with closing(self._engine.store.hold_version()) as held:
+            return digest_weights(held.get_weights(kind))
 
     def _export_tiles(self) -> list[bytes]:
         engine = self._engine

@@ -4,16 +4,19 @@ A frame is its size (uint64), its checksum and its content. The stream holds a `
 ledger, and then each tile. In format version 1, a frame with its optimizer state follows each tile.
 """
 
+import itertools
 import struct
-from collections.abc import Iterator
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
+from pathlib import Path
 from typing import BinaryIO, Literal
 
 import msgspec
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
+from splittune.engine.interface import HeldTiles
 from splittune.protocol.control import PinnedCheckpoint
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.blob_file import compute_checksum
@@ -41,31 +44,41 @@ class ExportedState:
     optimizer_states: dict[int, Buffer]  # Only in format version 1; since then parts include them.
 
 
-async def collect_state(
+@dataclass(frozen=True)
+class HeldState:
+    header: StateHeader
+    ledger: Buffer
+    tiles: HeldTiles
+
+    def write_file(self, path: Path) -> None:
+        """Write the stream without syncing it. Blocks, and holds one frame in memory at a time."""
+        tiles = map(self.tiles.export_tile, range(self.header.tile_count))
+        with path.open("wb") as file:
+            for content in itertools.chain([msgspec.json.encode(self.header), self.ledger], tiles):
+                file.write(_FRAME_PREFIX.pack(len(content), compute_checksum(content)))
+                file.write(content)
+
+
+@asynccontextmanager
+async def hold_state(
     context: MemberContext, version_hold: AbstractAsyncContextManager[int]
-) -> ExportedState:
-    """Return the version that version_hold yields. Rounds wait only while it is copied in memory."""
+) -> AsyncIterator[HeldState]:
+    """Yield the version that version_hold yields. Rounds continue; see `Trainer.hold_version`."""
     replica = context.replica
-    async with version_hold as version:
-        header = StateHeader(
-            job_id=context.view.record.job_id,
-            base_digest=context.view.record.base_digest,
-            version=version,
-            step_count=replica.ledger.step_count,
-            state_digest=await replica.compute_digest(),
-            tile_count=len(replica.trainer.tile_sizes),
-            pinned_checkpoint=replica.ledger.control.pinned_checkpoint,
-        )
-        return ExportedState(
-            header, {part: await replica.export_part(part) for part in replica.part_versions}, {}
-        )
-
-
-def encode_state(state: ExportedState) -> Iterator[Buffer]:
-    contents = [msgspec.json.encode(state.header), *(state.parts[part] for part in sorted(state.parts))]
-    for content in contents:
-        yield _FRAME_PREFIX.pack(len(content), compute_checksum(content))
-        yield content
+    async with AsyncExitStack() as stack:
+        async with version_hold as version:
+            header = StateHeader(
+                job_id=context.view.record.job_id,
+                base_digest=context.view.record.base_digest,
+                version=version,
+                step_count=replica.ledger.step_count,
+                state_digest=await replica.compute_digest(),
+                tile_count=len(replica.trainer.tile_sizes),
+                pinned_checkpoint=replica.ledger.control.pinned_checkpoint,
+            )
+            ledger = await replica.export_part(LEDGER_PART)
+            tiles = await stack.enter_async_context(replica.trainer.hold_version())
+        yield HeldState(header, ledger, tiles)
 
 
 def _read_header(file: BinaryIO) -> StateHeader:

@@ -1,11 +1,12 @@
 """A member's in-memory copy of the committed state. Staged updates are visible only to a computation."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Mapping
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal
-from splittune.engine.interface import Trainer
+from splittune.engine.interface import TileDelta, Trainer
 from splittune.protocol.step_records import StepRecords
 from splittune.replication.formats.peer_messages import PartDelta
 from splittune.replication.formats.pool_record import LEDGER_PART
@@ -26,21 +27,22 @@ class Replica:
         self.part_versions: dict[int, int | None] = dict.fromkeys(
             range(LEDGER_PART, len(trainer.tile_sizes)), 0
         )
+        self._part_counts = Counter(self.part_versions.values())  # By version.
+        self._pending_deltas: dict[int, PartDelta] = {}
         self._signal = signal
         self._recent_updates: dict[int, Mapping[int, Buffer]] = {}
 
     @property
     def version(self) -> int | None:
         """The version of all parts, or None while they differ."""
-        versions = set(self.part_versions.values())
-        return versions.pop() if len(versions) == 1 else None
+        return next(iter(self._part_counts)) if len(self._part_counts) == 1 else None
 
     def has_part(self, part: int, min_version: int) -> bool:
         version = self.part_versions[part]
         return version is not None and version >= min_version
 
     def invalidate_state(self) -> None:
-        self.part_versions = dict.fromkeys(self.part_versions)
+        self._set_version(None)
         self._recent_updates.clear()
 
     async def compute_digest(self) -> bytes:
@@ -59,7 +61,7 @@ class Replica:
             # Acks need only the ledger: a reader of the weights waits for the lock.
             answer_steps(self.ledger.apply_update(updates[LEDGER_PART]))
             await self.trainer.commit_version(version)
-            self.part_versions = dict.fromkeys(self.part_versions, version)
+            self._set_version(version)
             self._recent_updates[version] = updates
             if len(self._recent_updates) > _RECENT_ROUND_COUNT:
                 del self._recent_updates[min(self._recent_updates)]
@@ -87,19 +89,39 @@ class Replica:
             return PartDelta(version, memoryview(await self.export_part(part)), [])
 
     async def apply_delta(self, part: int, delta: PartDelta) -> None:
-        async with self.lock:
-            if part == LEDGER_PART:
-                if delta.state is not None:
-                    self.ledger.import_state(delta.state)
-                for update in delta.updates:
-                    self.ledger.apply_update(update)
-                self.ledger.update_statistics()
-            else:
-                if delta.state is not None:
-                    await self.trainer.import_tile(part, bytes(delta.state))
-                for update in filter(None, delta.updates):
-                    await self.trainer.apply_updates({part: bytes(update)})
-            self.part_versions[part] = delta.base_version + len(delta.updates)
-            if self.version is not None:
-                await self.trainer.discard_staged(self.version)
-            self._signal.notify()
+        """Concurrent calls must be for different parts. Those that wait for the lock are applied together."""
+        self._pending_deltas[part] = delta
+        try:
+            async with self.lock:
+                if part in self._pending_deltas:
+                    deltas, self._pending_deltas = self._pending_deltas, {}
+                    await self._apply_deltas(deltas)
+        finally:
+            self._pending_deltas.pop(part, None)
+
+    async def _apply_deltas(self, deltas: Mapping[int, PartDelta]) -> None:
+        if ledger_delta := deltas.get(LEDGER_PART):
+            if ledger_delta.state is not None:
+                self.ledger.import_state(ledger_delta.state)
+            for update in ledger_delta.updates:
+                self.ledger.apply_update(update)
+        if tile_deltas := {
+            part: TileDelta(delta.state, delta.updates)
+            for part, delta in deltas.items()
+            if part != LEDGER_PART
+        }:
+            await self.trainer.advance_tiles(tile_deltas)
+        for part, delta in deltas.items():
+            self._set_part_version(part, delta.base_version + len(delta.updates))
+        if self.version is not None:
+            await self.trainer.discard_staged(self.version)
+        self._signal.notify()
+
+    def _set_part_version(self, part: int, version: int) -> None:
+        self._part_counts -= Counter([self.part_versions[part]])
+        self._part_counts[version] += 1
+        self.part_versions[part] = version
+
+    def _set_version(self, version: int | None) -> None:
+        self.part_versions = dict.fromkeys(self.part_versions, version)
+        self._part_counts = Counter({version: len(self.part_versions)})

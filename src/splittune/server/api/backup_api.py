@@ -1,23 +1,17 @@
 """HTTP handlers that export what a backup or a successor job needs."""
 
-import asyncio
-import contextlib
-
 from aiohttp import web
 
 from splittune.protocol.access import AccessRules
 from splittune.protocol.operator import OPERATOR_PREFIX
-from splittune.replication.interface import PoolUnavailableError
-from splittune.replication.recovery.state_export import encode_state
 from splittune.server.api.operator_api import require_operator
-from splittune.server.api.responses import encode_response
+from splittune.server.api.responses import encode_response, stream_file
 from splittune.server.services import Services
 
 
 class BackupApi:
     def __init__(self, services: Services) -> None:
         self._services = services
-        self._export_lock = asyncio.Lock()  # Each export holds a copy of the state in memory.
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -37,17 +31,5 @@ class BackupApi:
         return encode_response(rules, is_json=True)
 
     async def _get_state(self, request: web.Request) -> web.StreamResponse:
-        if self._export_lock.locked():
-            raise PoolUnavailableError("this server is sending another backup")
-        timeout_seconds = self._services.settings.pool.get_request_timeout_seconds()
-        async with self._export_lock:
-            state = await self._services.member.export_state()
-            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
-            # The reader detects a stream that ends early.
-            with contextlib.suppress(ConnectionError, TimeoutError):
-                await response.prepare(request)
-                for chunk in encode_state(state):
-                    async with asyncio.timeout(timeout_seconds):
-                        await response.write(chunk)
-                    await asyncio.sleep(0)  # A fast reader must not delay heartbeats.
-            return response
+        async with self._services.checkpoints.export_state() as path:
+            return await stream_file(request, path)

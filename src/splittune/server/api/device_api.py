@@ -124,6 +124,8 @@ class DeviceApi:
             self._validator.validate_prompt(message.activations)
         except InvalidInputError as error:
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error
-        prediction = await self._services.predictor.predict_token(caller.device_key, message.activations)
+        prediction = await self._services.predictor.predict_token(
+            caller.device_key, message.activations, message.weights
+        )
         self._services.steps.check_access(caller)
         return encode_response(prediction)

@@ -1,10 +1,7 @@
 """HTTP handlers of the operator API (see `protocol.operator`) and of the health endpoints."""
 
 import asyncio
-import contextlib
 import logging
-import os
-from pathlib import Path
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -25,7 +22,7 @@ from splittune.protocol.control import (
     is_command_in_effect,
 )
 from splittune.protocol.identifiers import derive_device_key
-from splittune.protocol.messages import RejectionCause
+from splittune.protocol.messages import RejectionCause, WeightKind
 from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
     OPERATOR_PREFIX,
@@ -35,7 +32,7 @@ from splittune.protocol.operator import (
 )
 from splittune.protocol.step_records import build_ack
 from splittune.server.api.progress import report_progress, send_interim_response
-from splittune.server.api.responses import authenticate_request, encode_response, read_body
+from splittune.server.api.responses import authenticate_request, encode_response, read_body, stream_file
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
 from splittune.server.monitoring.health import describe_rollback
@@ -49,7 +46,6 @@ _MAX_INTEGER = 2**53
 _MAX_SITE_STEPS_PER_SECOND = 1e9
 _RECENT_ACK_COUNT = 20
 _MONITOR_REQUESTS = {("GET", "/status"), ("GET", "/device")}
-_CHUNK_SIZE_BYTES = 1 << 20
 _CONFLICT_MESSAGE = (
     "another command has set the same value since after_version={}; check the status and repeat"
 )
@@ -61,8 +57,13 @@ class _StepsQuery(msgspec.Struct):
     skip_missing: bool = False
 
 
+class _CheckpointQuery(msgspec.Struct):
+    weights: WeightKind | None = None
+
+
 class _PinQuery(msgspec.Struct):
     after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
+    weights: WeightKind = WeightKind.AVERAGE
 
 
 class _DeviceQuery(msgspec.Struct):
@@ -184,25 +185,24 @@ class OperatorApi:
 
     async def _get_latest_checkpoint(self, request: web.Request) -> web.StreamResponse:
         await self._check_no_rollback()
-        async with self._services.checkpoints.export_latest() as (path, _):
-            return await _stream_file(request, path)
+        kind = _parse_query(request, _CheckpointQuery).weights
+        async with self._services.checkpoints.export_latest([kind] if kind else WeightKind) as (path, _):
+            return await stream_file(request, path)
 
     async def _get_pinned_checkpoint(self, request: web.Request) -> web.StreamResponse:
         await self._services.member.wait_until_current()
         pinned = self._services.member.ledger.control.pinned_checkpoint
         if pinned is None:
             raise InvalidInputError("no checkpoint is pinned; pin one with `splittune pin`")
-        return await _stream_file(
-            request, await self._services.checkpoints.fetch_verified_file(pinned.sha256)
-        )
+        return await stream_file(request, await self._services.checkpoints.fetch_verified_file(pinned.sha256))
 
     async def _pin_checkpoint(self, request: web.Request) -> web.Response:
-        after_version = _parse_query(request, _PinQuery).after_version
         await self._check_no_rollback()
-        await self._services.checkpoints.pin_latest(after_version)
+        after_version, kind = msgspec.structs.astuple(_parse_query(request, _PinQuery))
+        await self._services.checkpoints.pin_latest(after_version, kind)
         # The checkpoint of an earlier attempt also contains every step acked before the client's call.
         pinned = self._services.member.ledger.control.pinned_checkpoint
-        if pinned is None or pinned.version < after_version:
+        if pinned is None or pinned.version < after_version or pinned.weights is not kind:
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
         return encode_response(pinned, is_json=True)
 
@@ -292,17 +292,3 @@ def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:
         return msgspec.convert(dict(request.query), query_type, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid query: {error}") from error
-
-
-async def _stream_file(request: web.Request, path: Path) -> web.StreamResponse:
-    """Send the file before returning, unlike `web.FileResponse`, so that the caller may delete it."""
-    with path.open("rb") as file:
-        response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
-        response.content_length = os.fstat(file.fileno()).st_size
-        with contextlib.suppress(ConnectionError):
-            await response.prepare(request)
-            while request.method != "HEAD" and (
-                chunk := await asyncio.to_thread(file.read, _CHUNK_SIZE_BYTES)
-            ):
-                await response.write(chunk)
-        return response

@@ -1,0 +1,33 @@
+"""The file of an export that says which weights it holds."""
+
+from pathlib import Path
+
+import msgspec
+
+from splittune.common.errors import InvalidInputError
+from splittune.protocol.messages import WeightKind
+
+_FILE_NAME = "splittune.json"
+
+
+class ExportSource(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = 1
+    version: int
+    weights: WeightKind
+
+    def describe(self) -> str:
+        return f"the {self.weights} weights of version {self.version}"
+
+
+def write_export_source(directory: Path, source: ExportSource) -> None:
+    (directory / _FILE_NAME).write_bytes(msgspec.json.encode(source) + b"\n")
+
+
+def read_export_source(directory: Path) -> ExportSource | None:
+    """Return None for any other model, and for an export of release 0.2.0 or earlier."""
+    if not (path := directory / _FILE_NAME).is_file():
+        return None
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=ExportSource)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
