@@ -104,7 +104,7 @@ class DemoDirectory:
             generator.write_corpus(path, device_count=device_count, notes_per_device=note_count, split=split)
 
     def create_job(self, devices: Sequence[DeviceNotes]) -> None:
-        """Prepare a job whose learning-rate schedule ends with the run. It appears complete or not at all."""
+        """Prepare a job whose token budget ends with the run. It appears complete or not at all."""
         model, step_count = self._options.model, self._options.step_count
         _logger.info("Preparing %s with a vocabulary of %d tokens", model.name, model.vocabulary_size)
         staging_path = self.path / ".job.tmp"
