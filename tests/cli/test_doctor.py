@@ -62,6 +62,22 @@ def test_every_error_is_reported_in_one_run(etcd, secrets, run_doctor, monkeypat
         assert run_doctor(argument, "--skip-ports") == (1, expected_names)
 
 
+def test_serve_refuses_a_machine_that_doctor_finds_too_small(tmp_path, etcd, run_doctor, monkeypatch, capsys):
+    monkeypatch.setattr(psutil, "disk_usage", lambda _: SimpleNamespace(free=1000))
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(total=2**28, available=2**28))
+    assert run_doctor() == (1, {"memory", "disk space"})
+
+    def get_refusal():
+        command = ["serve", f"--job-directory={tmp_path / 'job'}", f"--data-directory={tmp_path / 'data'}"]
+        assert main([*command, *etcd.build_serve_arguments()]) != 0
+        return capsys.readouterr().err
+
+    assert "0.2 GiB available" in (message := get_refusal()) and "GB free" in message
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data" / "identity").touch()
+    assert "0.2 GiB available" in (message := get_refusal()) and "GB free" not in message
+
+
 def test_near_expiry_and_slow_sync_fail_only_in_strict_mode(secrets, run_doctor, monkeypatch):
     secrets.reissue_server_certificate(validity_days=5)
     monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.06))

@@ -1,4 +1,4 @@
-"""Check this machine's ports, certificates, etcd, disk, file limit and CPU before it runs a server."""
+"""Check this machine's ports, certificates, etcd, memory, disk, file limit and CPU for a server."""
 
 import argparse
 from collections.abc import Callable
@@ -42,7 +42,10 @@ def run_command(arguments: argparse.Namespace) -> int:
                 checks[f"etcd {name} certificate"] = partial(preflight.check_certificate_file, path)
         for endpoint in metadata.endpoints:
             checks[f"etcd {endpoint}"] = partial(preflight.check_etcd_endpoint, metadata, endpoint)
-    checks["disk space"] = partial(preflight.check_disk_space, arguments.data_directory, job)
+    checks["memory"] = partial(preflight.check_memory, job)
+    checks["disk space"] = partial(
+        preflight.check_disk_space, arguments.data_directory, job, is_single_server=arguments.single_server
+    )
     checks["disk sync"] = partial(preflight.check_disk_sync, arguments.data_directory)
     checks["file limit"] = preflight.check_file_limit
     checks["CPU"] = partial(preflight.check_cpu, arguments.threads)

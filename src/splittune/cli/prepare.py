@@ -155,6 +155,7 @@ def _collect_overrides(arguments: argparse.Namespace) -> dict[str, Any]:
 def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
     import msgspec
 
+    from splittune.job.server_cost import estimate_server_cost
     from splittune.model.preparation.device_cost import count_parameters, estimate_device_cost
 
     settings = job.load_settings()
@@ -162,6 +163,7 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
     budget_text = f"{token_budget:,} tokens" if token_budget else "none; the job trains while steps arrive"
     architecture = settings.architecture
     cost = estimate_device_cost(architecture, settings.cut_layer, settings.device)
+    server_cost = estimate_server_cost(settings)
     back_parameter_count = count_parameters(architecture.get_back_shapes(settings.cut_layer))
     bundle_bytes = sum(path.stat().st_size for path in job.bundle_directory.iterdir())
     if as_json:
@@ -174,6 +176,7 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
             "bundle_bytes": bundle_bytes,
             "bundle_format_version": settings.bundle_format_version,
             "device": msgspec.to_builtins(cost),
+            "server": msgspec.to_builtins(server_cost),
         }
         print(json.dumps(summary))
         return
@@ -189,7 +192,9 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
         f"  Device compute  {cost.step_flop_count / 1e9:,.2f} GFLOP per step of "
         f"{settings.device.mean_step_tokens} tokens\n"
         f"  Device upload   {cost.mean_upload_bytes / 1e3:,.0f} kB per step, "
-        f"at most {cost.max_upload_bytes / 1e3:,.0f} kB"
+        f"at most {cost.max_upload_bytes / 1e3:,.0f} kB\n"
+        f"  Server memory   {server_cost.describe_memory()}\n"
+        f"  Server disk     {server_cost.describe_disk()}"
     )
     if settings.bundle_format_version > 1:
         print("  Device release  0.3.0 or later; for older devices, prepare with --bundle-format-1")

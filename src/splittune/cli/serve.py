@@ -47,6 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.secrets import validate_name
     from splittune.job.settings import JobDirectory
+    from splittune.operations.preflight import require_server_resources
     from splittune.replication.adapters.transport.sockets import parse_address
     from splittune.server.config import ServerConfig
 
@@ -55,6 +56,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         parse_address(address)
     job = JobDirectory(arguments.job_directory)
     metadata = build_metadata_settings(arguments, job.load_settings().job_id)
+    require_server_resources(arguments.data_directory, job, is_single_server=arguments.single_server)
     config = ServerConfig(
         job=job,
         data_directory=arguments.data_directory,

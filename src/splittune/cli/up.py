@@ -10,6 +10,7 @@ from splittune.cli._values import parse_count
 from splittune.common.errors import InvalidInputError
 
 _MAX_PORT = 65_535
+_FIRST_ROUND_TIMEOUT_SECONDS = 600.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -73,6 +74,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         for server in pool.servers:
             server.extra_arguments = heldout_arguments if arguments.heldout else []
         pool.start_servers()
+        with pool.create_client() as client:  # A ready server acks nothing before its first round commits.
+            client.wait_until_serving(len(pool.servers), _FIRST_ROUND_TIMEOUT_SECONDS)
         for server in pool.servers:
             print(f"{server.member_id}  {server.url}  pid {server.get_process().pid}  {server.log_path}")
         print(pool.describe_dashboard())

@@ -1,6 +1,7 @@
 """Downloads a job's bundle. A file gets its final name only when its checksum matches."""
 
 import logging
+import time
 from pathlib import Path
 
 from splittune.common.durability import commit_file, hash_file
@@ -9,7 +10,11 @@ from splittune.device.client import DeviceClient
 from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.protocol.messages import BundleFile, JobDescription
 
-RANGE_SIZE_BYTES = 2**20  # The most that a broken connection makes the device download again.
+# A broken connection makes the device download one range again. Each range costs a round trip, so their
+# size doubles while they take less than _RANGE_SECONDS.
+RANGE_SIZE_BYTES = 2**20
+_MAX_RANGE_SIZE_BYTES = 2**24
+_RANGE_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -29,9 +34,12 @@ def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) 
         with partial_path.open("ab") as output:
             resume_offset = output.tell()
             logger.info("Downloading %s: bytes %d to %d", file.name, resume_offset, file.size_bytes)
-            for start in range(resume_offset, file.size_bytes, RANGE_SIZE_BYTES):
-                end = min(start + RANGE_SIZE_BYTES, file.size_bytes)
+            range_size_bytes = RANGE_SIZE_BYTES
+            while (start := output.tell()) < file.size_bytes:
+                end, start_time = min(start + range_size_bytes, file.size_bytes), time.monotonic()
                 output.write(client.read_bundle_range(file.name, start, end))
+                if time.monotonic() - start_time < _RANGE_SECONDS:
+                    range_size_bytes = min(2 * range_size_bytes, _MAX_RANGE_SIZE_BYTES)
         if not _has_checksum(partial_path, file.sha256):
             partial_path.unlink()
             message = f"the download of {file.name} does not have sha256={file.sha256}"

@@ -7,6 +7,7 @@ from typing import Self
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.precision import Precision, ProductTypes, select_product_types
 from splittune.job.architecture import Architecture
+from splittune.job.server_cost import MAX_ACTIVATION_BYTES
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 
@@ -20,7 +21,7 @@ class EngineSettings:
     precision: Precision = "auto"
     thread_count: int = 1
     # A round whose saved activations exceed this runs in several chunks, and emits gradients in the last.
-    max_activation_bytes: int = 4 << 30
+    max_activation_bytes: int = MAX_ACTIVATION_BYTES
     uses_midpoint_gradient: bool = False  # See `PoolSettings.uses_midpoint_gradient`.
 
     def __post_init__(self) -> None:

@@ -22,8 +22,9 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from splittune.common.errors import SplittuneError
-from splittune.common.machine import count_usable_cores
+from splittune.common.machine import count_usable_cores, get_memory_headroom_bytes
 from splittune.common.secrets import SecretsDirectory
+from splittune.job.server_cost import LARGE_POOL_SERVER_COUNT, estimate_server_cost
 from splittune.job.settings import JobDirectory
 from splittune.protocol.access import read_access_rules
 from splittune.replication.adapters.metadata.etcd import EtcdSettings, create_tls_context
@@ -126,19 +127,43 @@ def check_metadata_store(settings: EtcdSettings | Path) -> Finding:
     return asyncio.run(measure_store())
 
 
-def check_disk_space(data_directory: Path, job: JobDirectory) -> Finding:
-    # In a pool of up to 3, each server logs every tile: two snapshots, and for each round an update,
-    # which is at most as large as the weights.
-    round_count = job.load_settings().pool.snapshot_interval_versions
-    log_bytes = (2 + round_count) * job.back_weights_path.stat().st_size
+def check_memory(job: JobDirectory) -> Finding:
+    cost, memory = estimate_server_cost(job.load_settings()), psutil.virtual_memory()
+    total_bytes = min(memory.total, get_memory_headroom_bytes())
+    available_bytes = min(memory.available, total_bytes)
+    message = (
+        f"{available_bytes / 2**30:,.1f} of {total_bytes / 2**30:,.1f} GiB available; "
+        f"a server of this job needs {cost.describe_memory()}"
+    )
+    if total_bytes < cost.memory_bytes:
+        return Severity.ERROR, message
+    return Severity.WARNING if available_bytes < cost.memory_bytes else Severity.OK, message
+
+
+def check_disk_space(data_directory: Path, job: JobDirectory, *, is_single_server: bool = False) -> Finding:
+    """The pool's size is unknown, so only less than a server's share in a large pool is an error."""
+    cost = estimate_server_cost(job.load_settings())
     free_bytes = psutil.disk_usage(str(_find_existing_directory(data_directory))).free
     message = (
-        f"{free_bytes / 1e9:,.1f} GB free; the log needs up to {log_bytes / 1e9:,.1f} GB in a pool of 3, and "
-        f"the history {_HISTORY_RESERVE_BYTES / 1e9:.0f} GB a day at 3,000 steps/s"
+        f"{free_bytes / 1e9:,.1f} GB free; a server of this job needs {cost.describe_disk()}, "
+        "besides the step history and pinned checkpoints"
     )
-    if free_bytes < log_bytes / 8:  # A server's share in a pool of 24.
+    if free_bytes < cost.get_log_bytes(1 if is_single_server else LARGE_POOL_SERVER_COUNT):
         return Severity.ERROR, message
-    return Severity.WARNING if free_bytes < log_bytes + _HISTORY_RESERVE_BYTES else Severity.OK, message
+    required_bytes = cost.log_bytes + cost.export_bytes + _HISTORY_RESERVE_BYTES
+    return Severity.WARNING if free_bytes < required_bytes else Severity.OK, message
+
+
+def require_server_resources(data_directory: Path, job: JobDirectory, *, is_single_server: bool) -> None:
+    """Raise SplittuneError if this machine lacks the memory, or a new data directory lacks the space.
+
+    A directory that has data may be the only copy, so its server starts with any free space.
+    """
+    findings = [check_memory(job)]
+    if not any(data_directory.glob("*")):
+        findings.append(check_disk_space(data_directory, job, is_single_server=is_single_server))
+    if messages := [message for severity, message in findings if severity is Severity.ERROR]:
+        raise SplittuneError(f"this machine is too small: {'; '.join(messages)}")
 
 
 def check_disk_sync(data_directory: Path) -> Finding:

@@ -5,6 +5,7 @@ rounds, and again in the first full ones, which follow a stall when the pool is 
 """
 
 import asyncio
+import time
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from splittune.protocol.messages import StepPayload
 from splittune.server.admission.load import CapacityEstimator
 
 _PASS_COUNT = 3  # A pass that faults pages underestimates the size of a full round.
+_MAX_SECONDS = 4.0  # A large model would delay its start by more than page faults delay its rounds.
 _SIZE_MARGIN = 1.15
 _MAX_STEP_COUNT = 1024  # A tiny model's full round has more steps than a server can receive.
 
@@ -27,7 +29,7 @@ async def warm_up_trainer(trainer: Trainer, settings: JobSettings, capacity: Cap
         await trainer.compute_steps(0, [payload] * step_count, lambda tile_index, gradient: None, report)
         return report.busy_seconds
 
-    step_count = 1
+    step_count, deadline = 1, time.monotonic() + _MAX_SECONDS
     for pass_index in range(_PASS_COUNT + 1):
         # Overlapping rounds alternate between two private memories.
         overlapping_rounds = [compute_round(step_count // 4 + 1)] if pass_index == 1 else []
@@ -36,7 +38,10 @@ async def warm_up_trainer(trainer: Trainer, settings: JobSettings, capacity: Cap
         if step_count == _MAX_STEP_COUNT:
             return
         full_step_count = _SIZE_MARGIN * capacity.round_token_budget / payload.token_count
-        step_count = min(round(full_step_count), _MAX_STEP_COUNT)
+        affordable_count = (deadline - time.monotonic()) * capacity.tokens_per_second / payload.token_count
+        if affordable_count <= step_count:
+            return
+        step_count = max(1, min(round(min(full_step_count, affordable_count)), _MAX_STEP_COUNT))
 
 
 def _build_payload(settings: JobSettings) -> StepPayload:

@@ -33,6 +33,7 @@ from splittune.protocol.access import AccessRules, read_access_rules, write_acce
 
 DEFAULT_CUT_LAYER = 2
 _REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default round time was chosen.
+_ROUND_TIME_POWER = 0.8
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -147,9 +148,10 @@ def _get_default_sections(
 ) -> TunableSettings:
     if previous is not None:
         return TunableSettings(training=previous.training, device=previous.device, pool=previous.pool)
-    # A round's fixed costs (exchange, optimizer and log) are proportional to the size of the back.
+    # A round's fixed costs (exchange, optimizer and log) are proportional to the size of the back, but the
+    # memory of the activations limits a large model's round to fewer tokens (journal/0292).
     size_ratio = count_parameters(architecture.get_back_shapes(cut_layer)) / _REFERENCE_BACK_SIZE
-    round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio), 1)
+    round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio) ** _ROUND_TIME_POWER, 1)
     return TunableSettings(pool=PoolSettings(target_round_seconds=round_seconds))
 
 

@@ -14,6 +14,8 @@ from splittune.replication.state.ledger import Ledger
 
 # Beyond this many rounds, a tile's state is about as small as its updates.
 _RECENT_ROUND_COUNT = 3
+# Above this size, only the last round stays, which the trainer keeps anyway. Logs have the others.
+_MAX_RECENT_BYTES = 256 << 20
 
 
 class Replica:
@@ -63,7 +65,8 @@ class Replica:
             await self.trainer.commit_version(version)
             self._set_version(version)
             self._recent_updates[version] = updates
-            if len(self._recent_updates) > _RECENT_ROUND_COUNT:
+            max_count = min(_RECENT_ROUND_COUNT, _MAX_RECENT_BYTES // max(1, sum(map(len, updates.values()))))
+            while len(self._recent_updates) > max(1, max_count):
                 del self._recent_updates[min(self._recent_updates)]
             self._signal.notify()
             # By then the acks are sent, and the caller has started the next round.

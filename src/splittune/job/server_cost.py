@@ -1,0 +1,75 @@
+"""The memory and the disk space that one server of a job needs. docs/sizing.md compares them with runs."""
+
+import math
+
+import msgspec
+
+from splittune.job.settings import JobSettings
+from splittune.job.training_settings import TensorEncoding
+
+# The activations of one round. A server takes no more tokens than fit: 4,200 with Pythia-1.4b.
+MAX_ACTIVATION_BYTES = 6 << 30
+LARGE_POOL_SERVER_COUNT = 24
+
+_PROCESS_BYTES = 600 << 20  # The server and its front end, without a model.
+_ROUND_TOKEN_COUNT = 4096
+_ACTIVATION_BYTES_PER_FEATURE = 2  # For each token, and each input or output of a matrix.
+_STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
+_PACKED_BYTES = {"auto": 2, "int8": 2, "bfloat16": 4, "float32": 8}
+_ENCODED_BYTES = {
+    TensorEncoding.INT4: 0.5,
+    TensorEncoding.INT8: 1,
+    TensorEncoding.BFLOAT16: 2,
+    TensorEncoding.FLOAT32: 4,
+}
+_GRADIENT_COPY_COUNT = 2  # Of overlapping rounds.
+_UPDATE_COPY_COUNT = 6  # The last, two staged ones, and three that a checkpoint defers.
+_EXPORT_BYTES = 12  # The temporary file of a backup, and the space that it must leave.
+_COPY_COUNT = 3
+
+
+class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
+    memory_bytes: int
+    log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 3.
+    export_bytes: int  # The free space that a server needs in order to send a backup.
+
+    def get_log_bytes(self, server_count: int) -> int:
+        return self.log_bytes * _COPY_COUNT // max(server_count, _COPY_COUNT)
+
+    def describe_memory(self) -> str:
+        return f"about {self.memory_bytes / 2**30:,.1f} GiB"
+
+    def describe_disk(self) -> str:
+        share_bytes = self.get_log_bytes(LARGE_POOL_SERVER_COUNT)
+        return (
+            f"about {self.log_bytes / 1e9:,.1f} GB for the log in a pool of up to {_COPY_COUNT} "
+            f"({share_bytes / 1e9:,.1f} GB with {LARGE_POOL_SERVER_COUNT} servers), "
+            f"and {self.export_bytes / 1e9:,.1f} GB during a backup"
+        )
+
+
+def estimate_server_cost(settings: JobSettings) -> ServerCost:
+    shapes = settings.architecture.get_back_shapes(settings.cut_layer).values()
+    weight_count = sum(map(math.prod, shapes))
+    token_bytes = _ACTIVATION_BYTES_PER_FEATURE * sum(sum(shape) for shape in shapes if len(shape) == 2)
+    is_float32 = settings.pool.precision == "float32"
+    gradient_bytes = _ENCODED_BYTES[
+        TensorEncoding.FLOAT32 if is_float32 else settings.training.gradient_encoding
+    ]
+    update_bytes = _ENCODED_BYTES[settings.training.update_encoding]
+    weight_bytes = (
+        _STATE_BYTES
+        + _PACKED_BYTES[settings.pool.precision]
+        + _GRADIENT_COPY_COUNT * gradient_bytes
+        + _UPDATE_COPY_COUNT * update_bytes
+    )
+    activation_bytes = min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
+    # A snapshot is deleted only once the next one is complete.
+    log_bytes = (
+        2 * (_STATE_BYTES + update_bytes) + (settings.pool.snapshot_interval_versions + 1) * update_bytes
+    )
+    return ServerCost(
+        memory_bytes=round(_PROCESS_BYTES + weight_count * weight_bytes + activation_bytes),
+        log_bytes=round(weight_count * log_bytes),
+        export_bytes=weight_count * _EXPORT_BYTES,
+    )
