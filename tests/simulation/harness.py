@@ -54,6 +54,15 @@ class StepQueue:
         self.last_takes.append(steps)
         return steps
 
+    def has_backlog(self):
+        return len(self.steps) > 2
+
+    def refuse_steps(self, cause):
+        steps, self.steps = self.steps, []
+        self.has_steps.clear()
+        for step in steps:
+            step.set_outcome(cause)
+
     def return_steps(self, steps):
         self.steps[:0] = steps
         self.has_steps.set()
@@ -105,8 +114,13 @@ class Process:
 
     @property
     def demotion(self):
-        attempt = self.member._runner._attempt
-        return attempt and attempt.demotion
+        policy = self.member._runner.policy
+        return policy and next(s.demotion for s in policy._states if s.member_id == self.info.member_id)
+
+    @property
+    def attempts(self):
+        """Of the open rounds, oldest first."""
+        return [open_round.attempt for open_round in self.member._runner._rounds]
 
     def create_task(self, coroutine):
         return asyncio.create_task(coroutine, context=self.context.copy())

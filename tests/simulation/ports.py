@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import struct
 import zlib
 from types import SimpleNamespace
@@ -10,11 +11,12 @@ from types import SimpleNamespace
 import msgspec
 
 from splittune.common.concurrency import ChangeSignal
-from splittune.engine.interface import NonFiniteStepsError, StepScore
+from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, NonFiniteStepsError, StepScore
 from splittune.protocol.arithmetic import Arithmetic
-from splittune.replication.formats.peer_messages import Envelope, RoundMessage, Topic
+from splittune.replication.formats.peer_messages import Envelope, RoundMessage, RoundPlan, Topic
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
 
 TILE_COUNT = 4
 NON_FINITE_ACTIVATIONS = b"nan"
@@ -22,7 +24,7 @@ CRASH_POINTS = [
     *(f"send {topic.name}" for topic in Topic),
     *(f"{operation} {kind}" for operation in ("write", "sync") for kind in ("round", "snapshot", "history")),
     *("delete round", "delete snapshot", "read round", "before swap", "after swap", "apply", "import"),
-    *("stage", "overlapped compute", "discard"),
+    *("stage", "overlapped compute", "overlapped stage", "discard"),
 ]
 _PAIR = struct.Struct("<qq")
 _decoder = msgspec.msgpack.Decoder(Envelope)
@@ -53,24 +55,30 @@ class SimulatedTrainer:
     def __init__(self, process):
         self.process = process
         self.weights = [(0, 0)] * TILE_COUNT
-        self.version, self.staged_updates = 0, {}
+        self.version, self.staged_updates = 0, {}  # By (version, tile index).
         self._old_weights = None  # Set while a commit changes the weights.
         self._signal = ChangeSignal()
         self._computed_versions = []  # Of the running calls of compute_steps.
 
     def stage_update(self, version, tile_index, update):
-        assert version == self.version + 1 and tile_index not in self.staged_updates
-        self.staged_updates[tile_index] = update
+        assert self.version < version <= self.version + MAX_STAGED_VERSION_COUNT
+        assert (version, tile_index) not in self.staged_updates
+        self.staged_updates[version, tile_index] = update
         self._signal.notify()
         self.process.reach_point("stage")
+        if version > self.process.simulation.committed_version + 1:
+            self.process.simulation.fault_counts["updates before the parent's commit"] += 1
+            self.process.reach_point("overlapped stage")
 
     async def commit_version(self, version):
-        assert version == self.version + 1 and len(self.staged_updates) == TILE_COUNT
-        assert all(computed_version == version for computed_version in self._computed_versions)
+        assert version == self.version + 1
+        assert all(computed_version >= version for computed_version in self._computed_versions)
         self.process.simulation.check_committed(version, "a commit of the weights")
+        assert all((version, index) in self.staged_updates for index in range(TILE_COUNT))
         self._old_weights = list(self.weights)
-        await self._add_updates({index: update for index, update in self.staged_updates.items() if update})
-        self.version, self.staged_updates, self._old_weights = version, {}, None
+        await self._add_updates({i: u for (v, i), u in self.staged_updates.items() if u and v == version})
+        self.staged_updates = {key: update for key, update in self.staged_updates.items() if key[0] > version}
+        self.version, self._old_weights = version, None
 
     async def discard_staged(self, version):
         assert not self._computed_versions
@@ -80,7 +88,8 @@ class SimulatedTrainer:
         self.version, self.staged_updates = version, {}
 
     async def compute_steps(self, version, payloads, emit_gradient, report):
-        assert version in (self.version, self.version + 1)
+        assert version >= self.version
+        self.process.simulation.fault_counts["computations"] += 1
         self._computed_versions.append(version)
         try:
             if version > self.process.simulation.committed_version:
@@ -111,10 +120,13 @@ class SimulatedTrainer:
             self._computed_versions.remove(version)
 
     async def _read_tile(self, version, tile_index):
-        await self._signal.wait_until(lambda: version == self.version or tile_index in self.staged_updates)
-        if version == self.version:
-            return self.weights[tile_index]
-        return add_update((self._old_weights or self.weights)[tile_index], self.staged_updates[tile_index])
+        def list_keys():
+            return [(v, tile_index) for v in range(self.version + 1, version + 1)]
+
+        await self._signal.wait_until(lambda: all(key in self.staged_updates for key in list_keys()))
+        assert version >= self.version
+        updates = [self.staged_updates[key] for key in list_keys()]
+        return functools.reduce(add_update, updates, (self._old_weights or self.weights)[tile_index])
 
     async def reduce_tile(self, version, tile_index, gradients, progress):
         state, _ = await self._read_tile(version, tile_index)
@@ -239,9 +251,14 @@ class SimulatedNetwork:
     def send(self, address, header, body=b"", priority=0):
         simulation, rng = self.simulation, self.process.rng
         if isinstance(message := _decoder.decode(header).message, RoundMessage):
-            open_round_count = 1 + (message.topic is Topic.IDENTITIES)
+            open_round_count = 1 if message.topic >= Topic.SCORES else MAX_OPEN_ROUND_COUNT
             simulation.check_committed(message.version - open_round_count, f"a {message.topic.name} message")
             self.process.reach_point(f"send {message.topic.name}")
+            if message.topic is Topic.PLAN:
+                plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
+                is_partial = len(plan.step_counts) < len(self.process.member._context.view.record.members)
+                simulation.fault_counts["plans without a member"] += is_partial
+                simulation.fault_counts["plans of a later rank"] += message.sender_rank > 0
         is_lost = (self.process.name, address) in simulation.cut_links or rng.random() < simulation.loss_rate
         if self.process.is_alive and not is_lost:
             receiver = simulation.processes[address]

@@ -206,7 +206,7 @@ def test_resumed_member_withholds_the_acks_of_a_round_that_lacks_copies(monkeypa
         others = [simulation.processes[name] for name in ("s1", "s2")]
 
         def interrupt_round(_):
-            if not any(process.member._runner._attempt.admitted_steps for process in others):
+            if not any(process.attempts[0].computation for process in others):
                 simulation.crash_triggers["before swap"] = interrupt_round
                 return
             simulation.cut_power(["s0"])

@@ -17,9 +17,9 @@ from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.member import Member
 from splittune.replication.membership import decision as membership
-from splittune.replication.rounds import attempt as transaction
+from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.commit import RoundCommit
-from splittune.replication.rounds.computation import Computation
+from splittune.replication.rounds.plan import StepSelection
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.replica import Replica
 from splittune.replication.state.session_table import SessionTable
@@ -34,13 +34,13 @@ def wrap_method(monkeypatch, owner, name, wrapper):
 
 
 def identify_round_by_version(monkeypatch):
-    def resolve_attempt(original, runner, record):
-        attempt = runner._attempt
-        if attempt and attempt.commit.manifest_hash and record.version >= attempt.version:
-            record = replace(record, manifest_hash=attempt.commit.manifest_hash)
+    def resolve_rounds(original, runner, record):
+        commit = runner._rounds[0].commit if runner._rounds else None
+        if commit and commit.manifest_hash and record.version >= runner._rounds[0].attempt.channel.version:
+            record = replace(record, manifest_hash=commit.manifest_hash)
         return original(runner, record)
 
-    wrap_method(monkeypatch, EpochRunner, "resolve_attempt", resolve_attempt)
+    wrap_method(monkeypatch, EpochRunner, "resolve_rounds", resolve_rounds)
     # Otherwise the member finds its wrong history and exits, before the harness compares it.
     monkeypatch.setattr(StepHistory, "compare_last_records", lambda *_, **__: asyncio.sleep(0, True))
 
@@ -82,43 +82,58 @@ def vote_before_round_is_durable(monkeypatch):
 
 
 def skip_snapshot_after_regrouping(monkeypatch):
-    def run_attempt(original, attempt):
-        attempt.commit._has_snapshot = attempt.version % 4 == 1
-        return original(attempt)
+    def run_commit(original, commit, result):
+        commit._has_snapshot = commit._channel.version % 4 == 1
+        return original(commit, result)
 
-    wrap_method(monkeypatch, transaction.RoundAttempt, "run", run_attempt)
+    wrap_method(monkeypatch, RoundCommit, "run", run_commit)
 
 
 def keep_staged_weights_after_abort(monkeypatch):
     monkeypatch.setattr(Replica, "discard_staged", lambda _: asyncio.sleep(0))
 
 
-def trust_predicted_verdicts(monkeypatch):
-    def confirm_steps(original, computation, admitted_steps):
-        predicted_steps = computation._computed_steps
-        # With more steps than the plan, the index of a non-finite one would raise IndexError first.
-        original(computation, min(predicted_steps, admitted_steps, key=len))
+def admit_devices_of_open_rounds(monkeypatch):
+    def close_selection(original, selection, *arguments):
+        progress = original(selection, *arguments)
+        selection._device_keys.clear()
+        return progress
 
-    wrap_method(monkeypatch, Computation, "confirm_steps", confirm_steps)
+    wrap_method(monkeypatch, StepSelection, "close", close_selection)
+
+
+def keep_computation_on_uncommitted_weights(monkeypatch):
+    def pop_computation(original, runner, scored_version):
+        if runner._computation:
+            runner._computation.scored_version = scored_version
+        return original(runner, scored_version)
+
+    async def resolve_rounds(original, runner, record):
+        computations = [open_round.attempt.computation for open_round in runner._rounds]
+        await original(runner, record)
+        runner._computation = next(filter(None, computations[1:]), runner._computation)
+
+    wrap_method(monkeypatch, EpochRunner, "_pop_computation", pop_computation)
+    wrap_method(monkeypatch, EpochRunner, "resolve_rounds", resolve_rounds)
 
 
 def ack_before_commit(monkeypatch):
-    async def stage_round(original, attempt):
+    async def collect_result(original, attempt):
         result = await original(attempt)
-        ledger = copy.deepcopy(attempt._context.replica.ledger)
+        ledger = copy.deepcopy(attempt._state.ledger)
         ledger.apply_update(result.updates[LEDGER_PART])
-        for step in attempt.admitted_steps:
+        for step in attempt.computation.steps if attempt.computation else ():
             step.set_outcome(ledger.check_sequence(step.device_key, step.sequence, step.chain_hash))
         return result
 
-    wrap_method(monkeypatch, transaction.RoundAttempt, "_stage_round", stage_round)
+    wrap_method(monkeypatch, RoundAttempt, "collect_result", collect_result)
 
 
 def write_next_snapshot_before_commit(monkeypatch):
     async def run_commit(original, commit, result):
         entry = LogEntry(EntryKind.SNAPSHOT, commit._record.epoch, commit._record.version + 2)
         await commit._context.log.write_entry(entry, {})
-        await original(commit, result)
+        return await original(commit, result)
 
     wrap_method(monkeypatch, RoundCommit, "run", run_commit)
 
@@ -138,7 +153,8 @@ def read_without_the_metadata_store(monkeypatch):
         vote_before_round_is_durable,
         skip_snapshot_after_regrouping,
         keep_staged_weights_after_abort,
-        trust_predicted_verdicts,
+        admit_devices_of_open_rounds,
+        keep_computation_on_uncommitted_weights,
         ack_before_commit,
         write_next_snapshot_before_commit,
         read_without_the_metadata_store,

@@ -10,7 +10,8 @@ from splittune.protocol.messages import Ack
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.computation import Computation
-from tests.simulation.harness import Simulation, StepQueue
+from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
+from tests.simulation.harness import Simulation
 from tests.simulation.test_scenarios import run_after_warm_up
 
 
@@ -29,37 +30,55 @@ def test_most_rounds_are_computed_on_staged_weights():
         assert simulation.fault_counts["overlapped computations"] > 50 * len(simulation.names) / 2
 
 
-def test_duplicate_upload_restarts_a_computation_within_a_round_trip(monkeypatch):
-    simulation, reports = create_busy_pool(42), []
+def test_slow_commits_do_not_delay_the_exchange():
+    simulation = create_busy_pool(42)
 
     @run_after_warm_up(simulation)
-    async def collect_reports():
-        monkeypatch.setattr(StepQueue, "record_round", lambda _, report: reports.append(report))
-        await simulation.wait_for_acks(20)
-
-    # The propose phase ends at the last start of the computation. A message takes up to 10 ms.
-    assert 0 < max(report.phase_seconds["propose"] for report in reports) < 0.02
+    async def block_commits():
+        for disk in simulation.disks.values():
+            disk.latency_seconds = 3.0
+        await asyncio.sleep(1)
+        for process in simulation.processes.values():
+            assert len(process.attempts) == MAX_OPEN_ROUND_COUNT
+            assert all(attempt.milestones.is_staged.is_set() for attempt in process.attempts)
+        for disk in simulation.disks.values():
+            disk.latency_seconds = 0.01
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_abort_returns_the_steps_of_both_rounds(seed):
+def test_abort_returns_the_steps_of_all_rounds_and_keeps_the_oldest_computation(seed):
     simulation = create_busy_pool(seed)
 
     @run_after_warm_up(simulation)
     async def abort_open_round():
+        # Some rounds of this pool have no step on either survivor.
+        while not (
+            (attempts := simulation.processes["s0"].attempts)
+            and attempts[0].computation
+            and not attempts[0].updates
+        ):
+            await asyncio.sleep(0.001)
         simulation.disks["s2"].latency_seconds = 1000.0
         survivors = [simulation.processes[name] for name in ("s0", "s1")]
         await asyncio.sleep(0.5)
-        assert all(process.queue.scored_version == simulation.record.version + 1 for process in survivors)
-        steps = [step for process in survivors for steps in process.queue.last_takes for step in steps]
-        assert steps
+        assert all(process.queue.scored_version > simulation.record.version for process in survivors)
+        steps = [step for process in survivors for attempt in process.attempts for step in attempt.verdicts]
+        computations = [process.attempts[0].computation for process in survivors]
+        assert steps and any(computations)
         version = simulation.record.version
         simulation.kill_process("s2")
         simulation.disks["s2"].latency_seconds = 0.01
-        await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.6)
+        while not all(
+            process.attempts and process.member.get_status().aborted_round_count for process in survivors
+        ):
+            await asyncio.sleep(0.001)
+        assert [process.attempts[0].computation for process in survivors] == computations
+        await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.55)
         assert all(process.member.get_status().aborted_round_count == 1 for process in survivors)
-        outcomes = [step.outcome.result() for step in steps]  # Delayed duplicates are rejected.
-        assert max(ack.scored_version for ack in outcomes if isinstance(ack, Ack)) <= version
+        acks = [
+            step.outcome.result() for computation in filter(None, computations) for step in computation.steps
+        ]
+        assert all(isinstance(ack, Ack) and ack.scored_version == version for ack in acks)
 
 
 def test_no_step_commits_after_a_pause_that_an_open_round_contains():
@@ -91,8 +110,8 @@ def test_finished_rounds_are_freed_without_the_garbage_collector(step_seconds):
         try:
             initial_count = count_rounds()
             await simulation.wait_for_acks(20)
-            # Each holds megabytes of uploads or tiles. A member has two rounds at most.
-            assert count_rounds() <= initial_count + 2 * 3 * len(simulation.names)
+            # Each holds megabytes of uploads or tiles.
+            assert count_rounds() <= initial_count + MAX_OPEN_ROUND_COUNT * 2 * len(simulation.names)
             assert bool(simulation.fault_counts["truncated computations"]) == bool(step_seconds)
         finally:
             gc.enable()

@@ -50,7 +50,8 @@ async def measure_commit_gap(simulation, duration_seconds):
 @pytest.mark.parametrize("is_pool_wide", [False, True])
 @pytest.mark.parametrize("point", CRASH_POINTS)
 def test_power_loss_at_each_protocol_point(point, is_pool_wide):
-    period = {"min_round_seconds": 0.02} if point in ("overlapped compute", "discard") else {}
+    period = {"min_round_seconds": 0.02} if point.startswith(("overlapped", "discard")) else {}
+    period |= {"target_round_seconds": 0.01} if point == "send TRUNCATE" else {}
     simulation = Simulation(1, server_count=4, **period)
 
     @run_after_warm_up(simulation)

@@ -20,7 +20,16 @@ def test_promises_hold_under_random_faults(first_seed):
     assert any(name.startswith("crash at") for name in fault_counts)
 
 
-@pytest.mark.parametrize("event", ["truncated computations", "swaps with a demotion"])
+@pytest.mark.parametrize(
+    "event",
+    [
+        "truncated computations",
+        "swaps with a demotion",
+        "plans without a member",
+        "plans of a later rank",
+        "updates before the parent's commit",
+    ],
+)
 def test_schedules_include_the_reactions_to_slow_members(event):
     assert any(run_schedule(seed).fault_counts[event] for seed in range(50))
 

@@ -4,17 +4,17 @@ import asyncio
 
 import pytest
 
-from splittune.replication.membership import lifecycle
-from splittune.replication.rounds import stragglers as demotion
+from splittune.protocol.control import SetPaused
+from splittune.replication.rounds import stragglers
 from splittune.replication.rounds.stragglers import Demotion
 from tests.simulation.harness import Simulation
-from tests.simulation.test_scenarios import get_member_ids, run_after_warm_up
+from tests.simulation.ports import SimulatedTrainer
+from tests.simulation.test_scenarios import run_after_warm_up
 
 
 @pytest.fixture(autouse=True)
 def shorten_demotions(monkeypatch):
-    monkeypatch.setattr(demotion, "_MIN_HOLD_ROUND_COUNT", 32)
-    monkeypatch.setattr(lifecycle, "_SLOW_JOIN_BACKOFF_ROUNDS", 40)
+    monkeypatch.setattr(stragglers, "_HOLD_ROUND_COUNT", 32)
 
 
 def create_busy_pool(seed, server_count, device_count=24):
@@ -42,107 +42,94 @@ async def collect_demoted_names(simulation, duration_seconds):
     return names
 
 
-def test_slow_computation_is_truncated_and_its_steps_commit_later():
-    simulation = create_busy_pool(0, 4, device_count=60)
+@pytest.mark.parametrize("server_count", [3, 4])  # A pool of 3 leaves no member out.
+def test_slow_computation_is_truncated_and_its_steps_commit_later(server_count):
+    simulation = create_busy_pool(0, server_count, device_count=60)
 
     @run_after_warm_up(simulation)
     async def slow_down_member():
         simulation.processes["s2"].step_seconds = 0.1  # Its 15 steps would take 1.5 s.
         assert await measure_period(simulation) < 0.5
-        assert simulation.fault_counts["truncated computations"] >= 5
+        counts = simulation.fault_counts
+        assert counts["truncated computations"] + (server_count > 3) * counts["plans without a member"] >= 5
         simulation.processes["s2"].step_seconds = 0.0
 
 
-def test_member_with_most_steps_is_not_truncated():
-    simulation = create_busy_pool(1, 3)
+def test_computation_that_ignores_the_truncation_is_left_out_and_demoted(monkeypatch):
+    simulation, compute_steps = create_busy_pool(2, 8, device_count=200), SimulatedTrainer.compute_steps
+
+    async def compute_slowly(trainer, *arguments):
+        await asyncio.sleep(1.0 if trainer.process.name == "s2" else 0.0)
+        return await compute_steps(trainer, *arguments)
+
+    @run_after_warm_up(simulation)
+    async def slow_down_member():
+        epoch = simulation.record.epoch
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedTrainer, "compute_steps", compute_slowly)
+            assert await measure_period(simulation) < 0.25
+            assert simulation.processes["s2"].demotion is Demotion.NO_STEPS
+            await simulation.wait_for_acks(2)
+        assert simulation.record.epoch == epoch
+
+
+def test_only_member_with_steps_is_awaited_however_slow_it_is():
+    simulation = create_busy_pool(1, 5)
 
     @run_after_warm_up(simulation)
     async def send_all_steps_to_one_member():
         loaded_process = simulation.processes["s1"]
-        loaded_process.step_seconds = 0.02
         for process in simulation.processes.values():
             process.queue.return_steps = loaded_process.queue.return_steps
         await simulation.wait_for_acks(2)
+        loaded_process.step_seconds = 0.3
         simulation.fault_counts.clear()
-        await simulation.wait_for_acks(5)
-        assert simulation.fault_counts["truncated computations"] == 0
+        step_count = simulation.record.step_count
+        await simulation.wait_until(lambda: simulation.record.step_count > step_count + 30, 10)
+        assert simulation.fault_counts["plans without a member"] == 0
+        loaded_process.step_seconds = 0.0
 
 
 @pytest.mark.parametrize("name", ["s0", "s2"])  # The first is the coordinator.
-def test_late_member_loses_its_tiles_and_regains_them_within_one_epoch(name):
-    simulation = create_busy_pool(2, 4)
+def test_late_member_of_three_loses_its_tiles_and_regains_them_within_one_epoch(name):
+    simulation = create_busy_pool(2, 3)
 
     @run_after_warm_up(simulation)
     async def delay_member():
         process, epoch = simulation.processes[name], simulation.record.epoch
         process.send_delay_seconds = 0.2
         await simulation.wait_until(lambda: process.demotion is Demotion.NO_TILES, 5)
-        # With tiles, a round waits for its gradients, its updates, its log and its next proposal in turn.
-        assert await measure_period(simulation) < 3 * process.send_delay_seconds
+        await measure_period(simulation, 2)
+        # With tiles, a round waits for its proposal, its step count, its gradients and its updates in turn.
+        assert await measure_period(simulation) < 3.5 * process.send_delay_seconds
         assert await collect_demoted_names(simulation, 5) == {name}
         assert not process.queue.last_report.is_demoted  # So small a pool needs its steps.
         assert process.member.get_status().copy_count == 3
+        assert process.member.get_status().coordinator_rank == (1 if name == "s0" else 0)
         process.send_delay_seconds = 0.0
         await asyncio.sleep(6)
         assert not await collect_demoted_names(simulation, 2)
         assert simulation.record.epoch == epoch
 
 
-def test_late_member_of_a_large_pool_also_loses_its_steps():
+@pytest.mark.parametrize("names", [["s0"], ["s5"], ["s2", "s5"]])
+def test_late_members_of_a_large_pool_stay_but_delay_no_round(names):
     simulation = create_busy_pool(3, 8)
 
     @run_after_warm_up(simulation)
-    async def delay_member():
-        simulation.processes["s5"].send_delay_seconds = 0.15
-        await simulation.wait_until(lambda: simulation.processes["s5"].queue.last_report.is_demoted, 6)
-        assert sum(process.queue.last_report.is_demoted for process in simulation.processes.values()) == 1
-        simulation.processes["s5"].send_delay_seconds = 0.0
-
-
-@pytest.mark.parametrize("name", ["s0", "s5"])
-def test_member_that_is_late_without_duties_leaves_and_joins_again_later(name):
-    simulation = create_busy_pool(6, 8, device_count=4)
-
-    @run_after_warm_up(simulation)
-    async def delay_member():
-        epoch, process = simulation.record.epoch, simulation.processes[name]
-        process.send_delay_seconds = 0.3
-        await simulation.wait_until(lambda: name not in get_member_ids(simulation), 15)
-        process.send_delay_seconds = 0.0
-        await simulation.wait_for_acks(1)
-        assert simulation.processes["s1"].member.get_status().copy_count == 3
-        await asyncio.sleep(6)
-        assert simulation.record.epoch == epoch + 1
-
-
-def test_second_slow_member_of_eight_stays():
-    simulation = create_busy_pool(7, 8, device_count=4)
-
-    @run_after_warm_up(simulation)
     async def delay_members():
-        for name in ("s2", "s5"):
-            simulation.processes[name].send_delay_seconds = 0.3
-        await asyncio.sleep(30)
-        assert len(simulation.record.members) == 7
-        for name in ("s2", "s5"):
-            simulation.processes[name].send_delay_seconds = 0.0
-
-
-def test_evicted_member_stays_if_the_others_cannot_continue_without_it():
-    simulation = create_busy_pool(8, 8, device_count=4)
-
-    async def kill_others():
-        await simulation.wait_for_full_pool()
-        process = simulation.processes["s0"]
-        process.send_delay_seconds = 0.3
-        await simulation.wait_until(lambda: process.member._runner.is_evicted_as_slow)
-        process.send_delay_seconds = 0.0
-        for name in simulation.names[3:]:
-            simulation.kill_process(name)
-        await simulation.wait_until(lambda: get_member_ids(simulation) == ["s0", "s1", "s2"], 20)
-        await simulation.check_promises()
-
-    simulation.run(kill_others)
+        epoch, normal_period = simulation.record.epoch, await measure_period(simulation, 30)
+        processes = [simulation.processes[name] for name in names]
+        for process in processes:
+            process.send_delay_seconds = 0.3
+        await simulation.wait_until(lambda: all(p.queue.last_report.is_demoted for p in processes), 8)
+        assert sum(p.queue.last_report.is_demoted for p in simulation.processes.values()) == len(names)
+        assert await measure_period(simulation, 100) < 1.25 * normal_period
+        await simulation.processes["s3"].member.execute_command(SetPaused(False))
+        for process in processes:
+            process.send_delay_seconds = 0.0
+        await simulation.wait_until(lambda: not any(p.demotion for p in processes), 15)
+        assert simulation.record.epoch == epoch
 
 
 def test_pool_in_which_every_member_is_slow_demotes_none():
@@ -155,15 +142,30 @@ def test_pool_in_which_every_member_is_slow_demotes_none():
         assert not await collect_demoted_names(simulation, 15)
 
 
+def test_member_that_cannot_keep_up_leaves_and_joins_again(monkeypatch):
+    simulation, commit_version = create_busy_pool(5, 8), SimulatedTrainer.commit_version
+
+    async def commit_slowly(trainer, version):
+        await asyncio.sleep(0.5 if trainer.process.name == "s4" else 0.0)
+        await commit_version(trainer, version)
+
+    @run_after_warm_up(simulation)
+    async def slow_down_member():
+        process = simulation.processes["s4"]
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedTrainer, "commit_version", commit_slowly)
+            await simulation.wait_until(lambda: process.info not in simulation.record.members, 20)
+
+
 @pytest.mark.parametrize("killed_names", [["s1"], ["s0", "s2"]])
-def test_optimizer_state_of_a_moved_tile_survives_its_holders(killed_names):
+def test_optimizer_state_of_a_moved_tile_survives_its_owners(killed_names):
     simulation = create_busy_pool(5, 4)
 
-    async def kill_holders():
+    async def kill_owners():
         await simulation.wait_for_full_pool()
         process = simulation.processes["s1"]
         process.send_delay_seconds = 0.2
-        await simulation.wait_until(lambda: process.demotion is Demotion.NO_TILES)
+        await simulation.wait_until(lambda: process.demotion)
         await measure_period(simulation, 3)
         for name in killed_names:
             simulation.kill_process(name)
@@ -173,4 +175,4 @@ def test_optimizer_state_of_a_moved_tile_survives_its_holders(killed_names):
             simulation.start_server(name)
         await simulation.check_promises()
 
-    simulation.run(kill_holders)
+    simulation.run(kill_owners)

@@ -36,6 +36,7 @@ class Conditions:
     handshake_seconds: float = 0.001  # A server makes one at a time; each also takes two round trips.
     heartbeat_seconds: float = 0.16
     fixed_cost_tokens: int = 100  # Of computing a round.
+    deadline_seconds: float = 0.5  # Of a computation.
     stall_seconds: float = 0.03  # From the end of the slowest compute to the start of the next.
     commit_seconds: float = 0.18  # From the end of the slowest compute to the acks.
     speed_jitter: float = 0.02  # Standard deviation in each round.
@@ -312,9 +313,17 @@ class SchedulingSimulation:
         batches = {server: server.scheduler.take_steps(scored_version) for server in self.servers.values()}
         token_counts, compute_seconds = {}, {}
         for server, steps in batches.items():
-            token_counts[server] = sum(step.payload.token_count for step in steps)
             drift = conditions.speed_drift * math.sin(server.drift_frequency * self.now + server.drift_phase)
             speed = server.steps_per_second * self._rng.gauss(1 + drift, conditions.speed_jitter)
+            # The coordinator's deadline truncates the computation, except for its first 1,024 tokens.
+            max_token_count = max(
+                1024, conditions.deadline_seconds * speed * MEAN_STEP_TOKENS - conditions.fixed_cost_tokens
+            )
+            token_sums = np.cumsum([0, *(step.payload.token_count for step in steps)])
+            step_count = int(np.searchsorted(token_sums, max_token_count, "right")) - 1
+            server.scheduler.return_steps(steps[step_count:])
+            del steps[step_count:]
+            token_counts[server] = int(token_sums[step_count])
             cost_tokens = token_counts[server] + conditions.fixed_cost_tokens * bool(steps)
             compute_seconds[server] = cost_tokens / MEAN_STEP_TOKENS / speed
         if self.now > self._next_pause_time:

@@ -64,13 +64,12 @@ async def run_all(awaitables: Iterable[Awaitable[_Result]]) -> list[_Result]:
         await cancel_tasks(tasks)
 
 
-async def run_until_first(*coroutines: Coroutine[Any, Any, object]) -> None:
-    """Run coroutines until one ends, cancel the others, and raise its exception if it failed."""
+async def run_until_first(*coroutines: Coroutine[Any, Any, _Result]) -> _Result:
+    """Run coroutines until one ends, cancel the others, and return its result or raise its exception."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        for task in tasks:
-            if task.done():
-                task.result()
+        results = [task.result() for task in tasks if task.done()]  # Any failure takes precedence.
+        return results[0]
     finally:
         await cancel_tasks(tasks)

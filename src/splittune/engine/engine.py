@@ -51,6 +51,11 @@ class Engine:
         """The live float32 weights by canonical name. Callers must not write to them."""
         return self.store.weights
 
+    @property
+    def max_round_tokens(self) -> int:
+        """See `RoundScheduler.max_chunk_token_count`."""
+        return self._scheduler.max_chunk_token_count
+
     def copy_weights(self, *, is_averaged: bool = False) -> WeightArrays:
         """Return a copy of the committed weights or of their running average, by canonical name."""
         with contextlib.closing(self.store.hold_version()) as held:

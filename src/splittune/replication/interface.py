@@ -96,6 +96,12 @@ class StepSource(Protocol):
         The round that produces scored_version may still be open, so this can precede its `record_round`.
         """
 
+    def has_backlog(self) -> bool:
+        """Return whether the queue holds about a full round."""
+
+    def refuse_steps(self, cause: RefusalCause) -> None:
+        """Remove all steps, and resolve each with cause."""
+
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
         """Put steps of an aborted, full or truncated round back at the head of the queue."""
 
@@ -126,6 +132,7 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     committed_step_count: int
     snapshot_version: int
     members: list[MemberInfo]  # The epoch's members in rank order.
+    coordinator_rank: int = 0  # The first member that is not demoted.
     registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.
     copy_count: int  # Reachable disks that hold the last committed round, for the tile with the fewest.
     has_full_history: bool

@@ -144,6 +144,7 @@ class Member:
             committed_step_count=record.step_count,
             snapshot_version=record.snapshot_version,
             members=list(record.members),
+            coordinator_rank=runner.coordinator_rank if runner.logged_epoch == record.epoch else 0,
             registered_members=context.view.get_registered_members(),
             copy_count=min(self._count_tile_copies()),
             has_full_history=self._lifecycle.state.is_caught_up and self.history.is_complete,

@@ -105,6 +105,7 @@ async def open_services(
             random.Random(),
             asyncio.get_running_loop().time,
         )
+        scheduler.capacity.max_round_tokens = trainer.engine.max_round_tokens
         # Servers on a metadata file share one machine, so they would measure and crowd out each other.
         if isinstance(config.metadata, EtcdSettings):
             await warm_up_trainer(trainer, settings, scheduler.capacity)

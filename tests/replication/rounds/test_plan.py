@@ -1,4 +1,5 @@
 import msgspec
+import pytest
 
 from splittune.engine.interface import StepScore
 from splittune.protocol.control import SetPaused
@@ -6,12 +7,11 @@ from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.protocol.messages import RejectionCause, StepPayload
 from splittune.replication.interface import MemberSettings, PendingStep
 from splittune.replication.rounds.plan import (
+    StepSelection,
     Verdict,
     build_sessions,
     encode_identities,
     encode_scores,
-    exclude_duplicates,
-    plan_round,
 )
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 
@@ -32,17 +32,18 @@ def create_step(device_key, *, sequence=1, chain_hash=EMPTY_CHAIN_HASH, ticket_v
     )
 
 
+def admit_steps(selection, steps_by_rank, earlier=()):
+    proposals = {rank: encode_identities(steps) for rank, steps in steps_by_rank.items()}
+    return [list(verdicts) for verdicts in selection.admit_steps(proposals, earlier)]
+
+
 def get_verdicts(ledger, *proposals):
-    plan = plan_round([encode_identities(steps) for steps in proposals], ledger, SETTINGS)
-    return [verdicts.tolist() for verdicts in plan.verdicts]
+    return admit_steps(StepSelection(ledger.version + 1, ledger, SETTINGS), dict(enumerate(proposals)))
 
 
 def commit_round(ledger, steps=(), commands=()):
-    plan = plan_round([encode_identities(steps)], ledger, SETTINGS)
-    scores = encode_scores("job", steps, [StepScore(0.1, 2.0)] * len(steps))
-    ledger.apply_update(
-        msgspec.msgpack.encode(LedgerUpdate(build_sessions(plan, [scores], ledger), commands))
-    )
+    scores = encode_scores("job", ledger.version, steps, [StepScore(0.1, 2.0)] * len(steps))
+    ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(build_sessions({0: scores}, ledger), commands)))
 
 
 def test_duplicate_stale_and_out_of_order_steps_are_dropped():
@@ -100,10 +101,42 @@ def test_imported_ledger_distinguishes_next_retried_behind_and_diverged_requests
         assert ledger.check_sequence(device_key, sequence, chain_hash).cause == RejectionCause.DIVERGED
 
 
-def test_announced_step_excludes_its_duplicate_but_not_the_next_step_of_its_device():
-    identities = encode_identities([create_step(1), create_step(2**64 - 1)])
-    steps = [create_step(1, sequence=2), create_step(2**64 - 1), create_step(3)]
+def test_later_proposal_gets_what_earlier_ones_have_left():
+    selection = StepSelection(1, Ledger("job", 1000), SETTINGS)
+    admit_steps(selection, {2: [create_step(1, token_count=60)]})
 
-    assert exclude_duplicates(steps, identities) == [steps[0], steps[2]]
-    assert exclude_duplicates(steps, b"") == steps
-    assert exclude_duplicates([], identities) == []
+    verdicts = admit_steps(selection, {0: [create_step(key, token_count=60) for key in (1, 2, 3)]})
+
+    assert verdicts == [[Verdict.DUPLICATE, Verdict.ADMITTED, Verdict.DEFERRED]]
+    assert selection.is_size_limited
+
+
+def test_open_round_excludes_only_the_devices_of_its_final_steps():
+    ledger = Ledger("job", 1000)
+    parent, child = StepSelection(1, ledger, SETTINGS), StepSelection(2, ledger, SETTINGS)
+    admit_steps(parent, {0: [create_step(1, token_count=5), create_step(2)], 1: [create_step(3)]})
+    parent.close({0: 1}, [])
+
+    verdicts = admit_steps(child, {0: [create_step(key, token_count=2) for key in (1, 2, 3)]}, [parent])
+    progress = child.close({0: 2}, [parent])
+
+    assert verdicts == [[Verdict.DUPLICATE, Verdict.ADMITTED, Verdict.ADMITTED]]
+    assert (progress.round_token_count, progress.trained_token_count, progress.update_count) == (4, 5, 1)
+
+
+def test_open_round_that_spends_the_budget_finishes_the_job():
+    ledger = Ledger("job", 50)
+    parent, child = StepSelection(1, ledger, SETTINGS), StepSelection(2, ledger, SETTINGS)
+    admit_steps(parent, {0: [create_step(1, token_count=50)]})
+    parent.close({0: 1}, [])
+
+    assert admit_steps(child, {0: [create_step(2)]}, [parent]) == [[Verdict.FINISHED]]
+
+
+@pytest.mark.parametrize("device_keys", [[1], [2, 3, 2]])
+def test_every_member_refuses_to_record_a_step_twice(device_keys):
+    ledger = Ledger("job", 1000)
+    commit_round(ledger, [create_step(1)])
+
+    with pytest.raises(AssertionError, match="repeats or skips"):
+        commit_round(ledger, [create_step(key) for key in device_keys])

@@ -37,8 +37,8 @@ def _zero_values(gradient) -> bytes:
 def _replace_one_computation(injector: Injector, min_step_count: int = 1):
     """Make the decorated function compute one persisted round, in which it corrupts the first step.
 
-    A computation may restart without that step, for instance if another server has a duplicate of it. A
-    later round is then corrupted instead. A faulty computation ignores a truncation, which counts its steps.
+    If its round is aborted or leaves the member out, a
+    later round is corrupted instead. A faulty computation ignores a truncation, which counts its steps.
     """
     call_indexes = itertools.count()
     faulty_payloads = {}  # At most one, by the version of its round.
@@ -64,12 +64,12 @@ def _replace_one_computation(injector: Injector, min_step_count: int = 1):
             finally:
                 report.is_draining.set()
 
-        @wrap_function(RoundAttempt, "_stage_round")
-        async def stage_round(original, attempt):
+        @wrap_function(RoundAttempt, "collect_result")
+        async def collect_result(original, attempt):
             nonlocal is_persisted
             result = await original(attempt)
-            payload = faulty_payloads.pop(attempt.computation.channel.version, None)
-            if attempt.admitted_steps and attempt.admitted_steps[0].payload is payload:
+            payload = faulty_payloads.pop(attempt.channel.version, None)
+            if attempt.computation and attempt.computation.steps[0].payload is payload:
                 is_persisted = True
                 injector.record_occurrence("bug", hash_payload(payload).hex())
             return result
@@ -122,12 +122,12 @@ def lose_gradient(injector: Injector) -> None:
 def ack_before_fsync(injector: Injector) -> None:
     """Ack one step before its round's log entry is written, and so before the commit."""
 
-    @wrap_function(RoundAttempt, "_stage_round")
-    async def stage_round(original, attempt):
+    @wrap_function(RoundAttempt, "collect_result")
+    async def collect_result(original, attempt):
         result = await original(attempt)
-        if not attempt.admitted_steps or injector.faults.crash_point != "before_fsync":
+        if not attempt.computation or injector.faults.crash_point != "before_fsync":
             return result
-        ledger, step = copy.deepcopy(attempt._context.replica.ledger), attempt.admitted_steps[0]
+        ledger, step = copy.deepcopy(attempt._state.ledger), attempt.computation.steps[0]
         ledger.apply_update(attempt.updates[LEDGER_PART])
         step.set_outcome(ledger.check_sequence(step.device_key, step.sequence, step.chain_hash))
         injector.record_occurrence("bug", step.payload_hash.hex())

@@ -126,14 +126,14 @@ def inject_round_faults(injector: Injector) -> None:
             injector.record_occurrence("truncation")
         return scores
 
-    @wrap_function(RoundAttempt, "_stage_round")
-    async def stage_round(original, attempt):
+    @wrap_function(RoundAttempt, "collect_result")
+    async def collect_result(original, attempt):
         result = await original(attempt)
-        if attempt.commit._record.commit_epoch != attempt.epoch:
+        if attempt.plan.arithmetics:  # Only in the first round of an epoch.
             injector.crash_at("during_regrouping")
-        if injector.faults.crash_point == "during_overlap" and attempt.admitted_steps:
+        if injector.faults.crash_point == "during_overlap" and attempt.computation:
             await asyncio.sleep(0.5)  # Every member starts computing the next round meanwhile.
-            if attempt.version in computed_versions:
+            if attempt.channel.version in computed_versions:
                 injector.crash_at("during_overlap")
         return result
 

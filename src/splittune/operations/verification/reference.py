@@ -24,7 +24,7 @@ from splittune.operations.verification.executors import (
 from splittune.operations.verification.read_recorder import digest_weights
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload, WeightKind
-from splittune.replication.formats.placement import place_tiles
+from splittune.replication.rounds.owners import assign_default_owners
 
 
 class Batch(NamedTuple):
@@ -73,8 +73,8 @@ class Reference:
     def apply_gradients(self, scores: Scores, progress: RoundProgress, by_rank: Sequence[Arithmetic]) -> None:
         """Run each tile's optimizer step with the arithmetic of its owner, and apply the updates."""
         gradients: dict[Arithmetic, dict[int, list[bytes]]] = defaultdict(dict)
-        placement = place_tiles([tile.size for tile in self._engine.tiles], [""] * len(by_rank))
-        for index, (owner, *_) in enumerate(placement):
+        owners = assign_default_owners([tile.size for tile in self._engine.tiles], len(by_rank))
+        for index, owner in enumerate(owners):
             gradients[by_rank[owner]][index] = [gradient[index] for gradient in scores.gradients]
         updates: dict[int, bytes] = {}
         for arithmetic, items in gradients.items():

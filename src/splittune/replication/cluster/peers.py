@@ -30,8 +30,23 @@ _REQUEST_WORKER_COUNT = 4
 _decoder = msgspec.msgpack.Decoder(Envelope)
 _logger = logging.getLogger(__name__)
 
-# One round's messages: (topic, sender rank, tile index) -> (value, body).
-Mailbox = defaultdict[tuple[Topic, int, int], asyncio.Future[tuple[bytes, Buffer]]]
+_REPLY_PRIORITY = 1 << 30  # Catching up must not delay a round's tiles.
+
+
+class Mailbox:
+    """The received messages of one round attempt, by topic."""
+
+    def __init__(self) -> None:
+        self.queues: defaultdict[Topic, asyncio.Queue[tuple[RoundMessage, Buffer]]] = defaultdict(
+            asyncio.Queue
+        )
+        self.first_arrivals: defaultdict[Topic, asyncio.Event] = defaultdict(asyncio.Event)
+        self.arrival_times: dict[Topic, dict[int, float]] = {}  # Of each sender rank's last message.
+
+    def add_message(self, message: RoundMessage, body: Buffer) -> None:
+        self.queues[message.topic].put_nowait((message, body))
+        self.first_arrivals[message.topic].set()
+        self.arrival_times.setdefault(message.topic, {})[message.sender_rank] = get_time()
 
 
 class Peers:
@@ -73,18 +88,20 @@ class Peers:
         times = (time for time, _ in self._heartbeats.values() if time > now - timeout_seconds)
         return min(times, default=now) + timeout_seconds
 
-    def send_message(self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"") -> None:
+    def send_message(
+        self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"", priority: int = 0
+    ) -> None:
         header = msgspec.msgpack.encode(Envelope(self._view.record.pool_id, message))
         for address in addresses:
             if address == self._info.peer_address:
                 self._dispatch_message(message, body)
             else:
-                self._network.send(address, header, body)
+                self._network.send(address, header, body, priority)
 
     def get_mailbox(self, epoch: int, version: int) -> Mailbox:
         """Return the mailbox of one round attempt. A message of another attempt never reaches it."""
         if (epoch, version) not in self._mailboxes:
-            self._mailboxes[epoch, version] = defaultdict(asyncio.get_running_loop().create_future)
+            self._mailboxes[epoch, version] = Mailbox()
         return self._mailboxes[epoch, version]
 
     def discard_mailboxes_before(self, epoch: int, version: int) -> None:
@@ -118,7 +135,7 @@ class Peers:
                     _logger.warning("cannot answer %s: %s", request.query, error)
                     answer = None
                 reply = Reply(request.request_id, is_found=answer is not None)
-                self.send_message([request.reply_address], reply, answer or b"")
+                self.send_message([request.reply_address], reply, answer or b"", _REPLY_PRIORITY)
 
         await run_all(run_worker() for _ in range(_REQUEST_WORKER_COUNT))
 
@@ -159,12 +176,10 @@ class Peers:
         match message:
             case RoundMessage() if (message.epoch, message.version) >= self._oldest_position:
                 mailbox = self.get_mailbox(message.epoch, message.version)
-                if not mailbox:
-                    self._signal.notify()  # The first message of a round starts it on this member.
-                slot = mailbox[message.topic, message.sender_rank, message.tile_index]
-                if not slot.done():
-                    slot.set_result((message.value, body))
-                    self._activity.record_progress()
+                if message.topic not in mailbox.arrival_times:
+                    self._signal.notify()  # It may start the round on this member.
+                mailbox.add_message(message, body)
+                self._activity.record_progress()
             case Heartbeat() if message.info.member_id != self._info.member_id:
                 self._store_heartbeat(message)
                 self._view.observe_epoch(message.epoch)

@@ -4,6 +4,7 @@ from enum import IntEnum
 
 import msgspec
 
+from splittune.engine.interface import RoundProgress
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.control import Command
 from splittune.replication.interface import MemberInfo
@@ -28,14 +29,19 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
 
 
 class Topic(IntEnum):
-    PROPOSAL = 0  # To all, once the previous round is applied; value: Proposal.
-    GRADIENT = 1  # To the tile's owner; body: the gradient.
-    SCORES = 2  # To all; value: (encode_scores, encode_observations).
-    UPDATE = 3  # From the owner to all; body: the update.
-    DURABLE = 5  # To the coordinator; value: the manifest hash.
-    COMMITTED = 6  # From the coordinator to all; value: the manifest hash.
-    IDENTITIES = 7  # To all, possibly before the previous commit; value: planning.encode_identities.
-    STEP_COUNT = 8  # To all, before any gradient; value: how many of its admitted steps the sender computes.
+    """The messages of a round, in the order in which they occur."""
+
+    OPEN = 0  # From the coordinator to all, which then propose.
+    PROPOSAL = 1  # To the coordinator; value: Proposal.
+    VERDICTS = 2  # From the coordinator; value: one `plan.Verdict` byte for each proposed step.
+    TRUNCATE = 3  # From the coordinator to the members that have sent no step count.
+    STEP_COUNT = 4  # To the coordinator; value: how many of its admitted steps the sender computes.
+    PLAN = 5  # From the coordinator to all; value: RoundPlan.
+    GRADIENT = 6  # To the tile's owner; body: the gradient.
+    UPDATE = 7  # From the owner to all; body: the update.
+    SCORES = 8  # To all, once the previous round is applied; value: MemberScores.
+    DURABLE = 9  # To the coordinator; value: the manifest hash.
+    COMMITTED = 10  # From the coordinator to all; value: the manifest hash.
 
 
 class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -47,18 +53,30 @@ class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
     value: bytes
 
 
-class RoundDelays(msgspec.Struct, frozen=True, array_like=True):
-    """One round as one member measured it, in multiples of target_round_seconds."""
-
-    duration: float
-    delays: dict[Topic, list[float]]  # Of each rank's last message, after those of most other ranks.
-
-
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
-    state_digest: bytes
+    identities: bytes  # See `plan.encode_identities`.
     commands: list[Command]
     arithmetic: Arithmetic
-    parent_delays: RoundDelays | None  # None in an epoch's first round.
+    late_ranks: list[int] | None  # In the sender's last complete round; None if it has reported that.
+
+
+class RoundPlan(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
+    step_counts: dict[int, int]  # By rank, ascending, for each member whose proposal the round contains.
+    owners: tuple[int, ...]  # The rank that reduces each tile.
+    progress: RoundProgress
+    commands: list[Command]
+    is_size_limited: bool
+    late_ranks: list[int]
+    arithmetics: tuple[Arithmetic, ...]  # By rank. Only an epoch's first plan has them.
+
+    def list_computing_ranks(self) -> list[int]:
+        return [rank for rank, step_count in self.step_counts.items() if step_count]
+
+
+class MemberScores(msgspec.Struct, frozen=True, array_like=True):
+    state_digest: bytes  # Of the scored version.
+    rows: bytes  # See `plan.encode_scores`.
+    observations: bytes  # See `encode_observations`.
 
 
 class FetchPart(msgspec.Struct, frozen=True, array_like=True, tag=0):

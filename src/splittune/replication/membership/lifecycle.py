@@ -14,11 +14,10 @@ from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.rounds.commit import RoundAbortedError, StateDigestError
-from splittune.replication.rounds.runner import EpochRunner
+from splittune.replication.rounds.runner import EpochRunner, MemberLagError
 from splittune.replication.state.committed_log import CommittedLog
 
 _MAX_JOIN_BACKOFF_SECONDS = 60.0
-_SLOW_JOIN_BACKOFF_ROUNDS = 256  # Of target_round_seconds. A failed trial slows the pool for about 10 rounds.
 _logger = logging.getLogger(__name__)
 
 
@@ -74,7 +73,7 @@ class Lifecycle:
         while True:
             record = context.view.record
             context.peers.discard_mailboxes_before(record.epoch, 0)
-            await runner.resolve_attempt(record)
+            await runner.resolve_rounds(record)
             if (
                 runner.logged_epoch != record.commit_epoch
                 and record.has_holder(context.info.member_id)
@@ -121,6 +120,8 @@ class Lifecycle:
             if isinstance(error, StateDigestError):
                 self._record_eviction()
                 context.replica.invalidate_state()
+            elif isinstance(error, MemberLagError):
+                self._record_eviction()
             elif isinstance(error, OSError):
                 self._record_eviction()
                 self._set_state(replace(self._state, disk_error=f"the disk failed: {error}"))
@@ -137,8 +138,6 @@ class Lifecycle:
         backoff_seconds = max(2 * self._join_backoff_seconds, 2 * stall_seconds, 0.5)
         self._join_backoff_seconds = min(backoff_seconds, _MAX_JOIN_BACKOFF_SECONDS)
         join_time = get_time() + self._join_backoff_seconds * self._rng.uniform(0.75, 1.0)
-        if self._runner.is_evicted_as_slow:
-            join_time += _SLOW_JOIN_BACKOFF_ROUNDS * self._context.settings.target_round_seconds
         self._set_state(replace(self._state, phase=Phase.CATCHING_UP, join_time=join_time))
 
     def _set_state(self, state: LifecycleState) -> None:

@@ -104,8 +104,9 @@ class Supervisor:
             is_boundary_needed = (
                 change is not None
                 and change.is_planned
-                and record.members[0] == context.info
                 and record.commit_epoch == record.epoch
+                and context.info in record.members
+                and record.members.index(context.info) == runner.coordinator_rank
             )
             runner.set_suspended(is_boundary_needed)
             if change is None or change.is_planned:
@@ -136,7 +137,7 @@ class Supervisor:
             heard_member_ids=frozenset(context.peers.get_heartbeats()),
             is_eligible=state.is_caught_up and not state.disk_error and context.view.is_connected,
             is_backing_off=get_time() < state.join_time,
-            is_leaving=state.is_leaving or self._runner.is_evicted_as_slow,
+            is_leaving=state.is_leaving,
             failed_epoch=state.failed_epoch,
             busy_seconds=context.activity.busy_seconds,
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,

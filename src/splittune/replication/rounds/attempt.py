@@ -1,243 +1,259 @@
-"""One attempt at a round on one member: propose, compute, reduce, persist and commit.
+"""One member's part in one attempt at a round. Indented steps wait for the step above and for their notes.
 
-An attempt starts once its parent is committed and applied; only its `Computation` may be older. It stages
-its results, and `EpochRunner` applies them once the pool record holds the attempt's manifest hash.
+    take and propose steps          the parent is draining, and has an update unless steps are backlogged
+      compute the admitted ones     each layer waits for its tiles of the parent's update
+        report the step count       at the latest when the coordinator asks for a truncation
+    receive the plan                a member that is not in it returns its steps
+      send gradients to the owners
+      reduce own tiles              the gradients of the plan's members; the parent is staged
+      stage every tile's update
+      exchange scores and digests   the parent is committed and applied
+
+Only the last step waits for the parent's commit. All the others change nothing but memory, which an abort
+discards. `RoundCommit` then makes the result durable (journal/0242).
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time, run_all
-from splittune.engine.interface import NonFiniteStepsError, RoundProgress
-from splittune.engine.progress import build_round_progress
-from splittune.protocol.arithmetic import Arithmetic, collapse_arithmetics
+from splittune.common.concurrency import get_time, run_all, run_until_first
+from splittune.protocol.arithmetic import collapse_arithmetics
 from splittune.protocol.control import Command
-from splittune.protocol.messages import Rejection, RejectionCause
-from splittune.replication.cluster.context import MemberContext
-from splittune.replication.formats.peer_messages import Proposal, Topic
-from splittune.replication.formats.pool_record import (
-    LEDGER_PART,
-    PoolRecord,
-)
+from splittune.replication.formats.peer_messages import MemberScores, Proposal, RoundPlan, Topic
+from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.interface import PendingStep
-from splittune.replication.rounds.commit import RoundAbortedError, RoundCommit, RoundResult, StateDigestError
+from splittune.replication.rounds.channel import RoundChannel
+from splittune.replication.rounds.commit import RoundAbortedError, RoundResult, StateDigestError
 from splittune.replication.rounds.computation import Computation
-from splittune.replication.rounds.plan import (
-    RoundPlan,
-    Verdict,
-    build_sessions,
-    encode_scores,
-    plan_round,
-    select_admitted,
-)
-from splittune.replication.rounds.step_counts import announce_step_count, receive_final_plan
-from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy, compute_delays, select_owners
+from splittune.replication.rounds.coordinator import RoundCoordinator
+from splittune.replication.rounds.epoch import EpochState, Milestones
+from splittune.replication.rounds.plan import Verdict, build_sessions, encode_identities, encode_scores
+from splittune.replication.rounds.stragglers import find_late_ranks
 from splittune.replication.state.ledger import LedgerUpdate
 from splittune.replication.state.step_observations import encode_observations
+
+_CONCURRENT_REDUCTION_COUNT = 32
 
 
 class RoundAttempt:
     def __init__(
         self,
-        context: MemberContext,
-        record: PoolRecord,
-        placement: Sequence[tuple[int, ...]],
-        computation: Computation,
-        commands: list[Command],
-        policy: DemotionPolicy,
+        state: EpochState,
+        channel: RoundChannel,
+        parent: Milestones,
+        take_commands: Callable[[], list[Command]],
+        computation: Computation | None = None,
     ) -> None:
-        self.epoch = record.epoch
-        self.version = computation.channel.version
+        """computation is a finished one of an aborted attempt on the same weights, which replaces a take."""
+        self.channel = channel
+        self.milestones = Milestones()
+        # The steps that this attempt must answer or return.
+        self.verdicts: dict[PendingStep, int | None] = dict.fromkeys(computation.steps if computation else ())
         self.computation = computation
-        self.steps = computation.steps  # Without those that a truncation has returned to the queue.
-        self.verdicts: list[int] = []  # On computation.proposed_steps.
-        self.admitted_steps: list[PendingStep] = []
-        self.is_size_limited = False
-        self.demotion = Demotion.NONE  # Of this member.
+        self.plan: RoundPlan  # Valid once has_plan is set.
+        self.has_plan = asyncio.Event()
         self.updates: dict[int, Buffer] = {}  # By part.
-        self.phase_seconds: dict[str, float] = {}
-        self._context = context
-        self._placement = placement
-        self._commands = commands
-        self._channel = computation.channel
-        self._rank, self._ranks = self._channel.rank, self._channel.ranks
-        self._policy = policy
-        self._owners: list[int] = []  # By tile. The proposals determine these three.
-        self._owned_tiles: list[int] = []
-        self._arithmetics: list[Arithmetic] = []
-        self._phase_start_time = computation.take_time
-        self._is_predictable = False
-        self._final_plan: RoundPlan  # Valid once _has_final_plan is set.
-        self._has_final_plan = asyncio.Event()
-        self._has_update = asyncio.Event()
-        self.commit = RoundCommit(context, self._channel, record)
+        self.phase_end_times = {"take": get_time()}
+        self._state = state
+        self._parent = parent
+        self._take_commands = take_commands
 
-    async def run(self) -> None:
-        """Return once the round is committed."""
-        await self.commit.run(self._stage_round())
-        self.end_phase("persist", self.commit.durable_time)
-        self.end_phase("commit")
-        self._policy.last_delays = compute_delays(
-            self._channel.arrival_times,
-            len(self._ranks),
-            self.computation.take_time,
-            get_time(),
-            self._context.settings.target_round_seconds,
-        )
+    async def exchange_tiles(self) -> None:
+        """Return once the round is staged. Raises RoundAbortedError."""
+        channel = self.channel
+        if channel.rank == channel.coordinator_rank:
+            await run_all([RoundCoordinator(self._state, channel, self._parent).run(), self._receive_plan()])
+        else:
+            await self._receive_plan()
+        await run_all([self._send_gradients(), self._reduce_tiles(), self._stage_tiles()])
 
-    async def wait_until_draining(self) -> RoundPlan | None:
-        """Return once the compute threads are about to be idle, and the next version has its first tile.
-
-        Returns the round's plan, or None if the next round's verdicts cannot be predicted before the commit.
-        """
-        await self._has_update.wait()
-        await self.computation.report.is_draining.wait()
-        await self._has_final_plan.wait()
-        return self._final_plan if self._is_predictable else None
-
-    def end_phase(self, name: str, end_time: float | None = None) -> None:
-        end_time = get_time() if end_time is None else end_time
-        self.phase_seconds[name] = end_time - self._phase_start_time
-        self._phase_start_time = end_time
-
-    def _assign_duties(self, proposals: Sequence[Proposal]) -> None:
-        if reports := [proposal.parent_delays for proposal in proposals if proposal.parent_delays]:
-            self._policy.add_round(reports)
-        demotions = self._policy.demotions
-        self.demotion = demotions[self._rank]
-        self._owners = select_owners(
-            self._placement, demotions, [proposal.arithmetic for proposal in proposals]
-        )
-        self._owned_tiles = [index for index, owner in enumerate(self._owners) if owner == self._rank]
-
-    async def _stage_round(self) -> RoundResult:
-        try:
-            return await self._compute_result()
-        finally:
-            await self.computation.cancel()
-
-    async def _compute_result(self) -> RoundResult:
-        context = self._context
-        digest = await context.activity.track_operation(context.replica.compute_digest())
-        proposal = Proposal(
-            digest, self._commands, context.replica.trainer.arithmetic, self._policy.last_delays
-        )
-        self._channel.watch_arrivals(Topic.PROPOSAL, self._ranks)
-        self._channel.send_message(self._ranks, Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal))
-        plan, commands = await self._receive_proposals(digest)
-        self.computation.confirm_steps(self.admitted_steps)
-        self.end_phase("propose", self.computation.start_time)
-        self._is_predictable = not commands and not self.is_size_limited
-        await run_all(
-            [
-                self._finish_computation(),
-                self._drop_late_steps(plan),
-                self._reduce_results(plan, commands),
-                self._stage_tiles(),
-            ]
-        )
-        self.end_phase("reduce")
-        return RoundResult(
-            digest, context.replica.ledger.step_count + len(self._final_plan.admitted), self.updates
-        )
-
-    async def _reduce_results(self, plan: RoundPlan, commands: list[Command]) -> None:
-        computing_ranks = plan.get_ranks_with(Verdict.ADMITTED)
-        plan = self._final_plan = await receive_final_plan(self.computation, plan)
-        self._has_final_plan.set()
-        ledger = self._context.replica.ledger
-        progress = build_round_progress(
-            ledger, ledger.control.token_budget, plan.token_count, plan.previous_step_numbers.tolist()
-        )
-        reductions = [self._reduce_tile(index, computing_ranks, progress) for index in self._owned_tiles]
-        await run_all([*reductions, self._collect_scores(plan, computing_ranks, commands)])
-
-    async def _receive_proposals(self, digest: bytes) -> tuple[RoundPlan, list[Command]]:
-        values = await self._channel.receive_values(Topic.PROPOSAL, self._ranks)
-        proposals = [msgspec.msgpack.decode(value, type=Proposal) for value in values]
-        agreeing_count = sum(proposal.state_digest == digest for proposal in proposals)
-        if agreeing_count < len(proposals):
-            error_type = RoundAbortedError if 2 * agreeing_count > len(proposals) else StateDigestError
-            raise error_type(f"{agreeing_count} of {len(proposals)} members have this member's state digest")
-        self._arithmetics = collapse_arithmetics([proposal.arithmetic for proposal in proposals])
-        self._assign_duties(proposals)
-        identities = await self._channel.receive_values(Topic.IDENTITIES, self._ranks)
-        plan = plan_round(identities, self._context.replica.ledger, self._context.settings)
-        self.verdicts = plan.verdicts[self._rank].tolist()
-        self.admitted_steps = select_admitted(self.computation.proposed_steps, self.verdicts)
-        self.is_size_limited = bool(plan.get_ranks_with(Verdict.DEFERRED))
-        return plan, [command for proposal in proposals for command in proposal.commands]
-
-    async def _drop_late_steps(self, plan: RoundPlan) -> None:
-        if not (steps := self.admitted_steps):
-            return
-        target_seconds = self._context.settings.target_round_seconds
-        step_count = await announce_step_count(self.computation, plan, len(steps), target_seconds)
-        self.admitted_steps, dropped_steps = steps[:step_count], dict.fromkeys(steps[step_count:])
-        self.steps = [step for step in self.steps if step not in dropped_steps]
-        if unanswered_steps := [step for step in dropped_steps if not step.outcome.done()]:
-            self._context.step_source.return_steps(unanswered_steps)
-
-    async def _finish_computation(self) -> None:
-        def send_gradient(tile_index: int, gradient: Buffer) -> None:
-            self._channel.send_message([self._owners[tile_index]], Topic.GRADIENT, tile_index, body=gradient)
-
-        if steps := self.admitted_steps:
-            try:
-                scores = await self.computation.finish(send_gradient)
-            except NonFiniteStepsError as error:
-                message = "the activations give a non-finite loss or gradient"
-                for index in error.step_indexes:
-                    steps[index].set_outcome(Rejection(cause=RejectionCause.INVALID_PAYLOAD, message=message))
-                raise RoundAbortedError(str(error)) from error
-            steps = steps[: len(steps) - self.computation.report.dropped_step_count]
-            encoded_scores = encode_scores(self._context.settings.job_id, steps, scores)
-            value = msgspec.msgpack.encode((encoded_scores, encode_observations(steps, scores)))
-            self._channel.send_message(self._ranks, Topic.SCORES, value=value)
-        self.end_phase("compute")
-
-    async def _reduce_tile(
-        self, tile_index: int, computing_ranks: list[int], progress: RoundProgress
-    ) -> None:
-        update: Buffer = b""
-        if computing_ranks:
-            self._channel.watch_arrivals(Topic.GRADIENT, computing_ranks, tile_index)
-            keys = [(Topic.GRADIENT, rank, tile_index) for rank in computing_ranks]
-            gradients = [(await self._channel.mailbox[key])[1] for key in keys]
-            for key in keys:
-                del self._channel.mailbox[key]  # Releases the gradients' memory before the round ends.
-            reduction = self._context.replica.trainer.reduce_tile(
-                self.version - 1, tile_index, gradients, progress
-            )
-            update = await self._context.activity.track_operation(reduction)
-        # Starting after the own rank keeps all owners from sending to the same member at once.
-        ranks = [*self._ranks[self._rank :], *self._ranks[: self._rank]]
-        self._channel.send_message(ranks, Topic.UPDATE, tile_index, body=update)
-
-    async def _stage_tiles(self) -> None:
-        await run_all(map(self._stage_tile, range(len(self._placement))))
-
-    async def _stage_tile(self, tile_index: int) -> None:
-        self._channel.watch_arrivals(Topic.UPDATE, [self._owners[tile_index]], tile_index)
-        _, update = await self._channel.mailbox[Topic.UPDATE, self._owners[tile_index], tile_index]
-        self._context.replica.trainer.stage_update(self.version, tile_index, update)
-        self._has_update.set()
-        self.updates[tile_index] = update
-
-    async def _collect_scores(
-        self, plan: RoundPlan, computing_ranks: list[int], commands: list[Command]
-    ) -> None:
-        values = await self._channel.receive_values(Topic.SCORES, computing_ranks)
-        pairs = [msgspec.msgpack.decode(value, type=tuple[bytes, bytes]) for value in values]
-        ledger = self._context.replica.ledger
-        is_recorded = self._arithmetics == ledger.arithmetic_history.get_arithmetics(ledger.version)
+    async def collect_result(self) -> RoundResult:
+        """Call it once the parent is applied, beside `exchange_tiles`. Raises RoundAbortedError."""
+        state, channel = self._state, self.channel
+        digest = await state.activity.track_operation(state.trainer.compute_digest())
+        digest += state.ledger.compute_digest()
+        await self.has_plan.wait()
+        plan = self.plan
+        # The members whose state has affected the round.
+        ranks = sorted({channel.coordinator_rank, *plan.owners, *plan.list_computing_ranks()})
+        if channel.rank in ranks:
+            channel.send_message(channel.ranks, Topic.SCORES, value=await self._encode_scores(digest))
+        values = await channel.receive_values(Topic.SCORES, ranks)
+        scores = {
+            rank: msgspec.msgpack.decode(v, type=MemberScores) for rank, v in zip(ranks, values, strict=True)
+        }
+        _check_digests(digest, [scores[rank].state_digest for rank in ranks if rank != channel.rank])
+        arithmetics = collapse_arithmetics(list(state.arithmetics))
+        is_recorded = arithmetics == state.ledger.arithmetic_history.get_arithmetics(state.ledger.version)
         update = LedgerUpdate(
-            build_sessions(plan, [scores for scores, _ in pairs], ledger),
-            commands,
-            [observations for _, observations in pairs],
-            [] if is_recorded else self._arithmetics,
+            sessions=build_sessions({rank: scores[rank].rows for rank in ranks}, state.ledger),
+            commands=plan.commands,
+            observations=[scores[rank].observations for rank in plan.list_computing_ranks()],
+            arithmetics=[] if is_recorded else arithmetics,
         )
         self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
+        await self.milestones.is_staged.wait()
+        self.phase_end_times["reduce"] = get_time()
+        late_ranks = find_late_ranks(channel.mailbox.arrival_times, state.settings.target_round_seconds)
+        state.late_ranks = sorted(late_ranks)
+        return RoundResult(digest, state.ledger.step_count + sum(plan.step_counts.values()), self.updates)
+
+    def return_steps(self, steps: Iterable[PendingStep]) -> None:
+        """Put those of steps that have no outcome back into the queue."""
+        steps = list(steps)
+        for step in steps:
+            del self.verdicts[step]
+        if unanswered_steps := [step for step in steps if not step.outcome.done()]:
+            self._state.step_source.return_steps(unanswered_steps)
+
+    async def _receive_plan(self) -> None:
+        state, channel = self._state, self.channel
+        await run_until_first(self._propose_steps(), channel.wait_for_topic(Topic.PLAN))
+        message, _ = await channel.receive_message(Topic.PLAN)
+        plan = self.plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
+        state.arithmetics = state.arithmetics or plan.arithmetics
+        state.policy.add_round(plan.late_ranks)
+        self.milestones.has_commands = bool(plan.commands)
+        if channel.rank not in plan.step_counts:
+            await self._discard_computation()
+            self.return_steps(self.verdicts)
+        self.has_plan.set()
+
+    async def _propose_steps(self) -> None:
+        state, channel = self._state, self.channel
+        await self._parent.is_draining.wait()
+        if not state.step_source.has_backlog():  # Later steps can still join the round at no cost.
+            await self._parent.has_update.wait()
+        if Topic.PLAN in channel.mailbox.arrival_times:
+            return
+        self.phase_end_times["take"] = get_time()
+        self.verdicts = self.verdicts or dict.fromkeys(state.step_source.take_steps(channel.version - 1))
+        identities = encode_identities(list(self.verdicts))
+        proposal = Proposal(identities, self._take_commands(), state.trainer.arithmetic, state.late_ranks)
+        state.late_ranks = None
+        channel.send_message(
+            [channel.coordinator_rank], Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal)
+        )
+        if self.verdicts:
+            message, _ = await channel.receive_message(Topic.VERDICTS)
+            self.verdicts = dict(zip(self.verdicts, message.value, strict=True))
+        self.phase_end_times["propose"] = get_time()
+        step_count = await self._compute_steps()
+        if identities:
+            value = msgspec.msgpack.encode(step_count)
+            channel.send_message([channel.coordinator_rank], Topic.STEP_COUNT, value=value)
+
+    async def _compute_steps(self) -> int:
+        """Start computing the admitted steps, and return how many of them remain once that is final."""
+        steps = [step for step, verdict in self.verdicts.items() if verdict == Verdict.ADMITTED]
+        if not (self.computation and self.computation.steps == steps):
+            self.computation = (
+                Computation(self._state.trainer, self.channel.version - 1, steps) if steps else None
+            )
+        if not self.computation:
+            return 0
+        report = self.computation.report
+
+        async def truncate_on_request() -> None:
+            await self.channel.wait_for_topic(Topic.TRUNCATE)
+            report.truncation_flag[0] = 1
+            await report.is_step_count_final.wait()
+
+        await run_until_first(self._track_computation(report.is_step_count_final), truncate_on_request())
+        step_count = len(self.computation.steps)
+        self.return_steps(steps[step_count:])
+        return step_count
+
+    async def _track_computation(self, event: asyncio.Event) -> None:
+        """Wait for event, which counts as this member's work once it has the parent's tiles."""
+
+        async def track_wait() -> None:
+            await self._parent.is_staged.wait()
+            await self._state.activity.track_operation(event.wait())
+
+        await run_until_first(event.wait(), track_wait())
+
+    async def _discard_computation(self) -> None:
+        if self.computation:
+            await self.computation.cancel()
+            self.computation = None
+
+    async def _send_gradients(self) -> None:
+        async def send_gradients(computation: Computation) -> None:
+            async for index, gradient in computation.iterate_gradients():
+                self.channel.send_message([self.plan.owners[index]], Topic.GRADIENT, index, body=gradient)
+
+        async def report_draining(computation: Computation) -> None:
+            await computation.report.is_draining.wait()
+            self.milestones.is_draining.set()
+
+        if computation := self.computation:
+            work = run_all(
+                [send_gradients(computation), report_draining(computation), computation.get_scores()]
+            )
+            await self._state.activity.track_operation(work)
+        else:
+            await self._parent.is_draining.wait()
+            self.milestones.is_draining.set()
+        self.phase_end_times["compute"] = get_time()
+
+    async def _reduce_tiles(self) -> None:
+        state, channel, plan = self._state, self.channel, self.plan
+        computing_ranks = plan.list_computing_ranks()
+        tile_count = plan.owners.count(channel.rank) if computing_ranks else 0
+        gradients: defaultdict[int, dict[int, Buffer]] = defaultdict(dict)  # By tile, then by rank.
+        # Starting after the own rank keeps all owners from sending to the same member at once.
+        ranks = [*channel.ranks[channel.rank :], *channel.ranks[: channel.rank]]
+        remaining_tiles = iter(range(tile_count))
+
+        async def receive_complete_tile() -> int:
+            while True:
+                message, gradient = await channel.receive_message(Topic.GRADIENT)
+                gradients[message.tile_index][message.sender_rank] = gradient
+                if len(gradients[message.tile_index]) == len(computing_ranks):
+                    return message.tile_index
+
+        async def run_worker(receiving: asyncio.Lock) -> None:
+            for _ in remaining_tiles:
+                async with receiving:
+                    index = await receive_complete_tile()
+                terms = [gradient for _, gradient in sorted(gradients.pop(index).items())]
+                reduction = state.trainer.reduce_tile(channel.version - 1, index, terms, plan.progress)
+                update = await state.activity.track_operation(reduction)
+                channel.send_message(ranks, Topic.UPDATE, index, body=update)
+
+        await self._parent.is_staged.wait()  # The parent's updates hold the optimizer state.
+        lock = asyncio.Lock()
+        await run_all(run_worker(lock) for _ in range(min(tile_count, _CONCURRENT_REDUCTION_COUNT)))
+
+    async def _stage_tiles(self) -> None:
+        channel, has_steps = self.channel, any(self.plan.step_counts.values())
+        for index in range(len(self.plan.owners)):
+            update: Buffer = b""
+            if has_steps:
+                message, update = await channel.receive_message(Topic.UPDATE)
+                index = message.tile_index
+            self._state.trainer.stage_update(channel.version, index, update)
+            self.updates[index] = update
+            self.milestones.has_update.set()
+        await self._parent.is_staged.wait()
+        self.milestones.is_staged.set()
+
+    async def _encode_scores(self, digest: bytes) -> bytes:
+        rows = observations = b""
+        if self.computation:
+            scores, steps = await self.computation.get_scores(), self.computation.steps
+            rows = encode_scores(self._state.settings.job_id, self.channel.version - 1, steps, scores)
+            observations = encode_observations(steps, scores)
+        return msgspec.msgpack.encode(MemberScores(digest, rows, observations))
+
+
+def _check_digests(digest: bytes, other_digests: list[bytes]) -> None:
+    agreeing_count, member_count = 1 + other_digests.count(digest), 1 + len(other_digests)
+    if agreeing_count < member_count:
+        error_type = RoundAbortedError if 2 * agreeing_count > member_count else StateDigestError
+        raise error_type(f"{agreeing_count} of {member_count} members have this member's state digest")

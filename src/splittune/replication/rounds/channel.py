@@ -1,30 +1,24 @@
 """The messages of one round attempt, addressed by the members' ranks."""
 
-from collections import defaultdict
-from collections.abc import Iterable
-from functools import partial
+from collections.abc import Collection, Iterable
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time
-from splittune.replication.cluster.context import MemberContext
+from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.peer_messages import RoundMessage, Topic
 from splittune.replication.formats.pool_record import PoolRecord
 
 
-def _record_arrival(times: dict[int, float], rank: int, slot: object) -> None:
-    times[rank] = get_time()
-
-
 class RoundChannel:
-    def __init__(self, context: MemberContext, record: PoolRecord, version: int) -> None:
+    def __init__(
+        self, peers: Peers, record: PoolRecord, version: int, rank: int, coordinator_rank: int
+    ) -> None:
         """Address the round of record's epoch that produces version."""
         self.version = version
-        self.rank = record.members.index(context.info)
+        self.rank = rank
+        self.coordinator_rank = coordinator_rank
         self.ranks = range(len(record.members))
-        self.mailbox = context.peers.get_mailbox(record.epoch, version)
-        # Of the last watched message of each topic, by sender rank.
-        self.arrival_times: dict[Topic, dict[int, float]] = defaultdict(dict)
-        self._peers = context.peers
+        self.mailbox = peers.get_mailbox(record.epoch, version)
+        self._peers = peers
         self._record = record
 
     def send_message(
@@ -37,18 +31,23 @@ class RoundChannel:
         body: Buffer = b"",
     ) -> None:
         message = RoundMessage(self._record.epoch, self.version, topic, self.rank, tile_index, value)
-        self._peers.send_message((self._record.members[rank].peer_address for rank in ranks), message, body)
+        addresses = (self._record.members[rank].peer_address for rank in ranks)
+        # The next forward pass reads the last tiles first, and an update is closer to it than a gradient.
+        self._peers.send_message(addresses, message, body, -2 * tile_index - (topic is Topic.UPDATE))
 
-    def watch_arrivals(self, topic: Topic, ranks: Iterable[int], tile_index: int = 0) -> None:
-        """Add these messages to arrival_times. One that is already there counts as arriving now."""
-        times = self.arrival_times[topic]
-        for rank in ranks:
-            self.mailbox[topic, rank, tile_index].add_done_callback(partial(_record_arrival, times, rank))
+    async def receive_message(self, topic: Topic) -> tuple[RoundMessage, Buffer]:
+        """Remove and return the earliest message of topic, with its body."""
+        return await self.mailbox.queues[topic].get()
 
-    async def receive_values(self, topic: Topic, ranks: Iterable[int]) -> list[bytes]:
-        return [(await self.mailbox[topic, rank, 0])[0] for rank in ranks]
+    async def receive_values(self, topic: Topic, ranks: Collection[int]) -> list[bytes]:
+        """Return the value of each of ranks, in that order. Discards other senders' messages."""
+        values: dict[int, bytes] = {}
+        while len(values) < len(ranks):
+            message, _ = await self.receive_message(topic)
+            if message.sender_rank in ranks:
+                values[message.sender_rank] = message.value
+        return [values[rank] for rank in ranks]
 
-    def get_arrived_values(self, topic: Topic) -> list[bytes]:
-        """Return each rank's value, or an empty one if it has not arrived."""
-        slots = (self.mailbox.get((topic, rank, 0)) for rank in self.ranks)
-        return [slot.result()[0] if slot and slot.done() and not slot.cancelled() else b"" for slot in slots]
+    async def wait_for_topic(self, topic: Topic) -> None:
+        """Return once any message of topic has arrived."""
+        await self.mailbox.first_arrivals[topic].wait()

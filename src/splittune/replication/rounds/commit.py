@@ -23,8 +23,6 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.rounds.channel import RoundChannel
 
-COORDINATOR_RANK = 0
-
 
 class RoundAbortedError(SplittuneError):
     """The attempt cannot commit; the pool must raise the epoch."""
@@ -59,8 +57,8 @@ class RoundCommit:
             or channel.version - parent_record.snapshot_version >= context.settings.snapshot_interval_versions
         )
 
-    async def run(self, result: Awaitable[RoundResult]) -> None:
-        """Return once the round is committed. Raises RoundAbortedError or MetadataUnavailableError."""
+    async def run(self, result: Awaitable[RoundResult]) -> PoolRecord:
+        """Return the record that commits the round. Raises RoundAbortedError or MetadataUnavailableError."""
 
         async def persist_round() -> PoolRecord:
             round_result = await result
@@ -75,6 +73,7 @@ class RoundCommit:
         record, _ = await run_all([persist_round(), self._persist_parent_state()])
         self.durable_time = get_time()
         await self._commit_record(record)
+        return record
 
     async def _persist_parent_state(self) -> PoolRecord:
         context = self._context
@@ -107,8 +106,8 @@ class RoundCommit:
 
     async def _commit_record(self, record: PoolRecord) -> None:
         context, channel = self._context, self._channel
-        channel.send_message([COORDINATOR_RANK], Topic.DURABLE, value=record.manifest_hash)
-        if channel.rank == COORDINATOR_RANK:
+        channel.send_message([channel.coordinator_rank], Topic.DURABLE, value=record.manifest_hash)
+        if channel.rank == channel.coordinator_rank:
             if set(await channel.receive_values(Topic.DURABLE, channel.ranks)) != {record.manifest_hash}:
                 raise RoundAbortedError("members persisted different manifests; compare their job settings")
             if not await context.activity.track_operation(context.view.swap_record(self._record, record)):
@@ -117,7 +116,7 @@ class RoundCommit:
         else:
             # Polling the store reveals the commit even if the coordinator's message is lost.
             await run_until_first(
-                channel.receive_values(Topic.COMMITTED, [COORDINATOR_RANK]),
+                channel.receive_values(Topic.COMMITTED, [channel.coordinator_rank]),
                 context.signal.wait_until(lambda: context.view.record.manifest_hash == record.manifest_hash),
             )
             context.view.observe_record(record)

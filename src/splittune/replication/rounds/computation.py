@@ -1,111 +1,72 @@
-"""A member's computation of its steps, which starts before the round's plan is known.
+"""A member's computation of its steps at one version.
 
-It may even start on staged weights, while the previous round is uncommitted. Only the steps' identities
-leave the member before the plan confirms them (journal/0145).
+It keeps its results, so that the next epoch can repeat an aborted round's reduction without computing again.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import AsyncIterator
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import cancel_tasks, get_time
-from splittune.engine.interface import ComputeReport, StepScore
-from splittune.replication.cluster.context import MemberContext
-from splittune.replication.formats.peer_messages import Topic
+from splittune.common.concurrency import cancel_tasks
+from splittune.engine.interface import ComputeReport, NonFiniteStepsError, StepScore, Trainer
+from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.interface import PendingStep
-from splittune.replication.rounds.channel import RoundChannel
-from splittune.replication.rounds.plan import (
-    RoundPlan,
-    encode_identities,
-    exclude_duplicates,
-    list_device_keys,
-    predict_verdicts,
-    select_admitted,
-)
+from splittune.replication.rounds.commit import RoundAbortedError
 
 
 class Computation:
-    """Takes the queued steps, announces them and starts at once. The owner must await `cancel`."""
+    """Starts at once, on committed or staged weights. The owner must await `cancel` unless it has ended."""
 
-    def __init__(self, context: MemberContext, channel: RoundChannel, parent_plan: RoundPlan | None) -> None:
-        """parent_plan is that of the previous round, unless the ledger already has that round."""
-        self.channel = channel
-        self.take_time = get_time()
-        self.steps = context.step_source.take_steps(channel.version - 1)
-        # A duplicate that won would make the member that has started on the other upload start again.
-        announced_identities = b"".join(channel.get_arrived_values(Topic.IDENTITIES))
-        self.proposed_steps = exclude_duplicates(self.steps, announced_identities)
-        self._context = context
-        self._parent_plan = parent_plan
-        self._device_keys = {step.device_key for step in self.proposed_steps}
-        self._is_predicting = True
-        self._tasks: list[asyncio.Task[list[StepScore]]] = []  # All but the last are cancelled.
-        self._emit_gradient: Callable[[int, Buffer], None]
-        channel.send_message(channel.ranks, Topic.IDENTITIES, value=encode_identities(self.proposed_steps))
-        for rank in channel.ranks:
-            if not (slot := channel.mailbox[Topic.IDENTITIES, rank, 0]).done():
-                slot.add_done_callback(self._check_duplicates)
-        self._start_task(self._predict_admitted_steps())
+    def __init__(self, trainer: Trainer, scored_version: int, steps: list[PendingStep]) -> None:
+        self.scored_version = scored_version
+        self.report = ComputeReport()
+        self._steps = steps
+        self._tile_count = len(trainer.tile_sizes)
+        gradients = self._gradients = list[tuple[int, Buffer]]()
+        has_new_gradient = self._has_new_gradient = asyncio.Event()
 
-    def confirm_steps(self, admitted_steps: list[PendingStep]) -> None:
-        """Start again if the plan admits other steps than the predicted ones."""
-        self._is_predicting = False
-        self._replace_steps(admitted_steps)
+        def store_gradient(
+            tile_index: int, gradient: Buffer
+        ) -> None:  # A method would make a reference cycle.
+            gradients.append((tile_index, gradient))
+            has_new_gradient.set()
 
-    async def finish(self, send_gradient: Callable[[int, Buffer], None]) -> list[StepScore]:
-        """Pass every gradient to send_gradient and return the scores. Raises NonFiniteStepsError."""
-        self._emit_gradient = send_gradient
-        for tile_index in list(self._held_gradients):
-            send_gradient(tile_index, self._held_gradients.pop(tile_index))
-        # Until now the computation could wait for other members' tiles, which is no lag of this member.
-        return await self._context.activity.track_operation(self._tasks[-1])
+        payloads = [step.payload for step in steps]
+        self._task = asyncio.create_task(
+            trainer.compute_steps(scored_version, payloads, store_gradient, self.report)
+        )
+        report = self.report
+        self._task.add_done_callback(lambda _: report.is_step_count_final.set())
+
+    @property
+    def steps(self) -> list[PendingStep]:
+        """Without those that a truncation has dropped."""
+        return self._steps[: len(self._steps) - self.report.dropped_step_count]
+
+    @property
+    def has_succeeded(self) -> bool:
+        return self._task.done() and not self._task.cancelled() and self._task.exception() is None
+
+    async def iterate_gradients(self) -> AsyncIterator[tuple[int, Buffer]]:
+        """Yield each tile's index and gradient. After a failure, which `get_scores` raises, it never ends."""
+        for count in range(self._tile_count):
+            while count == len(self._gradients):
+                self._has_new_gradient.clear()
+                await self._has_new_gradient.wait()
+            yield self._gradients[count]
+
+    async def get_scores(self) -> list[StepScore]:
+        """Wait for the score of each of `steps`. Rejects non-finite steps, and then aborts the round."""
+        await asyncio.wait([self._task])
+        try:
+            return self._task.result()
+        except NonFiniteStepsError as error:
+            message = "the activations give a non-finite loss or gradient"
+            for index in error.step_indexes:
+                self._steps[index].set_outcome(
+                    Rejection(cause=RejectionCause.INVALID_PAYLOAD, message=message)
+                )
+            raise RoundAbortedError(str(error)) from error
 
     async def cancel(self) -> None:
-        self._is_predicting = False
-        # send_gradient and a cancelled task's traceback lead back to this object. Such a reference cycle
-        # would retain the round's uploads and tiles until a full garbage collection.
-        self._emit_gradient = self._held_gradients.__setitem__
-        tasks, self._tasks = self._tasks, []
-        await cancel_tasks(tasks)
-
-    def _predict_admitted_steps(self) -> list[PendingStep]:
-        channel, ledger = self.channel, self._context.replica.ledger
-        proposals = [
-            b"" if self._device_keys.isdisjoint(list_device_keys(identities)) else identities
-            for identities in channel.get_arrived_values(Topic.IDENTITIES)
-        ]
-        open_plan = self._parent_plan if ledger.version < channel.version - 1 else None
-        verdicts = predict_verdicts(proposals, channel.rank, open_plan, ledger, self._context.settings)
-        return select_admitted(self.proposed_steps, verdicts)
-
-    def _check_duplicates(self, slot: asyncio.Future[tuple[bytes, Buffer]]) -> None:
-        if (
-            self._is_predicting
-            and not slot.cancelled()
-            and not self._device_keys.isdisjoint(list_device_keys(slot.result()[0]))
-        ):
-            self._replace_steps(self._predict_admitted_steps())
-
-    def _replace_steps(self, steps: list[PendingStep]) -> None:
-        if steps != self._computed_steps:
-            self._tasks[-1].cancel()
-            self._start_task(steps)
-
-    def _start_task(self, steps: list[PendingStep]) -> None:
-        self.start_time = get_time()
-        self.report = ComputeReport()
-        self._computed_steps = steps
-        self._held_gradients: dict[int, Buffer] = {}
-        self._emit_gradient = self._held_gradients.__setitem__
-        self._tasks.append(asyncio.create_task(self._compute_scores(steps, self.report)))
-
-    async def _compute_scores(self, steps: list[PendingStep], report: ComputeReport) -> list[StepScore]:
-        def emit_gradient(tile_index: int, gradient: Buffer) -> None:
-            if report is self.report:  # A replaced call may emit until its cancellation takes effect.
-                self._emit_gradient(tile_index, gradient)
-
-        if not steps:
-            report.is_draining.set()
-            return []
-        trainer, payloads = self._context.replica.trainer, [step.payload for step in steps]
-        return await trainer.compute_steps(self.channel.version - 1, payloads, emit_gradient, report)
+        await cancel_tasks([self._task])

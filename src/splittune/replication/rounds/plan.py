@@ -1,7 +1,6 @@
-"""The pure function by which every member selects the same steps for a round."""
+"""Which steps a round admits, and the rows that record them. No I/O."""
 
 from collections.abc import Mapping, Sequence, Set
-from dataclasses import dataclass
 from enum import IntEnum
 from functools import lru_cache
 from itertools import accumulate
@@ -9,7 +8,8 @@ from itertools import accumulate
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.interface import StepScore
+from splittune.engine.interface import RoundProgress, StepScore
+from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
 from splittune.replication.interface import MemberSettings, PendingStep
 from splittune.replication.state.ledger import Ledger
@@ -24,10 +24,20 @@ _IDENTITY_DTYPE = np.dtype(
         ("ticket_version", "<i8"),
         ("token_count", "<i8"),
         ("chain_hash", _HASH),
-        ("payload_hash", _HASH),
     ]
 )
-_SCORE_DTYPE = np.dtype([("scalar", "<f4"), ("loss", "<f4"), ("chain_hash", _HASH)])
+_SCORE_DTYPE = np.dtype(
+    [
+        ("device_key", "<u8"),
+        ("sequence", "<u4"),
+        ("staleness", "<u2"),
+        ("token_count", "<u2"),
+        ("scalar", "<f4"),
+        ("loss", "<f4"),
+        ("payload_hash", _HASH),
+        ("chain_hash", _HASH),  # Including this step.
+    ]
+)
 _MAX_RECORDED_STALENESS = np.iinfo(np.uint16).max
 _derive_site_key = lru_cache(4_096)(derive_device_key)
 
@@ -38,47 +48,13 @@ class Verdict(IntEnum):
     PAUSED = 2
     FINISHED = 3
     STALE = 4
-    DUPLICATE = 5
+    DUPLICATE = 5  # This round or an uncommitted earlier one has a step of the same device.
     DEFERRED = 6  # The round is full.
     REVOKED = 7
-    DROPPED = 8  # Admitted, but its member truncated the computation.
-
-
-@dataclass(frozen=True, kw_only=True)
-class RoundPlan:
-    verdicts: list[npt.NDArray[np.uint8]]  # For each rank, the verdict on each step that it proposed.
-    admitted: npt.NDArray[np.void]  # Identities in step-number order: by rank, then as proposed.
-    previous_step_numbers: npt.NDArray[np.uint64]  # Of each admitted step's device; 0 for none.
-
-    @property
-    def token_count(self) -> int:
-        return int(self.admitted["token_count"].sum())
-
-    def get_ranks_with(self, verdict: Verdict) -> list[int]:
-        return [rank for rank, verdicts in enumerate(self.verdicts) if verdict.value in verdicts]
-
-    def get_admitted_ranks(self) -> npt.NDArray[np.int64]:
-        """Return the rank that proposed each admitted step."""
-        counts = [np.count_nonzero(verdicts == Verdict.ADMITTED.value) for verdicts in self.verdicts]
-        return np.repeat(np.arange(len(counts)), counts)
-
-    def truncate_steps(self, step_counts: Mapping[int, int]) -> "RoundPlan":
-        """Return the plan in which each rank of step_counts has only that many of its admitted steps."""
-        all_verdicts = [verdicts.copy() for verdicts in self.verdicts]
-        for rank, step_count in step_counts.items():
-            indexes = np.flatnonzero(all_verdicts[rank] == Verdict.ADMITTED.value)
-            all_verdicts[rank][indexes[step_count:]] = Verdict.DROPPED
-        was_admitted = np.concatenate(self.verdicts) == Verdict.ADMITTED.value
-        is_kept = np.concatenate(all_verdicts)[was_admitted] == Verdict.ADMITTED.value
-        return RoundPlan(
-            verdicts=all_verdicts,
-            admitted=self.admitted[is_kept],
-            previous_step_numbers=self.previous_step_numbers[is_kept],
-        )
 
 
 def encode_identities(steps: Sequence[PendingStep]) -> bytes:
-    """Return what the other members need to know about steps in order to plan a round."""
+    """Return what the coordinator needs to know about steps in order to admit them."""
     rows = [
         (
             s.device_key,
@@ -87,122 +63,154 @@ def encode_identities(steps: Sequence[PendingStep]) -> bytes:
             s.ticket_version,
             s.payload.token_count,
             s.chain_hash,
-            s.payload_hash,
         )
         for s in steps
     ]
     return np.array(rows, _IDENTITY_DTYPE).tobytes()
 
 
-def list_device_keys(identities: bytes) -> list[int]:
-    return list(np.frombuffer(identities, _IDENTITY_DTYPE)["device_key"].tolist())
+class StepSelection:
+    """The admitted steps of the round that produces version.
 
-
-def exclude_duplicates(steps: Sequence[PendingStep], identities: bytes) -> list[PendingStep]:
-    """Return the steps whose device key and sequence are not in identities."""
-    rows = np.frombuffer(identities, _IDENTITY_DTYPE)
-    keys = np.array([step.device_key for step in steps], np.uint64)
-    duplicates = set(rows[["device_key", "sequence"]][np.isin(rows["device_key"], keys)].tolist())
-    return [step for step in steps if (step.device_key, step.sequence) not in duplicates]
-
-
-def predict_verdicts(
-    proposals: Sequence[bytes],
-    rank: int,
-    open_plan: RoundPlan | None,
-    ledger: Ledger,
-    settings: MemberSettings,
-) -> list[int]:
-    """Return the likely verdicts on the steps of rank, in the round after ledger and open_plan.
-
-    proposals may omit other ranks' steps, which matter only through a duplicate or a full round.
+    Methods take the selections of all earlier rounds that ledger lacks, none of which may have commands.
     """
-    verdicts = plan_round(proposals, ledger, settings, open_round_count=open_plan is not None).verdicts[rank]
-    if open_plan is not None:  # A device has no ack of its step in the open round, so this is a retry.
-        device_keys = np.frombuffer(proposals[rank], _IDENTITY_DTYPE)["device_key"]
-        verdicts[np.isin(device_keys, open_plan.admitted["device_key"])] = Verdict.OUT_OF_ORDER
-    return list(verdicts.tolist())
 
+    def __init__(self, version: int, ledger: Ledger, settings: MemberSettings) -> None:
+        self.version = version
+        self.is_size_limited = False
+        self.token_counts: dict[int, int] = {}  # By rank.
+        self._ledger = ledger
+        self._settings = settings
+        self._identities: dict[int, npt.NDArray[np.void]] = {}  # By rank.
+        self._device_keys: set[int] = set()
+        self._previous_step_numbers: list[int] = []  # Of each step's device; 0 for none. Set by `close`.
 
-def select_admitted(steps: Sequence[PendingStep], verdicts: Sequence[int]) -> list[PendingStep]:
-    return [step for step, verdict in zip(steps, verdicts, strict=True) if verdict == Verdict.ADMITTED]
+    def admit_steps(self, proposals: Mapping[int, bytes], earlier: Sequence["StepSelection"]) -> list[bytes]:
+        """Return the verdicts on each of proposals, which maps new ranks to their `encode_identities`."""
+        steps = np.frombuffer(b"".join(proposals.values()), _IDENTITY_DTYPE)
+        step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals.values()]
+        budget = self._ledger.control.token_budget
+        remaining_count = budget - self._sum_totals(earlier).token_count
+        verdicts = self._check_steps(steps, is_finished=remaining_count <= 0)
+        # No device has an ack of an uncommitted round, so its next step cannot have arrived yet.
+        for selection in (*earlier, self):
+            verdicts[_find_indexes(steps["device_key"], selection._device_keys)] = Verdict.DUPLICATE
 
+        # A full round admits the oldest tickets, and alternates between ranks among equally old ones.
+        queue_indexes = np.concatenate([np.arange(count) for count in step_counts])
+        candidates = np.lexsort((queue_indexes, steps["ticket_version"]))
+        candidates = candidates[verdicts[candidates] == Verdict.ADMITTED.value]
+        verdicts[candidates] = Verdict.DUPLICATE
+        candidates = candidates[np.sort(np.unique(steps["device_key"][candidates], return_index=True)[1])]
+        token_counts = steps["token_count"][candidates]
+        token_limit = min(max(1, budget // self._settings.min_round_count), remaining_count)
+        is_within_limit = np.cumsum(token_counts) - token_counts < token_limit - sum(
+            self.token_counts.values()
+        )
+        verdicts[candidates] = np.where(is_within_limit, Verdict.ADMITTED.value, Verdict.DEFERRED.value)
+        self.is_size_limited |= not is_within_limit.all()
 
-def plan_round(
-    proposals: Sequence[bytes], ledger: Ledger, settings: MemberSettings, *, open_round_count: int = 0
-) -> RoundPlan:
-    """Decide on every proposed step. proposals holds each rank's encode_identities result.
+        starts = list(accumulate(step_counts[:-1]))
+        all_verdicts = np.split(verdicts, starts)
+        for rank, rank_steps, rank_verdicts in zip(
+            proposals, np.split(steps, starts), all_verdicts, strict=True
+        ):
+            self._store_steps(rank, rank_steps[rank_verdicts == Verdict.ADMITTED.value])
+        return [rank_verdicts.tobytes() for rank_verdicts in all_verdicts]
 
-    open_round_count rounds that ledger lacks precede this one. Only a prediction has any.
-    """
-    steps = np.frombuffer(b"".join(proposals), _IDENTITY_DTYPE)
-    step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals]
-    sessions = ledger.get_sessions(steps["device_key"])
-    staleness = ledger.version + open_round_count - steps["ticket_version"]
+    def close(self, step_counts: Mapping[int, int], earlier: Sequence["StepSelection"]) -> RoundProgress:
+        """Keep only each rank's leading step_counts[rank] steps, and return the schedule's inputs."""
+        self._device_keys.clear()
+        for rank, steps in self._identities.items():
+            self._store_steps(rank, steps[: step_counts.get(rank, 0)])
+        sessions = self._ledger.get_sessions(np.fromiter(self._device_keys, np.uint64))
+        self._previous_step_numbers = sessions["record"]["step_number"].tolist()
+        return build_round_progress(
+            self._sum_totals(earlier),
+            self._ledger.control.token_budget,
+            sum(self.token_counts.values()),
+            self._previous_step_numbers,
+        )
 
-    # Later assignments take precedence.
-    verdicts = np.full(len(steps), Verdict.ADMITTED, np.uint8)
-    max_staleness = min(settings.max_staleness_versions, _MAX_RECORDED_STALENESS)
-    verdicts[(staleness < 0) | (staleness > max_staleness)] = Verdict.STALE
-    control = ledger.control
-    paused_keys = {
-        _derive_site_key(site) for site, rate in control.site_steps_per_second.items() if rate == 0
-    }
-    verdicts[_find_indexes(steps["site_key"], paused_keys)] = Verdict.PAUSED
-    if control.is_paused or control.is_access_unconfirmed:
-        verdicts[:] = Verdict.PAUSED
-    if ledger.is_finished:
-        verdicts[:] = Verdict.FINISHED
-    verdicts[_find_indexes(steps["device_key"], ledger.revoked_device_keys)] = Verdict.REVOKED
-    verdicts[steps["sequence"] != sessions["record"]["sequence"] + 1] = Verdict.OUT_OF_ORDER
-    verdicts[steps["chain_hash"] != sessions["chain_hash"]] = Verdict.OUT_OF_ORDER
+    def _check_steps(self, steps: npt.NDArray[np.void], *, is_finished: bool) -> npt.NDArray[np.uint8]:
+        ledger, control = self._ledger, self._ledger.control
+        sessions = ledger.get_sessions(steps["device_key"])
+        staleness = self.version - 1 - steps["ticket_version"]
+        max_staleness = min(self._settings.max_staleness_versions, _MAX_RECORDED_STALENESS)
+        paused_keys = {
+            _derive_site_key(site) for site, rate in control.site_steps_per_second.items() if rate == 0
+        }
+        # Later assignments take precedence.
+        verdicts = np.full(len(steps), Verdict.ADMITTED, np.uint8)
+        verdicts[(staleness < 0) | (staleness > max_staleness)] = Verdict.STALE
+        verdicts[_find_indexes(steps["site_key"], paused_keys)] = Verdict.PAUSED
+        if control.is_paused or control.is_access_unconfirmed:
+            verdicts[:] = Verdict.PAUSED
+        if is_finished:
+            verdicts[:] = Verdict.FINISHED
+        verdicts[_find_indexes(steps["device_key"], ledger.revoked_device_keys)] = Verdict.REVOKED
+        verdicts[steps["sequence"] != sessions["record"]["sequence"] + 1] = Verdict.OUT_OF_ORDER
+        verdicts[steps["chain_hash"] != sessions["chain_hash"]] = Verdict.OUT_OF_ORDER
+        return verdicts
 
-    # A full round admits the oldest tickets, and alternates between ranks among equally old ones.
-    queue_indexes = np.concatenate([np.arange(count) for count in step_counts])
-    candidates = np.lexsort((queue_indexes, steps["ticket_version"]))
-    candidates = candidates[verdicts[candidates] == Verdict.ADMITTED.value]
-    verdicts[candidates] = Verdict.DUPLICATE
-    candidates = candidates[np.sort(np.unique(steps["device_key"][candidates], return_index=True)[1])]
-    token_counts = steps["token_count"][candidates]
-    budget = ledger.control.token_budget
-    token_limit = min(max(1, budget // settings.min_round_count), budget - ledger.token_count)
-    is_within_limit = np.cumsum(token_counts) - token_counts < token_limit
-    verdicts[candidates] = np.where(is_within_limit, Verdict.ADMITTED.value, Verdict.DEFERRED.value)
+    def _store_steps(self, rank: int, steps: npt.NDArray[np.void]) -> None:
+        self._identities[rank], self.token_counts[rank] = steps, int(steps["token_count"].sum())
+        self._device_keys.update(steps["device_key"].tolist())
 
-    is_admitted = verdicts == Verdict.ADMITTED.value
-    return RoundPlan(
-        verdicts=np.split(verdicts, list(accumulate(step_counts[:-1]))),
-        admitted=steps[is_admitted],
-        previous_step_numbers=sessions["record"]["step_number"][is_admitted],
-    )
+    def _sum_totals(self, earlier: Sequence["StepSelection"]) -> RunningTotals:
+        ledger = self._ledger
+        if (count := self.version - 1 - ledger.version) != len(earlier):
+            raise AssertionError(f"version={self.version} follows {count} open rounds, not {len(earlier)}")
+        totals = RunningTotals(
+            ledger.token_count, ledger.step_count, ledger.update_count, ledger.device_count
+        )
+        for selection in earlier:
+            totals.add_round(sum(selection.token_counts.values()), selection._previous_step_numbers)
+        return totals
 
 
 def _find_indexes(keys: npt.NDArray[np.uint64], selected_keys: Set[int]) -> list[int]:
     return [index for index, key in enumerate(keys.tolist()) if key in selected_keys] if selected_keys else []
 
 
-def encode_scores(job_id: str, steps: Sequence[PendingStep], scores: Sequence[StepScore]) -> bytes:
-    """Return the results of one member's admitted steps, each with the device's next chain hash."""
-    rows = []
-    for step, score in zip(steps, scores, strict=True):
-        seed = derive_seed(job_id, step.device_key, step.sequence)
-        rows.append((score.scalar, score.loss, extend_chain_hash(step.chain_hash, seed, score.scalar)))
+def encode_scores(
+    job_id: str, scored_version: int, steps: Sequence[PendingStep], scores: Sequence[StepScore]
+) -> bytes:
+    """Return the results of one member's steps, each with the device's next chain hash."""
+    rows = [
+        (
+            step.device_key,
+            step.sequence,
+            scored_version - step.ticket_version,
+            step.payload.token_count,
+            score.scalar,
+            score.loss,
+            step.payload_hash,
+            extend_chain_hash(
+                step.chain_hash, derive_seed(job_id, step.device_key, step.sequence), score.scalar
+            ),
+        )
+        for step, score in zip(steps, scores, strict=True)
+    ]
     return np.array(rows, _SCORE_DTYPE).tobytes()
 
 
-def build_sessions(plan: RoundPlan, encoded_scores: Sequence[bytes], ledger: Ledger) -> bytes:
-    """Number the admitted steps and return their sessions. encoded_scores is in rank order."""
-    steps = plan.admitted
-    scores = np.frombuffer(b"".join(encoded_scores), _SCORE_DTYPE)
-    sessions = np.zeros(len(steps), SESSION_DTYPE)
+def build_sessions(encoded_scores: Mapping[int, bytes], ledger: Ledger) -> bytes:
+    """Number the steps of the round after ledger, and return their sessions. The keys are ascending ranks."""
+    scores = np.frombuffer(b"".join(encoded_scores.values()), _SCORE_DTYPE)
+    previous_records = ledger.get_sessions(scores["device_key"])["record"]
+    # The coordinator admitted these steps before their parent round committed, and no other member saw that.
+    sorted_keys = np.sort(scores["device_key"])
+    if (scores["sequence"] != previous_records["sequence"] + 1).any() or (np.diff(sorted_keys) == 0).any():
+        raise AssertionError(f"the round after version={ledger.version} repeats or skips a device's step")
+    sessions = np.zeros(len(scores), SESSION_DTYPE)
     sessions["chain_hash"] = scores["chain_hash"]
     records = sessions["record"]
-    for name in ("device_key", "sequence", "token_count", "payload_hash"):
-        records[name] = steps[name]
-    records["scalar"], records["loss"] = scores["scalar"], scores["loss"]
-    records["step_number"] = ledger.step_count + 1 + np.arange(len(steps))
-    records["previous_step_number"] = plan.previous_step_numbers
+    for name in ("device_key", "sequence", "staleness", "token_count", "scalar", "loss", "payload_hash"):
+        records[name] = scores[name]
+    records["step_number"] = ledger.step_count + 1 + np.arange(len(scores))
+    records["previous_step_number"] = previous_records["step_number"]
     records["scored_version"] = ledger.version
-    records["member_rank"] = plan.get_admitted_ranks()
-    records["staleness"] = ledger.version - steps["ticket_version"]
+    step_counts = [len(value) // _SCORE_DTYPE.itemsize for value in encoded_scores.values()]
+    records["member_rank"] = np.repeat(list(encoded_scores), step_counts)
     return sessions.tobytes()

@@ -1,29 +1,37 @@
 """Runs the rounds of an epoch on one member, and answers the steps and commands in them.
 
-Rounds overlap only in memory: while a round exchanges its tiles, persists and commits, the next one's
-computation runs on the staged weights. Before that commit it only announces its steps (journal/0145).
+Rounds form a pipeline. One task opens a round as soon as its parent has a plan and there is work. Another
+commits and applies the open rounds, strictly in order (journal/0242).
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections import deque
+from dataclasses import dataclass
 from functools import partial
+from typing import NoReturn
 
 from splittune.common.concurrency import cancel_tasks, get_time, run_until_first
+from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
 from splittune.protocol.control import Command
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
 from splittune.protocol.step_records import StepRecords
 from splittune.replication.cluster.context import MemberContext
-from splittune.replication.formats.placement import place_tiles
+from splittune.replication.formats.peer_messages import Topic
 from splittune.replication.formats.pool_record import PoolRecord
-from splittune.replication.interface import PendingStep, RoundReport
+from splittune.replication.interface import RoundReport
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.channel import RoundChannel
+from splittune.replication.rounds.commit import RoundAbortedError, RoundCommit
 from splittune.replication.rounds.computation import Computation
-from splittune.replication.rounds.plan import RoundPlan, Verdict
+from splittune.replication.rounds.epoch import EpochState, Milestones
+from splittune.replication.rounds.plan import Verdict
 from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy
 
-_VERDICT_OUTCOMES: dict[int, RefusalCause | Rejection] = {
+MAX_OPEN_ROUND_COUNT = MAX_STAGED_VERSION_COUNT - 1
+_MAX_OMISSION_COUNT = 2  # After this many consecutive plans without this member, its clients try another.
+_PHASES = "propose", "compute", "reduce", "persist", "commit", "apply"
+_VERDICT_OUTCOMES: dict[int | None, RefusalCause | Rejection] = {
     Verdict.PAUSED: RefusalCause.PAUSED,
     Verdict.FINISHED: RefusalCause.FINISHED,
     Verdict.STALE: RefusalCause.STALE,
@@ -31,29 +39,48 @@ _VERDICT_OUTCOMES: dict[int, RefusalCause | Rejection] = {
 }
 
 
+class MemberLagError(RoundAbortedError):
+    """This member cannot keep up with the commits, which do not wait for it."""
+
+
+@dataclass
+class _OpenRound:
+    epoch: int
+    attempt: RoundAttempt
+    exchange: asyncio.Task[None]
+    commit: RoundCommit | None = None  # Set once its parent is applied.
+
+
+@dataclass
+class _PendingCommands:
+    commands: list[Command]
+    version: int | None = None  # Of the open round for which they are proposed.
+
+
 class EpochRunner:
     def __init__(self, context: MemberContext, transfer: StateTransfer) -> None:
         self.aborted_round_count = 0
-        self.is_between_rounds = True
         self.logged_epoch = 0  # See `Heartbeat.logged_epoch`.
-        self._eviction_deadline = 0.0
+        self.policy: DemotionPolicy | None = None  # Of the running epoch.
         self._context = context
         self._transfer = transfer
-        self._is_suspended = False
-        self._attempt: RoundAttempt | None = None  # Kept until its outcome is known.
-        self._next_computation: Computation | None = None  # Its round has not started.
-        self._earliest_take_time = 0.0
-        # A command's future receives the version that contains it, or None if the outcome is unknown.
-        self._commands: dict[asyncio.Future[int | None], list[Command]] = {}
-        self._proposed_commands: list[asyncio.Future[int | None]] = []
+        self._is_loading = self._is_suspended = False
+        self._rounds: deque[_OpenRound] = deque()
+        self._computation: Computation | None = None  # Of an aborted round, on the committed weights.
+        self._lag_deadline = 0, 0.0  # A committed version, and the time by which it must be applied.
+        # A future receives the version that contains its commands, or None if the outcome is unknown.
+        self._commands: dict[asyncio.Future[int | None], _PendingCommands] = {}
 
     @property
-    def is_evicted_as_slow(self) -> bool:
-        """Whether this member asks to leave. That expires, in case the others cannot continue without it."""
-        return get_time() < self._eviction_deadline
+    def is_between_rounds(self) -> bool:
+        return self.policy is None or not (self._is_loading or self._rounds)
+
+    @property
+    def coordinator_rank(self) -> int:
+        return self.policy.coordinator_rank if self.policy else 0
 
     def set_suspended(self, is_suspended: bool) -> None:
-        """While suspended, this member joins no new round, so no member starts computing one."""
+        """While the coordinator is suspended, no round opens."""
         if is_suspended != self._is_suspended:
             self._is_suspended = is_suspended
             self._context.signal.notify()
@@ -68,7 +95,7 @@ class EpochRunner:
 
     async def _commit_commands(self, commands: list[Command]) -> int | None:
         future: asyncio.Future[int | None] = asyncio.get_running_loop().create_future()
-        self._commands[future] = commands
+        self._commands[future] = _PendingCommands(commands)
         self._context.signal.notify()
         try:
             return await future
@@ -77,172 +104,222 @@ class EpochRunner:
 
     def refuse_pending_work(self) -> None:
         """Tell waiting clients to retry on another member. Proposed work may still commit."""
-        context = self._context
-        taken_steps = [
-            step for work in (self._attempt, self._next_computation) if work for step in work.steps
-        ]
-        for step in (*taken_steps, *context.step_source.take_steps(context.replica.ledger.version)):
+        steps = [step for open_round in self._rounds for step in open_round.attempt.verdicts]
+        for step in steps + (self._computation.steps if self._computation else []):
             step.set_outcome(RefusalCause.UNAVAILABLE)
-        for future in self._get_pending_commands():
-            future.set_result(None)
+        self._context.step_source.refuse_steps(RefusalCause.UNAVAILABLE)
+        for future in self._commands:
+            if not future.done():
+                future.set_result(None)
 
     async def run_epoch(self, record: PoolRecord) -> None:
-        """Run rounds until the epoch ends. Raises if this member has to abort one."""
+        """Run rounds until cancelled. Raises if this member has to abort one. Then call `resolve_rounds`."""
         context = self._context
-        placement = place_tiles(
-            context.replica.trainer.tile_sizes, [member.zone for member in record.members]
+        state = EpochState(
+            settings=context.settings,
+            trainer=context.replica.trainer,
+            ledger=context.replica.ledger,
+            step_source=context.step_source,
+            activity=context.activity,
+            policy=DemotionPolicy([member.member_id for member in record.members]),
         )
-        epoch, policy = (
-            record.epoch,
-            DemotionPolicy([member.member_id for member in record.members], record.get_peak_member_count()),
-        )
+        self.policy, self._is_loading, self._lag_deadline = state.policy, True, (0, 0.0)
         try:
             await self._load_state(record)
-            self._earliest_take_time = get_time()
-            while record.epoch == epoch:
-                self.is_between_rounds = True
-                context.signal.notify()
-                await self._wait_for_round(record)
-                self.is_between_rounds = False
-                context.activity.record_progress()
-                record = await self._run_round(record, placement, policy)
+            self._is_loading = False
+            await run_until_first(self._open_rounds(record, state), self._commit_rounds(record))
         finally:
-            self.is_between_rounds = True
-            await self._discard_next_computation()
+            self.policy = None
+            await cancel_tasks(open_round.exchange for open_round in self._rounds)
+            for open_round in self._rounds:
+                if computation := open_round.attempt.computation:
+                    await computation.cancel()
 
-    async def resolve_attempt(self, record: PoolRecord) -> None:
-        """Apply the last attempt if record commits it, and discard it if record fences it."""
-        context, attempt = self._context, self._attempt
-        if attempt is None:
+    async def resolve_rounds(self, record: PoolRecord) -> None:
+        """Apply the oldest open round if record commits it, and discard the others."""
+        if (
+            self._rounds
+            and (commit := self._rounds[0].commit)
+            and commit.manifest_hash == record.manifest_hash
+        ):
+            await self._apply_round()
+        if not self._rounds:
             return
-        if attempt.commit.manifest_hash == record.manifest_hash:
-            answer_steps = partial(self._answer_steps, attempt)
-            commit = context.replica.commit_round(attempt.version, attempt.updates, answer_steps)
-            await context.activity.track_operation(commit)
-        elif record.epoch > attempt.epoch:
-            # If it was committed and later rounds followed, catching up applies it, and the session
-            # table answers its steps.
-            await self._discard_next_computation()
-            await context.replica.discard_staged()
-            self._attempt = None
-            self.aborted_round_count += 1
-            self._return_unanswered_steps(attempt.steps)
-
-    async def _run_round(
-        self, record: PoolRecord, placement: Sequence[tuple[int, ...]], policy: DemotionPolicy
-    ) -> PoolRecord:
-        """Run and apply the round after record, and return the latest record."""
-        computation = self._next_computation or self._start_computation(record, record.version + 1, None)
-        self._proposed_commands = self._get_pending_commands()
-        commands = [command for future in self._proposed_commands for command in self._commands[future]]
-        attempt = RoundAttempt(self._context, record, placement, computation, commands, policy)
-        self._attempt, self._next_computation = attempt, None
-        overlap = asyncio.create_task(self._overlap_next_round(record, attempt))
-        try:
-            await attempt.run()
-            record = self._context.view.record
-            if record.epoch != attempt.epoch:
-                overlap.cancel()
-            await self.resolve_attempt(record)
-            if overlap.done() and not overlap.cancelled():
-                overlap.result()
-        finally:
-            await cancel_tasks([overlap])
-        return record
-
-    async def _overlap_next_round(self, record: PoolRecord, attempt: RoundAttempt) -> None:
-        """Start the next computation on the weights that attempt stages."""
-        if (plan := await attempt.wait_until_draining()) is None:
-            return
-        await self._wait_for_take_time()
-        context = self._context
-        mailbox = context.peers.get_mailbox(attempt.epoch, attempt.version + 1)
-        if not mailbox:
-            await run_until_first(
-                context.step_source.wait_for_steps(), context.signal.wait_until(lambda: mailbox)
-            )
-        if not self._is_suspended:
-            self._start_computation(record, attempt.version + 1, plan)
-
-    def _start_computation(
-        self, record: PoolRecord, version: int, parent_plan: RoundPlan | None
-    ) -> Computation:
-        """Take the steps of the round that produces version."""
-        context = self._context
-        self._earliest_take_time = get_time() + context.settings.min_round_seconds
-        self._next_computation = Computation(context, RoundChannel(context, record, version), parent_plan)
-        return self._next_computation
-
-    async def _discard_next_computation(self) -> None:
-        computation, self._next_computation = self._next_computation, None
-        if computation:
-            self._return_unanswered_steps(computation.steps)
-            await computation.cancel()
+        # If one of them is committed after all, catching up applies it, and the ledger answers its steps.
+        await self._context.replica.discard_staged()
+        computation = self._rounds[0].attempt.computation
+        if computation and computation.has_succeeded and self._context.replica.version is not None:
+            self._computation = computation
+        kept_steps = set(self._computation.steps if self._computation else ())
+        self.aborted_round_count += 1
+        while self._rounds:
+            attempt = self._rounds.pop().attempt
+            attempt.return_steps(step for step in attempt.verdicts if step not in kept_steps)
+            self._withdraw_commands(attempt.channel.version)
 
     async def _load_state(self, record: PoolRecord) -> None:
         """Wait, without limit, until the replica is at record.version."""
         context, transfer = self._context, self._transfer
-        self.is_between_rounds = False
         context.activity.record_progress()
         # A later version means that the epoch has ended, and this task is about to be cancelled.
         while context.replica.version != record.version:
             if not await transfer.catch_up(record) or context.replica.version != record.version:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
-    async def _wait_for_take_time(self) -> None:
-        if self._earliest_take_time > get_time():
-            await asyncio.sleep(self._earliest_take_time - get_time())
-
-    async def _wait_for_round(self, record: PoolRecord) -> None:
-        context = self._context
-        context.peers.discard_mailboxes_before(record.epoch, record.version + 1)
-        mailbox = context.peers.get_mailbox(record.epoch, record.version + 1)
-        if not self._next_computation:
-            await self._wait_for_take_time()
+    async def _open_rounds(self, record: PoolRecord, state: EpochState) -> None:
+        context, rank = self._context, record.members.index(self._context.info)
+        parent, version, earliest_time, omission_count = Milestones(is_complete=True), record.version, 0.0, 0
+        while True:
+            version += 1
+            channel = RoundChannel(context.peers, record, version, rank, state.policy.coordinator_rank)
             # An epoch's first round restores the copy count, so it does not wait for steps.
-            if record.commit_epoch == record.epoch and not mailbox:
+            if version > record.version + 1:
                 await run_until_first(
-                    context.step_source.wait_for_steps(),
-                    context.signal.wait_until(lambda: mailbox or self._get_pending_commands()),
+                    self._wait_for_work(channel, earliest_time), self._wait_for_start(channel)
                 )
+            await context.signal.wait_until(lambda: len(self._rounds) < MAX_OPEN_ROUND_COUNT)
+            earliest_time = get_time() + context.settings.min_round_seconds
+            take_commands = partial(self._take_commands, version)
+            attempt = RoundAttempt(state, channel, parent, take_commands, self._pop_computation(version - 1))
+            self._rounds.append(
+                _OpenRound(record.epoch, attempt, asyncio.create_task(attempt.exchange_tiles()))
+            )
+            context.activity.record_progress()
+            context.signal.notify()
+            await attempt.has_plan.wait()
+            omission_count = 0 if rank in attempt.plan.step_counts else omission_count + 1
+            if omission_count:
+                self._withdraw_commands(version)
+            if omission_count >= _MAX_OMISSION_COUNT:
+                self.refuse_pending_work()
+            parent = attempt.milestones
+            del attempt, channel  # An idle pool would retain the round's uploads and tiles.
+
+    async def _wait_for_work(self, channel: RoundChannel, earliest_time: float) -> None:
+        context = self._context
+
+        def has_other_work() -> bool:
+            has_commands = any(pending.version is None for pending in self._commands.values())
+            return has_commands or Topic.PROPOSAL in channel.mailbox.arrival_times
+
+        await asyncio.sleep(earliest_time - get_time())
+        await run_until_first(context.step_source.wait_for_steps(), context.signal.wait_until(has_other_work))
         await context.signal.wait_until(lambda: not self._is_suspended)
 
-    def _answer_steps(self, attempt: RoundAttempt, records: StepRecords) -> None:
-        """Finish a committed attempt that the ledger has applied."""
-        replica = self._context.replica
-        self._attempt = None
-        self.logged_epoch = attempt.epoch
-        if attempt.demotion is Demotion.EVICTED:
-            self._eviction_deadline = get_time() + self._context.settings.lag_timeout_seconds
-        # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
-        verdicts = dict(zip(attempt.computation.proposed_steps, attempt.verdicts, strict=True))
-        # If `roll_forward` committed the round without all copies, the next round answers its steps.
-        for step in () if self._context.view.record.lacks_copies else attempt.steps:
-            answer = replica.ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
-            if outcome := answer or _VERDICT_OUTCOMES.get(verdicts.get(step, Verdict.DUPLICATE)):
-                step.set_outcome(outcome)
-        self._return_unanswered_steps(attempt.steps)
-        for future in self._proposed_commands:
-            if not future.done():
-                future.set_result(attempt.version)
-        attempt.end_phase("apply")
-        attempt.phase_seconds.setdefault("commit", 0.0)  # Absent if the epoch ended during that phase.
-        self._context.step_source.record_round(
-            RoundReport(
-                version=attempt.version,
-                records=records,
-                local_step_count=len(attempt.admitted_steps),
-                local_token_count=sum(step.payload.token_count for step in attempt.admitted_steps),
-                is_size_limited=attempt.is_size_limited and not replica.ledger.is_finished,
-                compute_seconds=attempt.computation.report.busy_seconds,
-                phase_seconds=attempt.phase_seconds,
-                is_demoted=attempt.demotion >= Demotion.NO_STEPS,
-            )
+    async def _wait_for_start(self, channel: RoundChannel) -> None:
+        """Return once the coordinator has opened the round, even if some of its messages are lost."""
+        context, topics = self._context, channel.mailbox.arrival_times.keys()
+        await context.signal.wait_until(
+            lambda: topics - {Topic.PROPOSAL} or context.view.record.version >= channel.version
         )
 
-    def _get_pending_commands(self) -> list[asyncio.Future[int | None]]:
-        return [future for future in self._commands if not future.done()]
+    def _pop_computation(self, scored_version: int) -> Computation | None:
+        computation, self._computation = self._computation, None
+        if computation is None:
+            return None
+        steps = [step for step in computation.steps if not step.outcome.done()]
+        if computation.scored_version == scored_version and steps == computation.steps:
+            return computation
+        self._context.step_source.return_steps(steps)
+        return None
 
-    def _return_unanswered_steps(self, steps: Sequence[PendingStep]) -> None:
-        if unanswered_steps := [step for step in steps if not step.outcome.done()]:
-            self._context.step_source.return_steps(unanswered_steps)
+    async def _commit_rounds(self, record: PoolRecord) -> None:
+        while True:
+            await self._context.signal.wait_until(lambda: self._rounds)
+            record = await self._commit_round(self._rounds[0], record)
+            await self._apply_round()
+
+    async def _commit_round(self, open_round: _OpenRound, parent_record: PoolRecord) -> PoolRecord:
+        """Return the record that commits open_round."""
+        attempt = open_round.attempt
+        commit = open_round.commit = RoundCommit(self._context, attempt.channel, parent_record)
+
+        async def watch_exchange() -> NoReturn:
+            await asyncio.wait([open_round.exchange])
+            open_round.exchange.result()
+            await asyncio.Future[NoReturn]()
+
+        result = asyncio.create_task(attempt.collect_result())
+        try:
+            record = await run_until_first(
+                commit.run(result), watch_exchange(), self._watch_lag(attempt.channel.version)
+            )
+        finally:
+            await cancel_tasks([result])
+        attempt.phase_end_times["commit"] = get_time()
+        return record
+
+    async def _watch_lag(self, version: int) -> NoReturn:
+        """Raise MemberLagError once some committed version has been unapplied for the lag timeout."""
+        context = self._context
+        await context.signal.wait_until(lambda: context.view.record.version >= version)
+        if self._lag_deadline[0] < version:
+            self._lag_deadline = (
+                context.view.record.version,
+                get_time() + context.settings.lag_timeout_seconds,
+            )
+        await asyncio.sleep(self._lag_deadline[1] - get_time())
+        raise MemberLagError(f"this member is at version={version - 1} of {context.view.record.version}")
+
+    async def _apply_round(self) -> None:
+        context, open_round = self._context, self._rounds[0]
+        attempt = open_round.attempt
+        answer_steps = partial(self._answer_steps, open_round)
+        commit = context.replica.commit_round(attempt.channel.version, attempt.updates, answer_steps)
+        await context.activity.track_operation(commit)
+        self._rounds.popleft()
+        context.peers.discard_mailboxes_before(open_round.epoch, attempt.channel.version + 1)
+        context.signal.notify()
+
+    def _answer_steps(self, open_round: _OpenRound, records: StepRecords) -> None:
+        """Finish a committed round that the ledger has applied."""
+        context, attempt = self._context, open_round.attempt
+        ledger, version = context.replica.ledger, attempt.channel.version
+        self.logged_epoch = open_round.epoch
+        attempt.milestones.is_applied.set()
+        # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
+        # If `roll_forward` committed the round without all copies, the next round answers its steps.
+        for step, verdict in () if context.view.record.lacks_copies else attempt.verdicts.items():
+            answer = ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
+            if outcome := answer or _VERDICT_OUTCOMES.get(verdict):
+                step.set_outcome(outcome)
+        attempt.return_steps(attempt.verdicts)
+        for future, pending in self._commands.items():
+            if pending.version == version and not future.done():
+                future.set_result(version)
+        context.step_source.record_round(self._build_report(open_round, records))
+
+    def _build_report(self, open_round: _OpenRound, records: StepRecords) -> RoundReport:
+        attempt = open_round.attempt
+        computation, durable_time = attempt.computation, open_round.commit and open_round.commit.durable_time
+        end_times = attempt.phase_end_times | {"persist": durable_time or 0.0, "apply": get_time()}
+        phase_seconds, start_time = {}, end_times["take"]
+        for phase in _PHASES:
+            phase_seconds[phase] = max(0.0, end_times.get(phase, 0.0) - start_time)
+            start_time += phase_seconds[phase]
+        steps = computation.steps if computation else []
+        return RoundReport(
+            version=attempt.channel.version,
+            records=records,
+            local_step_count=len(steps),
+            local_token_count=sum(step.payload.token_count for step in steps),
+            is_size_limited=attempt.plan.is_size_limited and not self._context.replica.ledger.is_finished,
+            compute_seconds=computation.report.busy_seconds if computation else 0.0,
+            phase_seconds=phase_seconds,
+            is_demoted=bool(
+                self.policy and attempt.channel.rank in self.policy.get_ranks_with(Demotion.NO_STEPS)
+            ),
+        )
+
+    def _take_commands(self, version: int) -> list[Command]:
+        commands = []
+        for future, pending in self._commands.items():
+            if pending.version is None and not future.done():
+                pending.version = version
+                commands += pending.commands
+        return commands
+
+    def _withdraw_commands(self, version: int) -> None:
+        for pending in self._commands.values():
+            if pending.version == version:
+                pending.version = None

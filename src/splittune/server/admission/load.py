@@ -1,6 +1,7 @@
 """Load measurement: this server's capacity, and the report that heartbeats carry to its peers."""
 
 import statistics
+import sys
 from collections import deque
 from typing import NamedTuple
 
@@ -48,12 +49,14 @@ class CapacityEstimator:
     def __init__(self, target_round_seconds: float, mean_step_tokens: int) -> None:
         self.target_round_seconds = target_round_seconds
         self.mean_step_tokens = float(mean_step_tokens)
+        self.max_round_tokens = sys.maxsize  # See `Engine.max_round_tokens`.
         self.tokens_per_second = 0.0  # While the compute threads work; 0 until measured.
         self.round_token_budget = _FIRST_ROUND_STEP_COUNT * mean_step_tokens
         self.steps_per_second = _ASSUMED_ROUND_STEP_COUNT / target_round_seconds  # If every round is full.
         self.round_ack_seconds = 0.0  # From taking a round's steps to their acks.
         self._rounds: deque[_Round] = deque(maxlen=_CAPACITY_ROUND_COUNT)
         self._overhead_seconds = 0.0  # The part of round_ack_seconds in which this server does not compute.
+        self._full_seconds = _COMPUTE_FRACTION * target_round_seconds  # Of computing round_token_budget.
         self._taken_version = 0
         self._take_time = 0.0
         self._period_seconds = 0.0
@@ -66,8 +69,7 @@ class CapacityEstimator:
 
     def predict_ack_seconds(self, token_count: int) -> float:
         """Return the time from taking token_count tokens to their acks."""
-        full_seconds = _COMPUTE_FRACTION * self.target_round_seconds
-        return self._overhead_seconds + full_seconds * token_count / self.round_token_budget
+        return self._overhead_seconds + self._full_seconds * token_count / self.round_token_budget
 
     def record_take(self, scored_version: int, now: float, *, is_full: bool) -> None:
         self._was_full = is_full
@@ -104,7 +106,10 @@ class CapacityEstimator:
             max(0.0, sample.ack_seconds - sample.compute_seconds) for sample in recent_rounds
         )
         self.tokens_per_second = _compute_median_speed(recent_rounds)
-        full_seconds = _COMPUTE_FRACTION * self.target_round_seconds
+        full_seconds = self._full_seconds = min(
+            _COMPUTE_FRACTION * self.target_round_seconds,
+            (self.max_round_tokens + _FIXED_COST_TOKENS) / self.tokens_per_second,
+        )
         token_budget = self.tokens_per_second * full_seconds - _FIXED_COST_TOKENS
         self.round_token_budget = round(max(token_budget, _MIN_ROUND_STEP_COUNT * self.mean_step_tokens))
         # Light rounds give an upper bound, which becomes exact as rounds fill. An underestimate would

@@ -38,6 +38,10 @@ _SHORT_ROUND_FRACTION = 0.35
 _LATE_ACK_ROUNDS = 2.6
 _MAX_POSTPONEMENT_ROUNDS = 4.0
 _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
+# Of the round's token budget. A member takes more than it can compute, so that the coordinator's deadline
+# ends all members' computations together.
+_TAKEN_FRACTION = 1.2
+_BACKLOG_FRACTION = 0.75
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -173,6 +177,12 @@ class StepScheduler:
         self._controller.record_deferred_steps(len(self.queue), now)
         return list(steps)
 
+    def has_backlog(self) -> bool:
+        return self.queue.token_count >= _BACKLOG_FRACTION * self.capacity.round_token_budget
+
+    def refuse_steps(self, cause: RefusalCause) -> None:
+        self.queue.refuse_steps(cause)
+
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
         self.queue.prepend_steps(steps)
 
@@ -199,8 +209,10 @@ class StepScheduler:
         self.queue.sort_steps(
             lambda step: not is_fifo and late_wait_seconds < now - step.times.received < max_wait_seconds
         )
-        fraction = _SHORT_ROUND_FRACTION if is_short else 1
-        return self.queue.pop_steps(round(fraction * capacity.round_token_budget))
+        fraction = _SHORT_ROUND_FRACTION if is_short else _TAKEN_FRACTION
+        return self.queue.pop_steps(
+            min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
+        )
 
     def _build_load_report(self) -> LoadReport:
         controller, now = self._controller, self._get_time()

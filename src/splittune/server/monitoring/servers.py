@@ -40,6 +40,7 @@ class ServerList:
     def build_statuses(self, reports: Collection[ServerReport]) -> list[ServerStatus]:
         infos, member_ids = self._get_servers()
         reports_by_id = {report.member_id: report for report in reports}
+        coordinator_rank = self._reporter.member.get_status().coordinator_rank
         statuses = []
         for member_id in sorted(self._select_ids({*member_ids, *reports_by_id}, infos)):
             report, entry = reports_by_id.get(member_id), self._roster.entries.get(member_id)
@@ -55,7 +56,7 @@ class ServerList:
                     release=report.release if report else entry.release if entry else "",
                     state=report.state if report else absent_state,
                     detail=report.detail if report else "",
-                    is_coordinator=bool(member_ids) and member_ids[0] == member_id,
+                    is_coordinator=member_id in member_ids[coordinator_rank : coordinator_rank + 1],
                     figures=report.figures if report else None,
                 )
             )

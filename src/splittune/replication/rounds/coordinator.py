@@ -1,0 +1,144 @@
+"""The coordinator's part of a round: it admits steps, ends the computation, and selects the members.
+
+Time decides only which members and how many of their steps the plan contains. No promise depends on it.
+"""
+
+import msgspec
+
+from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
+from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
+from splittune.replication.formats.peer_messages import Proposal, RoundPlan, Topic
+from splittune.replication.formats.placement import COPY_COUNT
+from splittune.replication.rounds.channel import RoundChannel
+from splittune.replication.rounds.epoch import EpochState, Milestones
+from splittune.replication.rounds.owners import assign_owners
+from splittune.replication.rounds.plan import StepSelection
+from splittune.replication.rounds.stragglers import Demotion, select_majority
+
+# From the proposals to the truncation, as a multiple of target_round_seconds. The weight gradients follow.
+_COMPUTE_ROUNDS = 0.6
+_GRACE_FRACTION = 0.2  # Of a round's duration: how long it waits for a minority, before it leaves that out.
+
+
+class RoundCoordinator:
+    def __init__(self, state: EpochState, channel: RoundChannel, parent: Milestones) -> None:
+        self._state = state
+        self._channel = channel
+        self._parent = parent
+        self._selection = StepSelection(channel.version, state.ledger, state.settings)
+        self._expected_ranks = set(channel.ranks) - state.policy.get_ranks_with(Demotion.NO_STEPS)
+        self._proposals: dict[int, Proposal] = {}
+        self._step_counts: dict[int, int] = {}  # Of the members whose count is final.
+        self._signal = ChangeSignal()
+        # Under a budget, a round's size is limited, and the earliest proposal would take all of it.
+        self._can_admit = state.ledger.control.token_budget == UNLIMITED_TOKEN_BUDGET
+
+    async def run(self) -> None:
+        """Open the round, and return once its plan is sent."""
+        channel, selections = self._channel, self._state.selections
+        # Verdicts depend on the earlier rounds' commands, and on their steps, which their coordinator knows.
+        if self._parent.has_commands or not selections or selections[-1].version != channel.version - 1:
+            await self._parent.is_applied.wait()
+        channel.send_message(channel.ranks, Topic.OPEN)
+        await run_until_first(
+            self._receive_proposals(), self._receive_step_counts(), self._wait_for_members()
+        )
+        channel.send_message(channel.ranks, Topic.PLAN, value=msgspec.msgpack.encode(self._build_plan()))
+
+    async def _receive_proposals(self) -> None:
+        while True:
+            message, _ = await self._channel.receive_message(Topic.PROPOSAL)
+            self._proposals[message.sender_rank] = msgspec.msgpack.decode(message.value, type=Proposal)
+            if self._can_admit:
+                self._admit_steps()
+            self._signal.notify()
+
+    def _admit_steps(self) -> None:
+        """Answer the proposals that have no verdicts yet."""
+        selection = self._selection
+        ranks = sorted(self._proposals.keys() - selection.token_counts.keys())
+        if not ranks:
+            return
+        identities = {rank: self._proposals[rank].identities for rank in ranks}
+        for rank, verdicts in zip(
+            ranks, selection.admit_steps(identities, self._list_open_rounds()), strict=True
+        ):
+            if verdicts:
+                self._channel.send_message([rank], Topic.VERDICTS, value=verdicts)
+            else:
+                self._step_counts[rank] = 0
+
+    async def _receive_step_counts(self) -> None:
+        while True:
+            message, _ = await self._channel.receive_message(Topic.STEP_COUNT)
+            self._step_counts[message.sender_rank] = msgspec.msgpack.decode(message.value, type=int)
+            self._signal.notify()
+
+    async def _wait_for_members(self) -> None:
+        channel, wait_until = self._channel, self._signal.wait_until
+        target_seconds, start_time = self._state.settings.target_round_seconds, get_time()
+        compute_seconds = _COMPUTE_ROUNDS * target_seconds
+
+        def get_grace_seconds() -> float:  # If all members are slow, they also differ by more.
+            return _GRACE_FRACTION * max(target_seconds, get_time() - start_time)
+
+        def is_complete() -> bool:
+            return self._proposals.keys() <= self._step_counts.keys()
+
+        await wait_until(lambda: 2 * len(self._proposals) > len(channel.ranks))
+        truncation_time = get_time() + compute_seconds
+        await self._parent.is_staged.wait()  # Until then, the members cannot finish a forward pass.
+        truncation_time = max(truncation_time, get_time() + compute_seconds / 2)
+        await wait_until(lambda: self._expected_ranks <= self._proposals.keys(), get_grace_seconds())
+        self._can_admit = True
+        self._admit_steps()
+        if not await wait_until(lambda: is_complete() and self._has_quorum(), truncation_time - get_time()):
+            channel.send_message(set(channel.ranks) - self._step_counts.keys(), Topic.TRUNCATE)
+            await wait_until(self._has_quorum)
+            await wait_until(is_complete, get_grace_seconds())
+
+    def _has_quorum(self) -> bool:
+        """Return whether the round may continue with only the members whose step count is final."""
+        ranks, arithmetics, token_counts = (
+            self._step_counts,
+            self._state.arithmetics,
+            self._selection.token_counts,
+        )
+        member_count = len(self._channel.ranks)
+        # The first round records every member's arithmetic, and a small pool commits only with every disk.
+        if not arithmetics or member_count <= COPY_COUNT:
+            return len(ranks) == member_count
+        return (
+            2 * len(ranks) > member_count
+            and 2 * sum(token_counts[rank] for rank in ranks) >= sum(token_counts.values())
+            and {arithmetics[rank] for rank in ranks} == set(arithmetics)
+        )
+
+    def _build_plan(self) -> RoundPlan:
+        state, step_counts = self._state, dict(sorted(self._step_counts.items()))
+        proposals = [self._proposals[rank] for rank in step_counts]
+        arithmetics = state.arithmetics or tuple(proposal.arithmetic for proposal in proposals)
+        earlier_rounds = self._list_open_rounds()
+        state.selections = [*earlier_rounds, self._selection]
+        late_ranks = select_majority([p.late_ranks for p in proposals if p.late_ranks is not None])
+        return RoundPlan(
+            step_counts=step_counts,
+            owners=assign_owners(
+                tuple(state.trainer.tile_sizes),
+                arithmetics,
+                frozenset(step_counts),
+                state.policy.get_ranks_with(Demotion.NO_TILES),
+            ),
+            progress=self._selection.close(step_counts, earlier_rounds),
+            commands=[command for proposal in proposals for command in proposal.commands],
+            is_size_limited=self._selection.is_size_limited,
+            late_ranks=sorted(late_ranks | (self._expected_ranks - step_counts.keys())),
+            arithmetics=() if state.arithmetics else arithmetics,
+        )
+
+    def _list_open_rounds(self) -> list[StepSelection]:
+        return [
+            selection
+            for selection in self._state.selections
+            if selection.version > self._state.ledger.version
+        ]

@@ -1,0 +1,39 @@
+"""What the rounds of one epoch share on one member."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from splittune.engine.interface import Trainer
+from splittune.protocol.arithmetic import Arithmetic
+from splittune.replication.cluster.activity import ActivityMonitor
+from splittune.replication.interface import MemberSettings, StepSource
+from splittune.replication.rounds.plan import StepSelection
+from splittune.replication.rounds.stragglers import DemotionPolicy
+from splittune.replication.state.ledger import Ledger
+
+
+@dataclass(kw_only=True)
+class EpochState:
+    settings: MemberSettings
+    trainer: Trainer
+    ledger: Ledger
+    step_source: StepSource
+    activity: ActivityMonitor
+    policy: DemotionPolicy
+    arithmetics: tuple[Arithmetic, ...] = ()  # By rank, from the epoch's first plan.
+    late_ranks: list[int] | None = None  # This member's last measurement, until it has reported that.
+    selections: list[StepSelection] = field(default_factory=list)  # Of the rounds that it last coordinated.
+
+
+class Milestones:
+    """The points of a round for which the next round waits. They hold no reference to the round."""
+
+    def __init__(self, *, is_complete: bool = False) -> None:
+        self.is_draining = asyncio.Event()  # The compute threads are about to run out of its tasks.
+        self.has_update = asyncio.Event()
+        self.is_staged = asyncio.Event()  # All its updates have arrived.
+        self.is_applied = asyncio.Event()
+        self.has_commands = False  # Valid once the round has its plan.
+        if is_complete:
+            for event in (self.is_draining, self.has_update, self.is_staged, self.is_applied):
+                event.set()
