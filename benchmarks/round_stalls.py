@@ -19,6 +19,7 @@ import uvloop
 
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.cluster.history import StepHistory
+from splittune.replication.cluster.history_store import CHUNK_RECORD_COUNT, split_range
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.interface import MemberSettings
@@ -52,7 +53,7 @@ def build_observations(step_count):
 async def measure_rounds(arguments, disk):
     durations, rng = defaultdict(list), np.random.default_rng(0)
     ledger, log = Ledger(SETTINGS.job_id, SETTINGS.token_budget), RoundLog(disk)
-    history = StepHistory(HistoryFiles(disk), ledger, None)
+    history = StepHistory(HistoryFiles(disk), ledger, None, None)
     device_keys = rng.integers(1, 2**63, arguments.sessions, np.uint64)
 
     @contextlib.contextmanager
@@ -66,8 +67,16 @@ async def measure_rounds(arguments, disk):
             if entry.version < snapshot_version:
                 await log.delete_entry(entry)
 
+    async def scrub_history():
+        while True:
+            await asyncio.sleep(1)
+            for chunk in split_range((1, history.store.coverage.checked_count), CHUNK_RECORD_COUNT):
+                await asyncio.sleep(0.25)
+                await history.store.read_records(chunk)
+                await history.store.save_coverage_if_outdated()
+
     async with asyncio.TaskGroup() as tasks:
-        scrubbing = tasks.create_task(history.repair_forever())
+        scrubbing = tasks.create_task(scrub_history())
         for version in range(1, arguments.rounds + 1):
             round_keys = rng.choice(device_keys, arguments.round_steps, replace=False)
             proposals = build_proposals(ledger, round_keys, arguments.members)

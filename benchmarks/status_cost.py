@@ -76,6 +76,8 @@ def build_reporter(server: Server) -> ServerReporter:
 
     status = MemberStatus(
         **dict.fromkeys(("epoch", "version", "snapshot_version", "copy_count", "aborted_round_count"), 3),
+        committed_version=0,
+        committed_step_count=0,
         member_id=INFOS[0].member_id,
         pool_id="pool",
         state=MemberState.SERVING,
@@ -84,12 +86,15 @@ def build_reporter(server: Server) -> ServerReporter:
         registered_members=INFOS,
         has_full_history=True,
     )
-    history = SimpleNamespace(read_steps=read_steps, missing_step_count=0, gaps=[])
+    history = SimpleNamespace(read_steps=read_steps)
+    repair = SimpleNamespace(missing_step_count=0, copy_count=3, gaps=[])
     capacity = SimpleNamespace(round_token_budget=1, tokens_per_second=1.0)
     settings = SimpleNamespace(thread_count=8, product_types=SimpleNamespace(name="int8"))
     return ServerReporter(
         release="",
-        member=SimpleNamespace(ledger=ledger, history=history, is_serving=True, get_status=lambda: status),
+        member=SimpleNamespace(
+            ledger=ledger, history=history, history_repair=repair, is_serving=True, get_status=lambda: status
+        ),
         scheduler=SimpleNamespace(queue=[], capacity=capacity, is_draining=False),
         statistics=server.statistics,
         trainer=SimpleNamespace(engine=SimpleNamespace(settings=settings)),

@@ -21,10 +21,12 @@ def test_history_needs_three_copies_in_two_zones(holder_zones, other_zones, expe
             member_id=str(index),
             zone=zone,
             state="serving",
-            figures=SimpleNamespace(missing_step_count=0 if index < len(holder_zones) else None),
+            figures=SimpleNamespace(missing_step_count=0),
         )
         for index, zone in enumerate(holder_zones + other_zones)
     ]
     status = SimpleNamespace(state=JobState.TRAINING, servers=servers, copy_count=3, pinned_checkpoint=None)
 
-    assert list_removal_blockers(status, ["stopped"]) == expected_blockers
+    groups = [[server.member_id for server in servers], [*map(str, range(len(holder_zones))), "stopped"]]
+
+    assert list_removal_blockers(status, groups, ["stopped"]) == expected_blockers

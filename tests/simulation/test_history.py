@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
-from splittune.replication.cluster import history
+from splittune.replication.cluster import history_repair, history_store
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import FetchHistory
@@ -84,7 +84,7 @@ def test_server_joins_without_the_history_only_if_three_members_in_two_zones_hol
 
 
 def test_permanent_gap_neither_blocks_a_join_nor_repeats_the_copy(monkeypatch):
-    monkeypatch.setattr(history, "_CHUNK_RECORD_COUNT", 8)
+    monkeypatch.setattr(history_store, "CHUNK_RECORD_COUNT", 8)
     simulation = Simulation(42)
     written_numbers, write_records = [], HistoryFiles.write_records
 
@@ -93,7 +93,9 @@ def test_permanent_gap_neither_blocks_a_join_nor_repeats_the_copy(monkeypatch):
         await write_records(files, records)
 
     def have_gap():
-        return all(process.member.history.gaps == ((2, 2),) for process in simulation.processes.values())
+        return all(
+            process.member.history_repair.gaps == ((2, 2),) for process in simulation.processes.values()
+        )
 
     @run_after_warm_up(simulation)
     async def lose_step():
@@ -115,7 +117,7 @@ def test_permanent_gap_neither_blocks_a_join_nor_repeats_the_copy(monkeypatch):
 
 
 def test_member_whose_only_copy_is_damaged_does_not_block_a_join(monkeypatch):
-    monkeypatch.setattr(history, "_SCRUB_INTERVAL_SECONDS", 1000.0)
+    monkeypatch.setattr(history_repair, "_SCRUB_INTERVAL_SECONDS", 1000.0)
     simulation = Simulation(43, server_count=2)
 
     async def lose_step():
@@ -124,6 +126,6 @@ def test_member_whose_only_copy_is_damaged_does_not_block_a_join(monkeypatch):
         erase_step(simulation, "s0", 2)
         replace_server(simulation, "s1")
         await simulation.wait_until(lambda: get_state(simulation, "s1") == "serving", 10)
-        assert simulation.processes["s0"].member.history.gaps == ((2, 2),)
+        assert simulation.processes["s0"].member.history_repair.gaps == ((2, 2),)
 
     simulation.run(lose_step)

@@ -3,6 +3,7 @@
 import argparse
 
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
+from splittune.protocol.status import JobState
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,7 +16,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     with open_client(arguments) as client:
         status = client.get_status()
-    blockers = list_removal_blockers(status, arguments.member_ids)
+        holder_groups = [] if status.state is JobState.UNAVAILABLE else client.get_history_holders().groups
+    blockers = list_removal_blockers(status, holder_groups, arguments.member_ids)
     names = ", ".join(arguments.member_ids)
     running_ids = [server.member_id for server in status.servers if server.figures]
     text = (

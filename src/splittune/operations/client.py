@@ -27,6 +27,7 @@ from splittune.protocol.operator import (
     Checkpoint,
     DeviceList,
     DeviceStatus,
+    HistoryHolders,
     PoolSize,
     PoolVersion,
     ShrinkRequest,
@@ -170,6 +171,9 @@ class OperatorClient:
         if command.after_version is None:
             command = msgspec.structs.replace(command, after_version=self.get_version().version)
         return self._request_json("POST", "/commands", PoolVersion, msgspec.json.encode(command))
+
+    def get_history_holders(self) -> HistoryHolders:
+        return self._request_json("GET", "/history-holders", HistoryHolders)
 
     def shrink_pool(self, server_count: int) -> PoolSize:
         """Make the pool count as one that never had more than server_count members."""

@@ -7,7 +7,9 @@ from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zon
 from splittune.replication.interface import MemberState
 
 
-def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> list[str]:
+def list_removal_blockers(
+    status: PoolStatus, history_holder_groups: Collection[Collection[str]], member_ids: Collection[str]
+) -> list[str]:
     """Return the reasons to keep the data directories of member_ids; none if they may be deleted."""
     if status.state is JobState.UNAVAILABLE:
         return ["the pool is not serving, so it may need their data"]
@@ -19,10 +21,12 @@ def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> li
     others = [server for server in status.servers if server.member_id not in member_ids and server.figures]
     expected_count = max(1, min(COPY_COUNT, len(others)))
     members = [(s.zone, s.figures) for s in others if s.figures and s.state == MemberState.SERVING]
-    missing_count = min(
-        (f.missing_step_count for _, f in members if f.missing_step_count is not None), default=0
-    )
-    holder_zones = {"step history": [zone for zone, f in members if f.missing_step_count == missing_count]}
+    missing_counts = [f.missing_step_count for _, f in members if f.missing_step_count is not None]
+    holder_zones = {}
+    if groups := [[s.zone for s in others if s.member_id in group] for group in history_holder_groups]:
+        holder_zones["step history"] = min(
+            groups, key=lambda zones: (min(len(zones), expected_count), len(set(zones)))
+        )
     if status.pinned_checkpoint:
         holder_zones["pinned checkpoint"] = [zone for zone, f in members if f.has_pinned_checkpoint]
     if status.copy_count < expected_count:
@@ -32,7 +36,9 @@ def list_removal_blockers(status: PoolStatus, member_ids: Collection[str]) -> li
             blockers.append(f"the {name} has copy_count={len(zones)}; expected {expected_count}")
         elif not can_lose_any_zone(zones, (server.zone for server in others)):
             blockers.append(f"the {name} is only in zone={zones[0]!r}")
-    if missing_count:
+    if not missing_counts:
+        blockers.append("no server has checked the whole step history yet")
+    elif missing_count := max(missing_counts):
         blockers += [
             f"{member_id} may hold some of the {missing_count} steps that the pool's history lacks, so start "
             "it once more"

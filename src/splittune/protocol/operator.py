@@ -11,6 +11,7 @@
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
 | `GET /device?device_id=ID`                  | `DeviceStatus`                                       |
 | `POST /unseen-devices` with a `DeviceList`  | those without an acked step, linearizable            |
+| `GET /history-holders`                      | `HistoryHolders`                                     |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
 | `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
@@ -55,6 +56,10 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):
     safetensors: bytes  # See `model.checkpoint_files`.
+
+
+class HistoryHolders(msgspec.Struct, frozen=True, kw_only=True):
+    groups: list[list[str]]  # Each distinct set of reachable servers that holds some step's record.
 
 
 class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):

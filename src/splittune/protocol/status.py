@@ -48,9 +48,11 @@ class ServerFigures(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     snapshot_version: int
     copy_count: int
-    has_full_history: bool
-    # Steps that no server it reaches holds. None until this server has durably copied all the others.
+    has_full_history: bool  # It has copied its share of the step history, and no step is missing.
+    # Steps that no server it reaches holds. None until this server has copied its share of the others.
     missing_step_count: int | None = None
+    # The fewest copies of any other step, at most 3. None if this server has had no reason to count them.
+    history_copy_count: int | None = None
     has_pinned_checkpoint: bool = False  # It has a durable copy of the checkpoint that is pinned.
     aborted_round_count: int
     thread_count: int
@@ -166,6 +168,7 @@ class WarningKind(StrEnum):
     ROUND_SIZE_LIMITED = "round_size_limited"
     SERVER_DOWN = "server_down"
     LOW_COPY_COUNT = "low_copy_count"
+    LOW_HISTORY_COPY_COUNT = "low_history_copy_count"
     MISSING_HISTORY = "missing_history"
     MISSING_CHECKPOINT = "missing_checkpoint"
     ACCESS_UNCONFIRMED = "access_unconfirmed"

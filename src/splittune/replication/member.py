@@ -70,7 +70,7 @@ class Member:
         log = RoundLog(disk)
         self._history_files = HistoryFiles(disk)
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
-        self.history = StepHistory(self._history_files, self.ledger, peers)
+        self.history = StepHistory(self._history_files, self.ledger, peers, info)
         self._context = MemberContext(
             settings=settings,
             info=info,
@@ -90,6 +90,7 @@ class Member:
         self._runner = EpochRunner(self._context, self._transfer)
         self._lifecycle = Lifecycle(self._context, self._runner, self._transfer, self._committed_log, rng)
         self._supervisor = Supervisor(self._context, self._runner, self._transfer, self._lifecycle)
+        self.history_repair = self._supervisor.history_repair
 
     @property
     def is_serving(self) -> bool:
@@ -147,7 +148,7 @@ class Member:
             coordinator_rank=runner.coordinator_rank if runner.logged_epoch == record.epoch else 0,
             registered_members=context.view.get_registered_members(),
             copy_count=min(self._count_tile_copies()),
-            has_full_history=self._lifecycle.state.is_caught_up and self.history.is_complete,
+            has_full_history=self._lifecycle.state.is_caught_up and self.history_repair.gaps == (),
             aborted_round_count=runner.aborted_round_count,
         )
 
@@ -223,13 +224,13 @@ class Member:
 
     async def _run_tasks(self) -> None:
         await self._open_pool()
-        await self.history.load_coverage()
+        await self.history.store.load_coverage()
         await run_until_first(
             self._context.view.poll_forever(self._supervisor.get_connectivity),
             self._context.peers.serve_requests(self._transfer.answer_query),
             self._supervisor.send_heartbeats_forever(),
             self._supervisor.regroup_forever(),
-            self.history.repair_forever(),
+            self.history_repair.repair_forever(),
             self._flush_history_forever(),
             self._truncate_log_forever(),
             spill_tiles_forever(self._context, self._count_tile_copies),

@@ -19,7 +19,7 @@ async def wait_for_history_copies(services: Services) -> None:
     next_log_time = 0.0
     while services.member.get_status().state not in (MemberState.CATCHING_UP, MemberState.COPYING_HISTORY):
         own_figures = services.status.reporter.build_report().figures
-        if services.member.history.gaps is None and not own_figures.has_pinned_checkpoint:
+        if services.member.history_repair.gaps is None and not own_figures.has_pinned_checkpoint:
             break
         servers = (await services.status.collect_local_status()).servers
         copying_ids = [server.member_id for server in servers if server.state == MemberState.COPYING_HISTORY]
@@ -37,7 +37,7 @@ async def wait_for_history_copies(services: Services) -> None:
         if len(holder_zones) >= min(COPY_COUNT, len(zones)) and can_lose_any_zone(
             holder_zones, zones.values()
         ):
-            if has_copy_by_id:
+            if has_copy_by_id and not await _holds_endangered_steps(services):
                 return
             break
         if time.monotonic() >= next_log_time:
@@ -49,18 +49,29 @@ async def wait_for_history_copies(services: Services) -> None:
             )
         await asyncio.sleep(_POLL_SECONDS)
     _logger.warning(
-        "no other server has confirmed a full copy of the step history; keep this data directory until "
+        "other servers have not confirmed enough copies of the step history; keep this data directory until "
         "`splittune check-removal %s` succeeds",
         services.info.member_id,
     )
 
 
+async def _holds_endangered_steps(services: Services) -> bool:
+    """Return whether this server holds steps that already lack a copy.
+
+    A stop does not wait for their repair, because a stop of the whole pool would then move the whole history.
+    """
+    survey = await services.member.history.survey_copies()
+    copy_count = min(COPY_COUNT, len(survey.inventories))
+    return any(
+        services.info.member_id in ids and len(ids) < copy_count for ids in survey.list_holder_groups()
+    )
+
+
 def _has_copies(figures: ServerFigures, own_figures: ServerFigures) -> bool:
-    """Return whether a peer holds as much of the history and of the pinned checkpoint as this server."""
-    missing_count, own_missing_count = figures.missing_step_count, own_figures.missing_step_count
+    """Return whether a peer has copied its share of the history, and the checkpoint if this server has it."""
     has_history = (
         figures.has_full_history
-        or own_missing_count is None
-        or (missing_count is not None and missing_count <= own_missing_count)
+        or figures.missing_step_count is not None
+        or own_figures.missing_step_count is None
     )
     return has_history and figures.has_pinned_checkpoint >= own_figures.has_pinned_checkpoint

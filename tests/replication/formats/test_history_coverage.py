@@ -25,5 +25,4 @@ def test_coverage_equals_a_set_of_step_numbers_after_random_changes():
                 coverage = coverage.truncate_steps(last)
 
         assert all_numbers[coverage.contains_steps(all_numbers)].tolist() == sorted(expected)
-        assert coverage.missing_count == coverage.checked_count - len(expected)
         assert list(coverage.gaps) == find_gaps((1, coverage.checked_count), np.array(sorted(expected)))

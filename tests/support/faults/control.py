@@ -34,6 +34,7 @@ class Faults(msgspec.Struct, frozen=True, kw_only=True):
     blocked_sync: tuple[str, int] | None = None
     is_disk_full: bool = False
     blocked_copy: str = ""  # "step history" or "pinned checkpoint": no peer sends it.
+    history_segment_record_count: int = 0  # Replaces the default. Read at start.
 
     # Devices.
     request_loss: float = 0.0

@@ -6,7 +6,7 @@ import os
 import shutil
 import socket
 import sys
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 from splittune.cli.main import main
@@ -24,6 +24,7 @@ from splittune.replication.state.replica import Replica
 from splittune.server.checkpoints import CheckpointStore
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
+from tests.support.history import use_small_segments
 
 
 def inject_network_faults(injector: Injector) -> None:
@@ -173,7 +174,9 @@ def run_server() -> int:
     inject_round_faults(injector)
     if injector.faults.bug:
         getattr(bugs, injector.faults.bug)(injector)
-    return main()
+    record_count = injector.faults.history_segment_record_count
+    with use_small_segments(record_count) if record_count else nullcontext():
+        return main()
 
 
 if __name__ == "__main__":

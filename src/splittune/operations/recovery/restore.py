@@ -121,4 +121,6 @@ async def _write_history(files: HistoryFiles, path: Path, backup: BackupManifest
     with path.open("rb") as file:
         while chunk := file.read(SEGMENT_RECORD_COUNT * STEP_RECORD_DTYPE.itemsize):
             await files.write_records(np.frombuffer(chunk, STEP_RECORD_DTYPE))
-    await files.write_coverage(HistoryCoverage(backup.step_count).add_gaps(backup.missing_step_ranges))
+    await files.write_coverage(
+        HistoryCoverage(backup.step_count).add_gaps(backup.missing_step_ranges), backup.step_count
+    )

@@ -16,15 +16,6 @@ class HistoryCoverage(msgspec.Struct, frozen=True):
     checked_count: int = 0
     gaps: tuple[StepRange, ...] = ()  # Ascending, and neither overlapping nor adjacent.
 
-    @property
-    def missing_count(self) -> int:
-        return sum(last - first + 1 for first, last in self.gaps)
-
-    @property
-    def complete_count(self) -> int:
-        """The length of the prefix without a gap."""
-        return self.gaps[0][0] - 1 if self.gaps else self.checked_count
-
     def contains_steps(self, step_numbers: StepNumbers) -> npt.NDArray[np.bool_]:
         boundaries = np.array([(first, last + 1) for first, last in self.gaps], np.uint64).ravel()
         is_outside_gaps = np.searchsorted(boundaries, step_numbers, "right") % 2 == 0

@@ -1,4 +1,4 @@
-"""Step records on disk, at offsets computed from their step numbers.
+"""Step records on disk: one file for each segment, with offsets computed from the step numbers.
 
 Each record is followed by a checksum. A record that was never written and a damaged one both read as
 missing, so one repair path fills a new member's disk and corrects flipped bits. The directory's
@@ -15,7 +15,7 @@ import numpy as np
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 from splittune.replication.formats.blob_file import BlobFile, write_blob_file
-from splittune.replication.formats.history_coverage import HistoryCoverage
+from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
 from splittune.replication.formats.row_checksums import compute_row_checksums
 from splittune.replication.ports import Disk
 
@@ -76,14 +76,16 @@ class HistoryFiles:
 
     async def get_last_step_number(self) -> int:
         """Return the highest step number that has a row on this disk, or 0."""
+        sizes = await self._list_sizes()
         return max(
-            (
-                int(match[1]) * SEGMENT_RECORD_COUNT + size_bytes // _ROW_SIZE_BYTES
-                for name, size_bytes in (await self._disk.list_sizes()).items()
-                if (match := re.fullmatch(r"history-(\d+)", name))
-            ),
-            default=0,
+            (i * SEGMENT_RECORD_COUNT + size // _ROW_SIZE_BYTES for i, size in sizes.items()), default=0
         )
+
+    async def list_segments(self) -> set[int]:
+        return set(await self._list_sizes())
+
+    async def delete_segment(self, index: int) -> None:
+        await self._disk.delete(_get_segment_name(index))
 
     async def read_coverage(self) -> HistoryCoverage:
         """Return the last saved coverage, or less if its file is damaged."""
@@ -92,12 +94,37 @@ class HistoryFiles:
             return msgspec.msgpack.decode(encoded_coverage, type=HistoryCoverage)
         return HistoryCoverage(int.from_bytes(await file.read_blob("complete_count") or b"", "little"))
 
-    async def write_coverage(self, coverage: HistoryCoverage) -> None:
+    async def read_member_step_count(self) -> int:
+        """Return the saved `HistoryStore.member_step_count`."""
+        if count := await (await BlobFile.open(self._disk, _CURSOR_NAME)).read_blob("member_step_count"):
+            return int.from_bytes(count, "little")
+        return (await self.read_coverage()).checked_count  # Release 0.2.0 copied every step to every disk.
+
+    async def write_coverage(self, coverage: HistoryCoverage, member_step_count: int) -> None:
         blobs = {
-            "complete_count": coverage.complete_count.to_bytes(8, "little"),
             "coverage": msgspec.msgpack.encode(coverage),
+            "member_step_count": member_step_count.to_bytes(8, "little"),
         }
         await write_blob_file(self._disk, _CURSOR_NAME, blobs)
+
+    async def _list_sizes(self) -> dict[int, int]:
+        """Return the size in bytes of each segment's file, by segment index."""
+        sizes = (await self._disk.list_sizes()).items()
+        return {
+            int(match[1]): size for name, size in sizes if (match := re.fullmatch(r"history-(\d+)", name))
+        }
+
+
+def get_segment_index(step_number: int) -> int:
+    return (step_number - 1) // SEGMENT_RECORD_COUNT
+
+
+def get_segment_range(index: int) -> StepRange:
+    return index * SEGMENT_RECORD_COUNT + 1, (index + 1) * SEGMENT_RECORD_COUNT
+
+
+def _get_segment_name(index: int) -> str:
+    return f"history-{index:08d}"
 
 
 def _locate_range(first_step_number: int, count: int) -> Iterator[tuple[str, int, int]]:
@@ -106,5 +133,5 @@ def _locate_range(first_step_number: int, count: int) -> Iterator[tuple[str, int
     while index < end_index:
         segment_index, row_index = divmod(index, SEGMENT_RECORD_COUNT)
         row_count = min(end_index - index, SEGMENT_RECORD_COUNT - row_index)
-        yield f"history-{segment_index:08d}", row_index * _ROW_SIZE_BYTES, row_count
+        yield _get_segment_name(segment_index), row_index * _ROW_SIZE_BYTES, row_count
         index += row_count

@@ -24,7 +24,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     missing_data: str = ""  # Describes committed data that the sender needs and cannot reach.
     logged_epoch: int = 0  # The last epoch, from 1, whose committed rounds are on the sender's disk.
     load_report: bytes = b""
-    missing_step_count: int | None = 0  # See `StepHistory.gaps`.
+    must_copy_history: bool = False  # See `HistoryRepair.must_copy`.
     has_pinned_checkpoint: bool = False
 
 
@@ -100,7 +100,19 @@ class FetchHistory(msgspec.Struct, frozen=True, array_like=True, tag=2):
     count: int
 
 
-Query = FetchPart | FetchHistory
+class FetchDeviceHistory(msgspec.Struct, frozen=True, array_like=True, tag=10):
+    """Asks for a step and its device's preceding ones in the same segment, newest first."""
+
+    step_number: int
+    max_count: int
+
+
+class FetchHistoryInventory(msgspec.Struct, frozen=True, array_like=True, tag=11):
+    segments_to_confirm: list[int]
+
+
+HistoryQuery = FetchHistory | FetchDeviceHistory | FetchHistoryInventory
+Query = FetchPart | HistoryQuery
 
 
 class Request(msgspec.Struct, frozen=True, array_like=True, tag=2):

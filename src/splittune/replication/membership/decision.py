@@ -34,21 +34,21 @@ class Observation:
             second_id in first.heard_member_ids and first_id in second.heard_member_ids
         )
 
-    def has_history(self, member_id: str) -> bool:
-        """Return whether no peer has more of the step history or of the pinned checkpoint than member_id."""
-        heartbeat = self.heartbeats[member_id]
-        return (missing_count := heartbeat.missing_step_count) is not None and not any(
-            (peer.missing_step_count is not None and peer.missing_step_count < missing_count)
-            or peer.has_pinned_checkpoint > heartbeat.has_pinned_checkpoint
+    def has_checkpoint(self, member_id: str) -> bool:
+        """Return whether member_id has the pinned checkpoint, or none of its peers has one."""
+        return self.heartbeats[member_id].has_pinned_checkpoint or not any(
+            peer.has_pinned_checkpoint
             for key, peer in self.heartbeats.items()
             if peer.is_eligible and self.are_connected(member_id, key)
         )
 
     def must_copy_history(self, joiner_id: str, member_ids: Collection[str]) -> bool:
-        """Return whether joiner_id lacks history of which member_ids have too few copies (journal/0218)."""
-        if self.has_history(joiner_id):
+        """Return whether joiner_id lacks history or a checkpoint with too few copies (journal/0218)."""
+        if self.heartbeats[joiner_id].must_copy_history:
+            return True
+        if self.has_checkpoint(joiner_id):
             return False
-        holder_zones = [self.heartbeats[key].info.zone for key in member_ids if self.has_history(key)]
+        holder_zones = [self.heartbeats[key].info.zone for key in member_ids if self.has_checkpoint(key)]
         zones = {self.heartbeats[key].info.zone for key in (joiner_id, *member_ids)}
         return len(holder_zones) < COPY_COUNT or not can_lose_any_zone(holder_zones, zones)
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from splittune.common.concurrency import get_time
 from splittune.replication.cluster.context import MemberContext
+from splittune.replication.cluster.history_repair import HistoryRepair
 from splittune.replication.cluster.pool_view import Connectivity
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
@@ -31,6 +32,7 @@ class Supervisor:
         self.unavailable_reason = "starting"  # Empty while this member may accept steps.
         self.is_copying_history = False  # Only that keeps this member from joining.
         self.has_pinned_checkpoint: Callable[[], bool] = lambda: False
+        self.history_repair = HistoryRepair(context, self._is_eligible)
         self._context = context
         self._runner = runner
         self._transfer = transfer
@@ -135,7 +137,7 @@ class Supervisor:
             epoch=context.view.record.epoch,
             state_version=context.replica.version,
             heard_member_ids=frozenset(context.peers.get_heartbeats()),
-            is_eligible=state.is_caught_up and not state.disk_error and context.view.is_connected,
+            is_eligible=self._is_eligible(),
             is_backing_off=get_time() < state.join_time,
             is_leaving=state.is_leaving,
             failed_epoch=state.failed_epoch,
@@ -143,9 +145,13 @@ class Supervisor:
             waiting_seconds=None if self._runner.is_between_rounds else context.activity.idle_seconds,
             missing_data=self._transfer.missing_data,
             logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
-            missing_step_count=context.history.missing_step_count,
+            must_copy_history=self.history_repair.must_copy,
             has_pinned_checkpoint=self.has_pinned_checkpoint(),
         )
+
+    def _is_eligible(self) -> bool:
+        state = self._lifecycle.state
+        return state.is_caught_up and not state.disk_error and self._context.view.is_connected
 
     def _get_delay_seconds(self, change: MembershipChange) -> float:
         """Return how long a failure must last before this member raises the epoch (journal/0147)."""
@@ -171,7 +177,7 @@ class Supervisor:
 
     def _must_copy_history(self) -> bool:
         context, members = self._context, self._context.view.record.members
-        if context.info in members or not self.build_heartbeat().is_eligible:
+        if context.info in members or not self._is_eligible():
             return False
         observation = self._build_observation()
         member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]

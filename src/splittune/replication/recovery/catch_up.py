@@ -13,7 +13,9 @@ from splittune.common.buffers import Buffer
 from splittune.common.concurrency import run_all
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.peer_messages import (
+    FetchDeviceHistory,
     FetchHistory,
+    FetchHistoryInventory,
     FetchPart,
     PartDelta,
     Query,
@@ -63,10 +65,8 @@ class StateTransfer:
         """Return the committed data that query asks for, if this member has any of it."""
         context = self._context
         match query:
-            case FetchHistory(first_step_number, count):
-                if not context.history.is_verified.is_set():
-                    return None
-                return (await context.history.read_local_steps(first_step_number, count)).tobytes()
+            case FetchHistory() | FetchDeviceHistory() | FetchHistoryInventory():
+                return await context.history.answer_query(query)
             case FetchPart(part, held_version, target_version):
                 delta = None
                 if not context.replica.has_part(part, target_version):

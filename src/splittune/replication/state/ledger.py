@@ -4,6 +4,8 @@ Every member applies the same encoded updates in the same order, so ledgers of o
 byte for byte.
 """
 
+from collections import deque
+
 import msgspec
 import numpy as np
 import numpy.typing as npt
@@ -20,6 +22,7 @@ from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
 
+_MAX_UNFLUSHED_ROUND_COUNT = 64  # A disk that lags further copies the earlier records from its peers.
 # NumPy copies a structured record field by field, and an unstructured one at once.
 _RAW_SESSION_DTYPE = np.dtype(
     [(name, f"V{SESSION_DTYPE[name].itemsize}") for name in ("record", "chain_hash")]
@@ -59,8 +62,9 @@ class Ledger:
             site_steps_per_second=rules.site_steps_per_second,
             is_access_unconfirmed=not rules.is_confirmed,
         )
-        # The steps of the last round that had any. The history files may not hold them yet.
-        self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)
+        self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)  # Of the last round that had any.
+        # Consecutive rounds that end with that one. `StepHistory` removes those that it has made durable.
+        self.unflushed_rounds: deque[StepRecords] = deque(maxlen=_MAX_UNFLUSHED_ROUND_COUNT)
         self.statistics = TrainingStatistics()  # Lacks the rounds since the last `update_statistics`.
         self._unobserved_rounds: list[tuple[StepRecords, list[bytes]]] = []
         self._summary = _Summary(encoded_control=b"", budget_changes=[(0, token_budget)])
@@ -143,6 +147,7 @@ class Ledger:
         if len(records):
             self._sessions.store_sessions(sessions)
             self.last_records = records
+            self.unflushed_rounds.append(records)
             self._unobserved_rounds.append((records, update.observations))
             summary.step_count += len(records)
             summary.token_count += int(records["token_count"].sum())
@@ -185,6 +190,8 @@ class Ledger:
         records = sessions["record"]
         last_records = records[records["scored_version"] == records["scored_version"].max(initial=0)]
         self.last_records = last_records[np.argsort(last_records["step_number"])]
+        self.unflushed_rounds.clear()
+        self.unflushed_rounds.extend([self.last_records] if len(records) else [])
 
     def compute_digest(self) -> bytes:
         summary = msgspec.msgpack.encode(self._summary)

@@ -28,6 +28,7 @@ from splittune.protocol.operator import (
     OPERATOR_PREFIX,
     DeviceList,
     DeviceStatus,
+    HistoryHolders,
     ShrinkRequest,
 )
 from splittune.protocol.step_records import build_ack
@@ -135,6 +136,7 @@ class OperatorApi:
             ("GET", "/steps", self._get_steps),
             ("GET", "/acks", self._get_acks),
             ("GET", "/device", self._get_device),
+            ("GET", "/history-holders", self._get_history_holders),
             ("POST", "/unseen-devices", self._find_unseen_devices),
             ("POST", "/commands", self._execute_command),
             ("POST", "/shrink", self._shrink_pool),
@@ -231,6 +233,11 @@ class OperatorApi:
             query.first_step_number, query.count, skip_missing=query.skip_missing
         )
         return web.Response(body=records.tobytes())
+
+    async def _get_history_holders(self, request: web.Request) -> web.Response:
+        await self._services.member.wait_until_current()
+        survey = await self._services.member.history.survey_copies()
+        return encode_response(HistoryHolders(groups=survey.list_holder_groups()), is_json=True)
 
     async def _get_acks(self, request: web.Request) -> web.Response:
         query = _parse_query(request, _DeviceQuery)

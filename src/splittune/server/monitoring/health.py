@@ -115,6 +115,14 @@ def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
             "restored; start a server whose data directory has them"
         )
         yield PoolWarning(WarningKind.MISSING_HISTORY, message)
+    copy_counts = [entry.history_copy_count for entry in figures if entry.history_copy_count is not None]
+    expected_count = min(COPY_COUNT, status.serving_server_count)
+    if (copy_count := max(copy_counts, default=expected_count)) < expected_count:
+        message = (
+            f"some of the step history has {copy_count=}; keep every data directory until the servers have "
+            f"restored {expected_count} copies"
+        )
+        yield PoolWarning(WarningKind.LOW_HISTORY_COPY_COUNT, message)
     if (pinned := status.pinned_checkpoint) and not any(entry.has_pinned_checkpoint for entry in figures):
         message = (
             f"no running server holds the pinned checkpoint of version={pinned.version}; start a server "

@@ -53,6 +53,7 @@ class ServerReporter:
         """Return a report that shares no mutable object with the server."""
         status, statistics = self.member.get_status(), self.statistics
         window, window_seconds = statistics.get_window()
+        repair = self.member.history_repair
         engine_settings = self.trainer.engine.settings
         process = psutil.Process()
         figures = ServerFigures(
@@ -61,7 +62,8 @@ class ServerReporter:
             snapshot_version=status.snapshot_version,
             copy_count=status.copy_count,
             has_full_history=status.has_full_history,
-            missing_step_count=self.member.history.missing_step_count if self.member.is_serving else None,
+            missing_step_count=repair.missing_step_count if self.member.is_serving else None,
+            history_copy_count=repair.copy_count if self.member.is_serving else None,
             has_pinned_checkpoint=self.has_pinned_checkpoint(),
             aborted_round_count=status.aborted_round_count,
             thread_count=engine_settings.thread_count,

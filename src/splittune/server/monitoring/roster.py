@@ -119,5 +119,5 @@ class Roster:
 
 def _hash_history_gaps(member: Member) -> bytes:
     """Return a checksum of the steps that member lacks; empty if there are none or it does not know."""
-    gaps = member.history.gaps
+    gaps = member.history_repair.gaps
     return compute_checksum(msgspec.msgpack.encode(gaps)) if gaps else b""

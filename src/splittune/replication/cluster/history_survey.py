@@ -1,0 +1,149 @@
+"""Counts the copies of each part of the step history, from the servers' inventories. It does no I/O."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
+from splittune.replication.formats.history_files import get_segment_index, get_segment_range
+from splittune.replication.formats.history_placement import SLOT_COUNT
+from splittune.replication.formats.placement import COPY_COUNT
+from splittune.replication.interface import MemberInfo
+
+_Mask = npt.NDArray[np.bool_]
+
+
+class HistoryInventory(msgspec.Struct, frozen=True, array_like=True):
+    """The steps that are durable on one disk: those of coverage in the kept segments."""
+
+    coverage: HistoryCoverage
+    kept_segment_bits: bytes  # See `pack_indexes`.
+    confirmed_segments: frozenset[int] = frozenset()  # See `StepHistory.build_inventory`.
+
+
+def pack_indexes(indexes: Iterable[int]) -> bytes:
+    return np.packbits(np.bincount(np.fromiter(indexes, np.intp)) > 0).tobytes()
+
+
+class HistorySurvey:
+    """Divides steps 1 to step_count into ranges that each server holds either fully or not at all.
+
+    A range lies within one segment. The arrays have one element for each range.
+    """
+
+    def __init__(self, inventories: Mapping[MemberInfo, HistoryInventory], step_count: int) -> None:
+        self.inventories = inventories
+        self.open_segment = get_segment_index(step_count + 1)  # All earlier ones are sealed.
+        segment_size = get_segment_range(0)[1]
+        coverages = [inventory.coverage for inventory in inventories.values()]
+        counts = [step_count, *(coverage.checked_count for coverage in coverages)]
+        counts += [
+            count for coverage in coverages for first, last in coverage.gaps for count in (first - 1, last)
+        ]
+        boundaries = np.union1d(np.arange(0, step_count, segment_size), np.minimum(counts, step_count))
+        self._first_numbers, self._last_numbers = boundaries[:-1] + 1, boundaries[1:]
+        self._segments = boundaries[:-1] // segment_size
+        self._is_held = {info: self._find_held_ranges(inventory) for info, inventory in inventories.items()}
+        self._copy_counts = sum(self._is_held.values(), np.zeros(len(self._segments), np.int16))
+        self._is_available = self._copy_counts > 0
+        zones = {info.zone for info in inventories}
+        zone_counts = sum(
+            self._is_held_by(info for info in inventories if info.zone == zone) for zone in zones
+        )
+        self._lacks_copies = (self._copy_counts < COPY_COUNT) | (zone_counts < min(2, len(zones)))
+
+    @property
+    def copy_count(self) -> int:
+        """The fewest copies of a step that has any, and at most COPY_COUNT."""
+        max_count = min(COPY_COUNT, len(self.inventories))
+        return int(self._copy_counts.min(where=self._is_available, initial=max_count))
+
+    def find_missing_ranges(self) -> tuple[StepRange, ...]:
+        """Return the steps that no server holds."""
+        is_missing = ~self._is_available
+        ranges = zip(
+            self._first_numbers[is_missing].tolist(), self._last_numbers[is_missing].tolist(), strict=True
+        )
+        return HistoryCoverage(int(self._last_numbers.max(initial=0))).add_gaps(ranges).gaps
+
+    def list_holders(self, step_number: int) -> list[MemberInfo]:
+        index = int(self._last_numbers.searchsorted(step_number))
+        return [info for info, is_held in self._is_held.items() if is_held[index : index + 1].any()]
+
+    def list_holder_groups(self) -> list[list[str]]:
+        """Return each distinct set of member ids that holds some step."""
+        holdings = np.packbits(np.stack(list(self._is_held.values()), axis=1)[self._is_available], axis=1)
+        rows = sorted(set(holdings.view(f"V{holdings.shape[1]}").ravel().tolist()))
+        infos = list(self._is_held)
+        return [
+            sorted(
+                infos[index].member_id
+                for index in np.flatnonzero(np.unpackbits(np.frombuffer(row, np.uint8)))
+            )
+            for row in rows
+        ]
+
+    def find_share(self, info: MemberInfo, placement: Sequence[Sequence[str]]) -> _Mask:
+        """Return the ranges that info must hold: those of its slots, and the open segment."""
+        has_slot = np.array([info.member_id in holder_ids for holder_ids in placement])
+        is_in_share: _Mask = has_slot[self._segments % SLOT_COUNT] | (self._segments >= self.open_segment)
+        return is_in_share
+
+    def find_endangered_ranges(self, after_step_count: int, *, includes_missing: bool) -> _Mask:
+        """Return the ranges after after_step_count that have too few copies, or have them in one zone."""
+        is_endangered: _Mask = self._lacks_copies & (self._last_numbers > after_step_count)
+        return is_endangered & (self._is_available | includes_missing)
+
+    def lacks_any(self, info: MemberInfo, is_selected: _Mask, *, includes_missing: bool = False) -> bool:
+        return bool((is_selected & ~self._is_held[info] & (self._is_available | includes_missing)).any())
+
+    def list_segments_to_copy(self, info: MemberInfo, is_in_share: _Mask, is_extra: _Mask) -> list[int]:
+        """Return the segments of the selected ranges that info lacks and can get, the most urgent first."""
+        indexes = np.flatnonzero((is_in_share | is_extra) & self._is_available & ~self._is_held[info])
+        segments, is_own = self._segments[indexes], is_in_share[indexes]
+        # The holders of an extra segment copy it too, and start with their oldest.
+        keys = (
+            np.where(is_own, segments, -segments),
+            self._copy_counts[indexes],
+            ~is_own,
+            ~self._lacks_copies[indexes],
+        )
+        return list(dict.fromkeys(segments[np.lexsort(keys)].tolist()))
+
+    def list_redundant_segments(
+        self, info: MemberInfo, placement: Sequence[Sequence[str]], max_count: int
+    ) -> list[int]:
+        """Return sealed segments that info keeps for other holders, each of which has all that info has."""
+        is_kept = self._find_kept_ranges(self.inventories[info])
+        is_checked = self._last_numbers <= self.inventories[info].coverage.checked_count
+        infos, segments = {other.member_id: other for other in self.inventories}, []
+        for segment in np.unique(self._segments[is_kept & ~self.find_share(info, placement)]).tolist():
+            ranges = slice(*self._segments.searchsorted([segment, segment + 1]))
+            if is_checked[ranges].all() and all(
+                key in infos and (self._is_held[infos[key]][ranges] >= self._is_held[info][ranges]).all()
+                for key in placement[segment % SLOT_COUNT]
+            ):
+                segments.append(segment)
+                if len(segments) == max_count:
+                    break
+        return segments
+
+    def _is_held_by(self, infos: Iterable[MemberInfo]) -> _Mask:
+        is_held: _Mask = np.logical_or.reduce([self._is_held[info] for info in infos])
+        return is_held
+
+    def _find_kept_ranges(self, inventory: HistoryInventory) -> _Mask:
+        bits = inventory.kept_segment_bits.ljust(self.open_segment // 8 + 1, b"\0")
+        is_kept: _Mask = np.unpackbits(np.frombuffer(bits, np.uint8)).view(np.bool_)[self._segments]
+        return is_kept
+
+    def _find_held_ranges(self, inventory: HistoryInventory) -> _Mask:
+        is_held, coverage = self._find_kept_ranges(inventory), inventory.coverage
+        is_held[self._last_numbers.searchsorted(coverage.checked_count, "right") :] = False
+        for first, last in coverage.gaps:
+            is_held[self._first_numbers.searchsorted(first) : self._first_numbers.searchsorted(last + 1)] = (
+                False
+            )
+        return is_held
