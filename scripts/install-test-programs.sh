@@ -23,6 +23,7 @@ install_in_venv() (
         for archive in ./*.deb; do dpkg-deb --extract "$archive" .; done
         rm -r lists ./*.deb
         binaries=$prefix/usr/bin
+        [ -e "$binaries/$1" ] || binaries=$prefix/usr/sbin
     else
         echo "warning: some tests need these programs on PATH: $*" >&2
         return
@@ -45,6 +46,9 @@ install_in_system() {
 
 install_in_venv etcd 'etcd-server etcd-client' etcd etcdctl
 install_in_venv '' prometheus prometheus promtool # conda-forge's package has no promtool.
+install_in_venv '' nginx nginx
+install_in_system 'liblua5.3-0 libopentracing-c-wrapper0' haproxy # Only its libraries.
+has_programs haproxy || [ "$(id -u)" != 0 ] || install_in_venv '' haproxy haproxy
 install_in_system 'chromium chromium-driver' chromium chromedriver
 install_in_system 'nodejs npm' node npm
 install_in_venv '' qemu-user-static qemu-aarch64-static

@@ -1,15 +1,10 @@
 """CPU time of a step's requests, and the delay that they cause on the round protocol's event loop.
 
-    python -m experiments.front_end.measure DESIGN --server-cores 8-11 --client-cores 12-15
+    python -m experiments.front_end.measure --server-cores 8-11 --client-cores 12-15
 
 The pool is a stub that acks every 0.5 s. Threads multiply matrices on every server core, without the GIL.
-The result has the steps per second, the CPU time per step in all and on the round protocol's loop, and that
-loop's longest delay. The designs are:
-
-- process: the front-end process, as shipped.
-- loop: the same listener, parser and routes on the round protocol's event loop, calling the gateway directly.
-- thread: as `loop`, on a second event loop in a thread.
-- aiohttp: aiohttp handlers on the round protocol's event loop, as in release 0.1.0 without its pacing.
+The result has the steps per second, the CPU time per step in the front end and on the round protocol's loop,
+that loop's longest delay, and the front end's page faults per step and resident memory.
 """
 
 import argparse
@@ -20,13 +15,11 @@ import multiprocessing
 import os
 import random
 import resource
-import socket
 import sys
 import tempfile
 import threading
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
@@ -34,28 +27,23 @@ import msgspec
 import numpy as np
 import psutil
 import uvloop
-from aiohttp import web
 from msgspec.structs import replace
 
-from splittune.common.credentials import Role, create_client_context
+from splittune.common.credentials import create_client_context
 from splittune.common.secrets import SecretsDirectory
 from splittune.job.pool_settings import PoolSettings
-from splittune.protocol.messages import Ack, BeginRequest, Grant, StepPayload, SubmitRequest
+from splittune.protocol.activations import encode_passes
+from splittune.protocol.messages import Ack, BeginRequest, Encoding, Grant, StepPayload, SubmitRequest
 from splittune.server import frontend_supervisor as supervisor
-from splittune.server.api.responses import authenticate_request, encode_response
 from splittune.server.frontend.link import Start
-from splittune.server.frontend.listener import HttpsListener
-from splittune.server.frontend.routes import Router
-from splittune.server.frontend.steps import StepRequests
 from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
-from splittune.server.interface import Permit, Receipt, build_caller
-from splittune.server.replies import decode_message
+from splittune.server.interface import Permit, Receipt
 from splittune.server.statistics import ServerStatistics
 from tests.support.jobs import copy_tiny_job
 
 ROUND_SECONDS = 0.5
 INTERVAL_SECONDS = 2.6
-WARM_UP_SECONDS = 4.0
+WARM_UP_SECONDS = 7.0
 PERMIT = Permit(version=0, upload_url=None, server_list_hash=0, ack_timeout_seconds=5.0)
 
 
@@ -70,82 +58,22 @@ class StubGateway:
             commit, self._commit = self._commit, asyncio.Event()
             commit.set()
 
-    async def begin_step(self, caller, sequence, chain_hash, last_ticket):
+    async def begin_step(self, *arguments):
         return PERMIT
 
     async def submit_step(self, caller, upload):
         assert upload.payload_error is None
-        await self._commit.wait()
         self.step_count += 1
+        await self._commit.wait()
         fields = {"step_number": 1, "seed": 1, "scalar": 0.5, "scored_version": 0, "staleness": 0}
-        ack = Ack(sequence=upload.sequence, payload_hash=upload.payload_hash, **fields)
+        ack = Ack(sequence=1, payload_hash=upload.payload_hash, **fields)
         return Receipt(ack=ack, next_permit=PERMIT if upload.requests_next_grant else None)
-
-
-async def serve_in_process(settings, secrets, port, gateway):
-    listener = HttpsListener(socket.create_server(("127.0.0.1", port)), secrets.create_server_context())
-    router = Router(
-        settings=settings,
-        signer=secrets.signer,
-        gateway=gateway,
-        api_address="",
-        record_authentication=listener.record_authentication,
-    )
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(listener.serve_requests(router.handle_request))
-        while True:
-            await asyncio.sleep(0.1)
-            router.send_heartbeats()
-
-
-async def serve_in_thread(settings, secrets, port, gateway):
-    loop = asyncio.get_running_loop()
-
-    def wrap_method(method):
-        return lambda *values: asyncio.wrap_future(asyncio.run_coroutine_threadsafe(method(*values), loop))
-
-    proxy = SimpleNamespace(
-        begin_step=wrap_method(gateway.begin_step), submit_step=wrap_method(gateway.submit_step)
-    )
-    await asyncio.to_thread(uvloop.run, serve_in_process(settings, secrets, port, proxy))
-
-
-async def serve_with_aiohttp(settings, secrets, port, gateway):
-    """Sends no heartbeats."""
-    steps = StepRequests(settings, secrets.signer, gateway)
-
-    def create_route(path, method, message_type):
-        async def handle_request(request):
-            caller = build_caller(authenticate_request(request, secrets.signer, Role.DEVICE))
-            return encode_response(
-                await method(caller, decode_message(await request.content.read(), message_type))
-            )
-
-        return web.post(path, handle_request)
-
-    application = web.Application()
-    application.add_routes([create_route("/v1/begin", steps.begin_step, BeginRequest)])
-    application.add_routes([create_route("/v1/submit", steps.submit_step, SubmitRequest)])
-    runner = web.AppRunner(application, access_log=None)
-    await runner.setup()
-    await web.TCPSite(
-        runner, "127.0.0.1", port, ssl_context=secrets.create_server_context(), backlog=4096
-    ).start()
-    await asyncio.Event().wait()
 
 
 async def serve_in_child(settings, secrets, port, gateway):
     start, statistics = Start(settings, str(secrets.path), ""), ServerStatistics(settings.pool)
     backend = Backend(start=start, gateway=gateway, describe_job=None, statistics=statistics)
     await FrontEndSupervisor(f"127.0.0.1:{port}").serve_calls(backend)
-
-
-DESIGNS = {
-    "process": serve_in_child,
-    "loop": serve_in_process,
-    "thread": serve_in_thread,
-    "aiohttp": serve_with_aiohttp,
-}
 
 
 async def run_device(arguments, settings, secrets, context, payloads, index, delay_seconds, grant_seconds):
@@ -176,7 +104,9 @@ async def run_device(arguments, settings, secrets, context, payloads, index, del
         grant = grant or await send_request("/v1/begin", begin)
         await asyncio.sleep(0.15)
         submit = SubmitRequest(
-            ticket=grant.ticket, payload=random.choice(payloads), requests_next_grant=arguments.next_grant
+            ticket=grant.ticket,
+            payload=random.choice(payloads),
+            requests_next_grant=not arguments.no_next_grant,
         )
         grant = (await send_request("/v1/submit", submit)).next_grant
         due_time = max(due_time + INTERVAL_SECONDS, time.monotonic() + INTERVAL_SECONDS / 2)
@@ -203,9 +133,10 @@ def run_clients(arguments, settings, secrets, shard_index, results):
     for count in (
         np.random.lognormal(np.log(arguments.tokens) - 0.18, 0.6, 200).clip(1, 256).round().astype(int)
     ):
-        rows = np.random.randn(count, settings.architecture.hidden_size).astype("<f2").tobytes()
-        lengths = np.array([count], "<u2").tobytes()
-        payloads.append(StepPayload(note_lengths=lengths, labels=bytes(4 * count), plus=rows, minus=rows))
+        passes = np.random.randn(2, count, settings.architecture.hidden_size).astype(np.float32)
+        plus, minus = encode_passes(passes, Encoding.INT8)
+        fields = {"note_lengths": np.array([count], "<u2").tobytes(), "labels": bytes(4 * count)}
+        payloads.append(StepPayload(**fields, plus=plus, minus=minus, encoding=Encoding.INT8))
     uvloop.run(run_devices())
 
 
@@ -218,12 +149,14 @@ def multiply_matrices():
 
 
 async def measure_server(arguments, settings, secrets, client_ids):
+    def find_front_end():
+        return next(child for child in psutil.Process().children() if child.pid not in client_ids)
+
     def read_counters():
-        children = [child for child in psutil.Process().children() if child.pid not in client_ids]
-        thread_ids = [thread.ident for thread in threading.enumerate() if thread not in compute_threads]
-        seconds = sum(time.clock_gettime(time.pthread_getcpuclockid(ident)) for ident in thread_ids)
-        seconds += sum(sum(child.cpu_times()[:2]) for child in children)
-        return np.array([gateway.step_count, time.thread_time(), seconds])
+        directory = Path(f"/proc/{find_front_end().pid}")
+        front_end_seconds = int((directory / "schedstat").read_text().split()[0]) / 1e9
+        fault_count = int((directory / "stat").read_text().split()[9])
+        return np.array([time.thread_time(), front_end_seconds, fault_count])
 
     gateway = StubGateway()
     compute_threads = [
@@ -231,20 +164,24 @@ async def measure_server(arguments, settings, secrets, client_ids):
     ]
     for thread in compute_threads:
         thread.start()
-    coroutines = gateway.run_rounds(), DESIGNS[arguments.design](settings, secrets, arguments.port, gateway)
+    coroutines = gateway.run_rounds(), serve_in_child(settings, secrets, arguments.port, gateway)
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     await asyncio.sleep(2 + WARM_UP_SECONDS)
+    initial_step_count = gateway.step_count
     before, lags, end_time = read_counters(), [], time.monotonic() + arguments.seconds
     while (start_time := time.monotonic()) < end_time:
         await asyncio.sleep(0.05)
         lags.append(time.monotonic() - start_time - 0.05)
     assert not any(task.done() for task in tasks)
-    step_count, loop_seconds, total_seconds = read_counters() - before
+    step_count = gateway.step_count - initial_step_count
+    loop_seconds, front_end_seconds, fault_count = (read_counters() - before) / step_count
     return {
         "rate": round(step_count / arguments.seconds),
-        "cpu_ms": round(1e3 * total_seconds / step_count, 3),
-        "loop_ms": round(1e3 * loop_seconds / step_count, 3),
+        "front_end_ms": round(1e3 * front_end_seconds, 3),
+        "loop_ms": round(1e3 * loop_seconds, 3),
         "max_lag_ms": round(1e3 * max(lags)),
+        "faults": round(fault_count, 1),
+        "resident_mb": find_front_end().memory_info().rss // 10**6,
     }
 
 
@@ -255,16 +192,15 @@ def parse_cores(text):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("design", choices=DESIGNS)
     parser.add_argument("--server-cores", type=parse_cores, required=True)
     parser.add_argument("--client-cores", type=parse_cores, required=True)
     parser.add_argument("--port", type=int, default=9443)
-    parser.add_argument("--rate", type=int, default=460, help="steps per second")
-    parser.add_argument("--tokens", type=int, default=32, help="mean per step, in float16")
+    parser.add_argument("--rate", type=int, default=750, help="steps per second")
+    parser.add_argument("--tokens", type=int, default=32, help="mean per step")
     parser.add_argument("--upload-parts", type=int, default=3, help="an upload arrives in parts, 20 ms apart")
-    parser.add_argument("--next-grant", action="store_true", help="one request per step")
+    parser.add_argument("--no-next-grant", action="store_true", help="two requests per step")
     parser.add_argument("--no-heartbeats", action="store_true")
-    parser.add_argument("--no-batching", action="store_true", help="for the process design")
+    parser.add_argument("--no-batching", action="store_true")
     parser.add_argument("--storm", type=int, default=0, help="further devices that connect and call begin")
     parser.add_argument("--seconds", type=float, default=5)
     arguments = parser.parse_args()
@@ -277,6 +213,7 @@ def main():
         architecture=replace(settings.architecture, hidden_size=512, head_count=8),
         device=replace(settings.device, max_step_tokens=256),
         pool=PoolSettings(),
+        max_activation=590.0,
     )
     if arguments.no_batching:
         script = "from splittune.server.frontend import process as p\n"

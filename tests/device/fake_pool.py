@@ -64,7 +64,12 @@ class FakePool:
         self.urls: list[str] = []
         self.upload_url: str | None = None
         self.server_list_hash = 0
-        self.grant_fields: dict[str, object] = {"accepts_pass_marker": True}
+        self.grant_fields: dict[str, object] = {
+            "ack_timeout_seconds": 0.0,
+            "heartbeat_seconds": 60.0,
+            "lifetime_seconds": 0.0,
+            "encodings": ("float16",),
+        }
         self.resumed_urls: list[str] = []  # One for each connection that resumed a TLS session.
         self.faults: dict[str, deque[Fault]] = defaultdict(deque)  # By request name; each applies once.
         self.requests: list[tuple[str, str]] = []  # (URL, request name)

@@ -66,11 +66,3 @@ def test_replacement_with_other_notes_trains_on_all_of_them(pool, open_device):
         device.train(1000)
 
     assert count_passes(pool.payloads[step_count:]) == {PASS_COUNT: len(NEW_NOTES)}
-
-
-def test_pool_that_does_not_accept_markers_gets_none(pool, open_device):
-    pool.grant_fields.clear()
-    with open_device() as device:
-        device.run_step()
-
-    assert pool.payloads[0].pass_marker == b""

@@ -1,6 +1,11 @@
+import contextlib
+
+import pytest
+
 from splittune.device import Device, StepStatus
+from splittune.protocol.messages import Refusal, RefusalCause
 from tests.device.conftest import NOTES
-from tests.device.fake_pool import FakePool, drop_request
+from tests.device.fake_pool import FakePool, drop_request, refuse_request
 from tests.support.jobs import copy_tiny_job
 
 
@@ -24,3 +29,42 @@ def test_device_learns_an_added_server_and_uses_it_after_a_restart(tmp_path):
         with Device(original_url, pool.credential, tmp_path / "state", NOTES) as device:
             assert device.run_step(timeout_seconds=60).status is StepStatus.ACKED
         assert pool.requests[-3:] == [(added_url, name) for name in ("begin", "submit", "job")]
+
+
+def test_replaced_servers_are_forgotten_and_configured_ones_stay(pool, open_device):
+    with open_device() as device:
+        for generation in range(1, 4):
+            pool.urls = [f"https://server-{generation}-{index}.invalid:8443" for index in range(3)]
+            pool.server_list_hash = generation
+            device.train(1)
+
+        assert device._client.connection.servers.urls == [pool.requests[0][0], *pool.urls]
+
+
+def test_refused_upload_moves_at_once_to_a_server_that_the_refusal_does_not_name(pool, open_device):
+    with contextlib.ExitStack() as stack:
+        *other_urls, serving_url = [stack.enter_context(pool.run_server()) for _ in range(7)]
+        refusal = Refusal(
+            cause=RefusalCause.UNAVAILABLE, retry_after_seconds=600, unavailable_urls=tuple(other_urls)
+        )
+        pool.faults["submit"].append(lambda execute: refusal)
+        with open_device() as device:
+            assert device.run_step(timeout_seconds=60).status is StepStatus.ACKED
+
+    assert [url for url, name in pool.requests if name == "submit"] == [pool.urls[0], serving_url]
+
+
+@pytest.mark.parametrize(("server_count", "expected_count"), [(1, 1), (2, 2), (6, 3)])
+def test_device_waits_for_the_retry_after_if_few_servers_remain_or_many_refuse(
+    pool, open_device, server_count, expected_count
+):
+    with contextlib.ExitStack() as stack:
+        for _ in range(server_count - 1):
+            stack.enter_context(pool.run_server())
+        with open_device() as device:
+            device.synchronize()
+            pool.faults["begin"].extend([refuse_request(RefusalCause.UNAVAILABLE, 600)] * 6)
+            assert device.run_step(timeout_seconds=1.5).status is StepStatus.TIMED_OUT
+
+    urls = [url for url, name in pool.requests if name == "begin"]
+    assert len(urls) == len(set(urls)) == expected_count

@@ -1,5 +1,6 @@
 import contextlib
 import select
+import selectors
 import socket
 import ssl
 import threading
@@ -115,3 +116,29 @@ def test_reconnection_resumes_the_tls_session(pool, open_device):
         device.train(2)
 
     assert pool.resumed_urls == 2 * pool.urls
+
+
+def test_link_with_a_long_round_trip_needs_no_failed_attempt(pool, open_device, events, monkeypatch):
+    class LateSelector(selectors.PollSelector):
+        def select(self, timeout):
+            """Report a connection as established only one round trip after its attempt."""
+            time.sleep(max(timeout, 0))
+            oldest_time = time.monotonic() - round_trip_seconds
+            return [item for item in super().select(0) if start_times.get(item[0].fileobj, 0) < oldest_time]
+
+    def connect_socket(tcp_socket, address, connect=socket.socket.connect):
+        start_times[tcp_socket] = time.monotonic()
+        if 0 < (tcp_socket.gettimeout() or 0) < round_trip_seconds:
+            raise TimeoutError
+        connect(tcp_socket, address)
+
+    round_trip_seconds, start_times = 0.6, {}
+    with open_device() as device:
+        device.train(20)
+        device._client.connection.close()
+        monkeypatch.setattr(selectors, "PollSelector", LateSelector)
+        monkeypatch.setattr(socket.socket, "connect", connect_socket)
+        assert device.run_step(timeout_seconds=30).ack == pool.acks[-1]
+
+    assert start_times
+    assert not [event for event in events if isinstance(event, TimeoutEvent)]

@@ -5,7 +5,8 @@ import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import create_secrets
-from splittune.protocol.connection import ConnectionFailedError, PoolConnection, normalize_url
+from splittune.protocol.connection import ConnectionFailedError, InactivityTimeouts, PoolConnection
+from splittune.protocol.server_list import normalize_url
 
 
 @pytest.mark.parametrize(
@@ -44,7 +45,9 @@ def test_failover_from_a_silent_server_skips_other_silent_ones(tmp_path):
         urls = [f"https://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
         for _ in range(5):
             connection = PoolConnection(urls, credential)
-            with pytest.raises(ConnectionFailedError, match="timed out"):
-                connection.send_request("GET", "/v1/job", timeout_seconds=0.3)
+            with pytest.raises(ConnectionFailedError, match=r"handshake.* timed out"):
+                connection.send_request(
+                    "GET", "/v1/job", timeout_seconds=30, inactivity=InactivityTimeouts(0.05)
+                )
 
-            assert connection.url == urls[-1]
+            assert connection.request_url == urls[-1]

@@ -12,6 +12,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.device import Device
 from splittune.operations.downloads import download_file
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection
+from splittune.protocol.proxy import find_proxy
 from tests.device.fake_pool import FakePool
 from tests.support.jobs import copy_tiny_job
 
@@ -91,13 +92,36 @@ def test_loopback_is_reached_directly(proxy, pool):
 
 @pytest.mark.parametrize(
     ("host", "no_proxy"),
-    [(HOST, "*"), (HOST, "other.invalid, .invalid"), ("192.0.2.7", "a.invalid,192.0.2.0/24")],
+    [
+        (HOST, "*"),
+        (HOST, "other.invalid, .invalid"),
+        ("192.0.2.7", "a.invalid,192.0.2.0/24"),
+        (HOST, "*.invalid"),
+        ("[fd00::1]", "[fd00::1]"),
+        ("[fd00::1]", "fd00::/8"),
+    ],
 )
 def test_no_proxy_selects_a_direct_connection(proxy, pool, monkeypatch, host, no_proxy):
     monkeypatch.setenv("NO_PROXY", no_proxy)
 
     with pytest.raises(ConnectionFailedError, match="no direct route"):
         get_job(pool.urls[0].replace(HOST, host), pool.credential)
+
+
+@pytest.mark.parametrize(
+    ("host", "no_proxy", "is_direct"),
+    [
+        ("pool.example", "POOL.example:8443", True),
+        ("pool.example", "pool.example:443", False),
+        ("carpool.example", "pool.example", False),
+        ("fd00::1", "[fd00::1]:8443", True),
+        ("fd00::2", "[fd00::1], fd00::3", False),
+    ],
+)
+def test_no_proxy_compares_ports_and_whole_labels(proxy, monkeypatch, host, no_proxy, is_direct):
+    monkeypatch.setenv("NO_PROXY", no_proxy)
+
+    assert (find_proxy(host, 8443) is None) == is_direct
 
 
 @pytest.mark.parametrize(

@@ -96,7 +96,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.job.settings import JobDirectory
     from splittune.operations.client import OperatorClient
     from splittune.operations.verification.read_recorder import ReadRecorder
-    from splittune.protocol.connection import normalize_url
+    from splittune.protocol.server_list import normalize_url
 
     job = JobDirectory(arguments.job_directory)
     job_id = job.load_settings().job_id

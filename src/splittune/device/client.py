@@ -20,11 +20,11 @@ from splittune.common.errors import SplittuneError
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.protocol.connection import (
-    PROGRESS_PREFERENCE,
+    PROGRESS_HEADERS,
     ConnectionFailedError,
+    InactivityTimeouts,
     PoolConnection,
     Response,
-    SilenceLimits,
     UntrustedServerError,
 )
 from splittune.protocol.events import Event, RefusalEvent, RejectionEvent, TimeoutEvent
@@ -51,13 +51,14 @@ _TIMEOUT_RESPONSE_TIME_RATIO = 3
 _RESPONSE_TIME_DECAY = 0.8
 _MAX_ADAPTIVE_TIMEOUT_SECONDS = 600.0
 _MAX_TIMEOUT_SECONDS = 86_400.0  # A socket needs a finite timeout.
-_CONNECT_SECONDS = 0.25  # A new attempt is quicker than the retransmission of a lost SYN, which takes 1 s.
-_SILENCE_HEARTBEAT_RATIO = 2.5  # Allows one retransmission of a lost heartbeat.
-# Silence limits grow with each timeout and shrink with each success, to suit slow links and busy servers.
-_SILENCE_GROWTH = 1.25
-_SILENCE_DECAY = 0.9
-_MAX_SILENCE_FACTOR = 16.0
-_HEARTBEAT_HEADERS = {"Prefer": PROGRESS_PREFERENCE}
+_HANDSHAKE_SECONDS = 0.3  # Allows one retransmission.
+_INACTIVITY_HEARTBEAT_RATIO = 2.5  # Allows one retransmission of a lost heartbeat.
+# Inactivity timeouts grow with each expiry and shrink with each success, to suit busy links and servers.
+_MULTIPLIER_GROWTH = 1.25
+_MULTIPLIER_DECAY = 0.9
+_MAX_MULTIPLIER = 16.0
+_REQUESTS_WITH_HEARTBEATS = ("begin", "submit", "job")
+_MAX_IMMEDIATE_RETRY_COUNT = 2  # More refusals in a row suggest that the whole pool is unavailable.
 
 _Reply = TypeVar("_Reply")
 _REPLY_DECODER = msgspec.msgpack.Decoder(
@@ -97,26 +98,28 @@ class DeviceClient:
         self.max_timeout_seconds = math.inf
         # These describe the latest request.
         self.request_name = ""
-        self.request_url = ""
         self.sent_time = 0.0
         self.server_list_hash = 0  # Of the latest grant.
         self._recorder = recorder
         self._min_timeout_seconds = options.min_request_timeout_seconds
-        self._ack_timeout_seconds = self._heartbeat_seconds = 0.0  # Of the latest grant.
-        self._silence_factor = 1.0
+        self._ack_timeout_seconds, self._heartbeat_seconds = 0.0, math.inf  # Of the latest grant.
+        self._timeout_multiplier = 1.0
+        self._unavailable_count = 0  # Since the last success.
         self._response_seconds: dict[str, float] = {}  # Longest recent wait, by request name.
         self._backoff_seconds = 0.0
         self._untrusted_urls: set[str] = set()
 
+    @property
+    def request_url(self) -> str:
+        return self.connection.request_url
+
     def get_job(self) -> JobDescription:
-        job = self._decode_reply(
-            self._send_request("job", headers=self._get_heartbeat_headers()), JobDescription
-        )
+        job = self._decode_reply(self._send_request("job"), JobDescription)
         if job.protocol_version != PROTOCOL_VERSION:
             raise SplittuneError(
                 f"the pool has protocol_version={job.protocol_version}; expected {PROTOCOL_VERSION}"
             )
-        self.connection.add_urls(job.server_urls)
+        self.connection.servers.set_announced_urls(job.server_urls)
         return job
 
     def read_bundle_range(self, name: str, start: int, end: int) -> bytes:
@@ -128,11 +131,11 @@ class DeviceClient:
         return response.body
 
     def begin_step(self, request: BeginRequest) -> Grant | Ack:
-        response = self._send_request("begin", msgspec.msgpack.encode(request), self._get_heartbeat_headers())
+        response = self._send_request("begin", msgspec.msgpack.encode(request))
         return cast(Grant | Ack, self._decode_reply(response, Grant, Ack))
 
     def submit_step(self, encoded_request: bytes) -> Ack:
-        response = self._send_request("submit", encoded_request, self._get_heartbeat_headers())
+        response = self._send_request("submit", encoded_request)
         return self._decode_reply(response, Ack)
 
     def accept_grant(self, grant: Grant) -> None:
@@ -145,9 +148,8 @@ class DeviceClient:
 
     def prepare_connection(self) -> None:
         """Connect now, so that the next request need not. A failure selects another server."""
-        seconds = _CONNECT_SECONDS * self._silence_factor
         with contextlib.suppress(ConnectionFailedError):
-            self.connection.connect(SilenceLimits(seconds, seconds))
+            self.connection.connect(_HANDSHAKE_SECONDS * self._timeout_multiplier)
 
     def read_history(self, request: HistoryRequest) -> HistoryPage:
         return self._decode_reply(self._send_request("history", msgspec.msgpack.encode(request)), HistoryPage)
@@ -166,21 +168,19 @@ class DeviceClient:
             logger.warning("Offline, and retrying until the pool answers: %s", message)
         raise RetryableError(message, max(0.0, delay_seconds * random.random() - waited_seconds))
 
-    def _get_heartbeat_headers(self) -> dict[str, str] | None:
-        return _HEARTBEAT_HEADERS if self._heartbeat_seconds > 0 else None
-
-    def _get_silence_limits(self, name: str) -> SilenceLimits:
-        connect_seconds = _CONNECT_SECONDS * self._silence_factor
+    def _get_inactivity_timeouts(self) -> InactivityTimeouts:
         # Before the first grant, a slow handshake may be one of thousands at a shift change.
-        if name not in ("begin", "submit", "job") or not self._heartbeat_seconds > 0:
-            return SilenceLimits(connect_seconds)
-        request_seconds = _SILENCE_HEARTBEAT_RATIO * self._heartbeat_seconds * self._silence_factor
-        return SilenceLimits(connect_seconds, connect_seconds, request_seconds)
+        if self._heartbeat_seconds == math.inf:
+            return InactivityTimeouts()
+        return InactivityTimeouts(
+            _HANDSHAKE_SECONDS * self._timeout_multiplier,
+            _INACTIVITY_HEARTBEAT_RATIO * self._heartbeat_seconds * self._timeout_multiplier,
+        )
 
     def _send_request(
         self, name: str, body: bytes | None = None, headers: dict[str, str] | None = None
     ) -> Response:
-        self.request_name, self.request_url, self.sent_time = name, self.connection.url, time.time()
+        self.request_name, self.sent_time = name, time.time()
         start_time = time.monotonic()
         adaptive_seconds = _TIMEOUT_RESPONSE_TIME_RATIO * self._response_seconds.get(name, 0)
         timeout_seconds = max(
@@ -192,18 +192,25 @@ class DeviceClient:
             timeout_seconds, max(self.max_timeout_seconds, _MIN_BACKOFF_SECONDS), _MAX_TIMEOUT_SECONDS
         )
         method = "GET" if body is None else "POST"
-        limits = self._get_silence_limits(name)
+        inactivity = InactivityTimeouts()
+        if name in _REQUESTS_WITH_HEARTBEATS:
+            inactivity, headers = self._get_inactivity_timeouts(), PROGRESS_HEADERS
         try:
             return self.connection.send_request(
-                method, f"/v1/{name}", body, timeout_seconds=timeout_seconds, limits=limits, headers=headers
+                method,
+                f"/v1/{name}",
+                body,
+                timeout_seconds=timeout_seconds,
+                inactivity=inactivity,
+                headers=headers,
             )
         except ConnectionFailedError as error:
             self._record_failure(TimeoutEvent, message=str(error))
             if isinstance(error.__cause__, TimeoutError):
-                self._silence_factor = min(_SILENCE_GROWTH * self._silence_factor, _MAX_SILENCE_FACTOR)
+                self._timeout_multiplier = min(_MULTIPLIER_GROWTH * self._timeout_multiplier, _MAX_MULTIPLIER)
             if isinstance(error, UntrustedServerError):
                 self._untrusted_urls.add(self.request_url)
-                if self._untrusted_urls.issuperset(self.connection.urls):
+                if self._untrusted_urls.issuperset(self.connection.servers.urls):
                     raise
             self.raise_with_backoff(str(error), time.monotonic() - start_time)
         finally:
@@ -225,9 +232,9 @@ class DeviceClient:
             self._record_failure(
                 RefusalEvent, cause=reply.cause, retry_after_seconds=reply.retry_after_seconds
             )
-            if reply.cause is RefusalCause.UNAVAILABLE:
-                self.connection.fail_over()
             delay_seconds = reply.retry_after_seconds * (1 + _RETRY_AFTER_JITTER * random.random())
+            if reply.cause is RefusalCause.UNAVAILABLE and self._leave_unavailable_server(reply):
+                delay_seconds = 0.0
             raise RetryableError(f"{source} refused the request ({reply.cause})", delay_seconds, reply.cause)
         if isinstance(reply, Rejection):
             self._record_failure(RejectionEvent, cause=reply.cause, message=reply.message)
@@ -239,11 +246,26 @@ class DeviceClient:
         self.connection.fail_over()
         self.raise_with_backoff(message)
 
+    def _leave_unavailable_server(self, refusal: Refusal) -> bool:
+        """Select another server, and return whether to try it without waiting for the retry-after."""
+        servers = self.connection.servers
+        for url in refusal.unavailable_urls:
+            servers.record_failure(url)
+        self.connection.fail_over()
+        self._unavailable_count += 1
+        is_other_server = self.connection.url != self.request_url
+        return (
+            is_other_server
+            and self._unavailable_count <= _MAX_IMMEDIATE_RETRY_COUNT
+            and not servers.has_failed_recently(self.connection.url)
+        )
+
     def _record_success(self) -> None:
         if self._backoff_seconds == _MAX_BACKOFF_SECONDS:
             logger.info("Online again, through %s", self.request_url)
         self._backoff_seconds = 0.0
-        self._silence_factor = max(1.0, _SILENCE_DECAY * self._silence_factor)
+        self._timeout_multiplier = max(1.0, _MULTIPLIER_DECAY * self._timeout_multiplier)
+        self._unavailable_count = 0
         self._untrusted_urls.clear()
 
     def _record_failure(self, event_type: type[Event], **fields: Any) -> None:

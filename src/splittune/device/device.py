@@ -92,7 +92,7 @@ class Device:
             self._client = DeviceClient(urls, credential, self._recorder, self._options)
             resources.callback(self._client.connection.close)
             if runtime is None and (job := self._directory.load_job()):
-                self._client.connection.add_urls(job.server_urls)
+                self._client.connection.servers.set_announced_urls(job.server_urls)
                 runtime = FrontRuntime(self._directory.get_bundle_directory(job.job_id))
             if runtime is not None:
                 self._open_session(runtime, state)

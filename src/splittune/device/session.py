@@ -170,8 +170,6 @@ class JobSession:
         acks = [ack for page in reversed(pages) for ack in page.acks]
         pool_chain_hash = pages[0].chain_hash
         pages.clear()
-        if pool_chain_hash is None:
-            raise SplittuneError("the pool's history has no chain_hash; upgrade the servers before devices")
         if hash_steps(state.chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != pool_chain_hash:
             self._reset_diverged_log(
                 f"diverged: the device's {state.step_count} acks are not a prefix of the pool's list"
@@ -249,8 +247,6 @@ class JobSession:
 
     def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _Upload:
         payload = step.payload
-        if not grant.accepts_pass_marker:
-            payload = msgspec.structs.replace(payload, pass_marker=b"")
         payload_hash = hash_payload(payload)
         self._recorder.record_payload(payload_hash, payload)
         sent_step = _SentStep(payload.token_count, step.segment_keys)

@@ -14,7 +14,7 @@ from splittune.model.checkpoint_files import decode_pool_version
 from splittune.model.tensor_files import decode_header
 from splittune.protocol.access import AccessRules
 from splittune.protocol.connection import (
-    PROGRESS_PREFERENCE,
+    PROGRESS_HEADERS,
     ConnectionFailedError,
     PoolConnection,
     UntrustedServerError,
@@ -79,7 +79,7 @@ class OperatorClient:
 
     def get_status(self) -> PoolStatus:
         """Return the status from a serving member if one of urls is serving, or else from any server."""
-        for _ in self._connection.urls:
+        for _ in self._connection.servers.urls:
             status = self._request_json("GET", "/status", PoolStatus)
             if status.state is not JobState.UNAVAILABLE:
                 break
@@ -189,7 +189,7 @@ class OperatorClient:
         self, method: str, path: str, body: bytes | None = None, consume_body: _BodyConsumer | None = None
     ) -> bytes:
         deadline = time.monotonic() + self._timeout_seconds
-        url_count = len(self._connection.urls)
+        url_count = len(self._connection.servers.urls)
         # An unresponsive server must leave time to try another. The timeout doubles for slow requests.
         attempt_seconds = self._timeout_seconds / (4 if url_count > 1 else 1)
         failure_count = 0
@@ -221,8 +221,7 @@ class OperatorClient:
         timeout_seconds: float,
         consume_body: _BodyConsumer | None,
     ) -> bytes:
-        url = self._connection.url
-        headers = {"Content-Type": "application/json", "Prefer": PROGRESS_PREFERENCE}
+        headers = {"Content-Type": "application/json", **PROGRESS_HEADERS}
         response = self._connection.send_request(
             method,
             OPERATOR_PREFIX + path,
@@ -242,4 +241,4 @@ class OperatorClient:
                 raise OperatorRejectedError(reply)
             cause = reply.cause
         self._connection.fail_over()
-        raise ConnectionFailedError(f"{url} refused {method} {path}: {cause}")
+        raise ConnectionFailedError(f"{self._connection.request_url} refused {method} {path}: {cause}")

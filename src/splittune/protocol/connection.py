@@ -1,32 +1,36 @@
 """One keep-alive HTTPS connection to a pool, with failover between its servers."""
 
 import contextlib
-import errno
-import functools
-import http.client
+import itertools
 import math
-import random
-import selectors
 import socket
 import ssl
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
-from typing import Any, NamedTuple
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
+import h11
+
+from splittune.common.connecting import Target, connect_first, resolve_targets
 from splittune.common.credentials import Credential, create_client_context
-from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.errors import SplittuneError
+from splittune.protocol.http_stream import HTTP_ERRORS, HttpStream
 from splittune.protocol.messages import CONTENT_TYPE
-from splittune.protocol.proxy import find_proxy
+from splittune.protocol.proxy import Proxy, find_proxy
+from splittune.protocol.server_list import ServerList, normalize_url
 
 # As the `Prefer` header, asks for `102 Processing` responses until the final one is ready.
 PROGRESS_PREFERENCE = "processing"
-_CHUNK_SIZE_BYTES = 1 << 20
-# A silent server may be one of a whole zone. If a third are silent, all probes fail for 1 device in 80.
-_PROBE_COUNT = 4
-_REQUEST_ERRORS = (OSError, UnicodeError, http.client.HTTPException)
+# As a parameter of that preference, it applies only if the `Connection` header also arrives with this option.
+DIRECT_OPTION = "direct"
+PROGRESS_HEADERS = {"Prefer": f"{PROGRESS_PREFERENCE}; {DIRECT_OPTION}", "Connection": DIRECT_OPTION}
+_HTTPS_PORT = 443
+_CONNECT_TIMEOUT_SECONDS = 4.0
+_CONNECT_INTERVAL_SECONDS = 0.12  # While no server has answered, another is tried at this interval.
+_FALLBACK_COUNT = 5
 
 
 class ConnectionFailedError(SplittuneError):
@@ -39,193 +43,84 @@ class UntrustedServerError(ConnectionFailedError):
 
 @dataclass(frozen=True)
 class Response:
-    status: int
-    headers: http.client.HTTPMessage
+    head: h11.Response
     body: bytes
 
+    @property
+    def status(self) -> int:
+        return self.head.status_code
 
-class SilenceLimits(NamedTuple):
-    """How long a server may be silent in each phase of a request."""
+    @property
+    def headers(self) -> dict[str, str]:
+        """The names are in title case, such as `Retry-After`."""
+        return {name.decode().title(): value.decode("latin-1") for name, value in self.head.headers}
 
-    connect_seconds: float = 4.0  # Allows two retransmissions of a lost SYN.
+
+class InactivityTimeouts(NamedTuple):
+    """How long a server may send nothing in each phase of a request, in addition to a round trip."""
+
     handshake_seconds: float = math.inf
     request_seconds: float = math.inf
 
 
-_DEFAULT_LIMITS = SilenceLimits()
+_DEFAULT_TIMEOUTS = InactivityTimeouts()
 
 
-def normalize_url(url: str) -> str:
-    """Return url as https://HOST:PORT. Raises InvalidInputError."""
-    try:
-        parts = urlsplit(url if "://" in url else f"https://{url}")
-        has_address = bool(parts.hostname) and parts.port != 0 and " " not in url and url.isprintable()
-        if parts.scheme == "https" and has_address and not parts.path.strip("/"):
-            return f"https://{parts.netloc}"
-    except ValueError:
-        pass
-    raise InvalidInputError(f"url={url!r} must have the form https://HOST:PORT")
+class _Route(NamedTuple):
+    url: str
+    host: str
+    port: int
+    proxy: Proxy | None
 
 
-class _FinalResponse(http.client.HTTPResponse):
-    """Skips `102 Processing`, which `http.client` takes for a final response, until a monotonic deadline."""
-
-    def __init__(self, *arguments: Any, deadline: float, **options: Any) -> None:
-        super().__init__(*arguments, **options)
-        self._deadline = deadline
-
-    def _read_status(self) -> tuple[str, int, str]:
-        while True:
-            version, status, reason = super()._read_status()  # type: ignore[misc]
-            if status != HTTPStatus.PROCESSING:
-                return version, status, reason
-            while self.fp.readline(_CHUNK_SIZE_BYTES).strip():  # Parsing no headers would take 0.1 ms.
-                pass
-            if time.monotonic() > self._deadline:
-                raise TimeoutError("timed out while the server was processing the request")
+def _find_route(url: str) -> _Route:
+    parts = urlsplit(url)
+    host, port = parts.hostname or "", parts.port or _HTTPS_PORT
+    return _Route(url, host, port, find_proxy(host, port))
 
 
-class _TlsSocket(ssl.SSLSocket):
-    def recv_into(self, *arguments: Any, **options: Any) -> int:
-        """`ssl` also times out if this thread was not scheduled in time, even though data has arrived."""
-        while True:
-            try:
-                return super().recv_into(*arguments, **options)
-            except TimeoutError:
-                with selectors.PollSelector() as selector:
-                    selector.register(self, selectors.EVENT_READ)
-                    if not selector.select(0):
-                        raise
-
-
-class _TlsConnection(http.client.HTTPConnection):
-    """An HTTPS connection that can set TCP_MAXSEG before `connect`, and resume a TLS session."""
-
-    sock: ssl.SSLSocket | Any  # None while there is no connection.
-    auto_open = False
-
-    def __init__(self, url: str) -> None:
-        parts = urlsplit(url)
-        super().__init__(parts.hostname or "", parts.port or http.client.HTTPS_PORT)
-        self.proxy = find_proxy(self.host, self.port)
-        self._request_parts: list[bytes] = []
-
-    def open_socket(
-        self,
-        context: ssl.SSLContext,
-        session: ssl.SSLSession | None,
-        limits: SilenceLimits,
-        tcp_segment_bytes: int | None,
-    ) -> None:
-        next_hop = self.proxy or self
-        addresses = socket.getaddrinfo(next_hop.host, next_hop.port, type=socket.SOCK_STREAM)
-        for index, (family, socket_type, _, _, address) in enumerate(addresses):
-            with socket.socket(family, socket_type) as tcp_socket:  # wrap_socket detaches it.
-                tcp_socket.settimeout(limits.connect_seconds)
-                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                if tcp_segment_bytes is not None:
-                    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, tcp_segment_bytes)
-                try:
-                    tcp_socket.connect(address)
-                except OSError:
-                    if index + 1 < len(addresses):
-                        continue
-                    raise
-                tcp_socket.settimeout(limits.handshake_seconds)
-                if self.proxy:
-                    self.proxy.open_tunnel(tcp_socket, self.host, self.port)
-                self.sock = context.wrap_socket(tcp_socket, session=session)
-                return
-
-    def send(self, data: Any) -> None:
-        self._request_parts.append(data)
-
-    def read_response(self, deadline: float) -> http.client.HTTPResponse:
-        """Send the request, with its headers and body in one write, and read the response's headers."""
-        request, self._request_parts = b"".join(self._request_parts), []
-        self.sock.sendall(request)
-        self.response_class = functools.partial(_FinalResponse, deadline=deadline)  # type: ignore[assignment]
-        return self.getresponse()
-
-
-def _read_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
-    while chunk := response.read(_CHUNK_SIZE_BYTES):
-        yield chunk
-    if response.length:  # read(size) reports a truncated body only if it is chunked.
-        raise http.client.HTTPException(f"the last {response.length} bytes are missing")
-
-
-def _find_reachable_url(urls: Sequence[str], timeout_seconds: float) -> str | None:
-    """Return the URL whose server first accepts a direct TCP connection, or None if none does in time."""
-    deadline = time.monotonic() + timeout_seconds
-    with contextlib.ExitStack() as stack, selectors.PollSelector() as selector:
-        for url in urls:
-            if not (target := _TlsConnection(url)).proxy:
-                with contextlib.suppress(OSError, UnicodeError):
-                    family, _, _, _, address = socket.getaddrinfo(
-                        target.host, target.port, type=socket.SOCK_STREAM
-                    )[0]
-                    probe = stack.enter_context(socket.socket(family))
-                    probe.setblocking(False)
-                    if probe.connect_ex(address) in (0, errno.EINPROGRESS):
-                        selector.register(probe, selectors.EVENT_WRITE, (probe, url))
-        while selector.get_map() and (events := selector.select(deadline - time.monotonic())):
-            probe, url = selector.unregister(events[0][0].fileobj).data
-            if not probe.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-                return str(url)
-    return None
+def _resolve_route(url: str, *, is_fallback: bool) -> list[Target[_Route]]:
+    route = _find_route(url)
+    next_hop = route.proxy or route
+    return resolve_targets(route, next_hop.host, next_hop.port, is_fallback=is_fallback)
 
 
 class PoolConnection:
-    """Sends requests to one server at a time, starting with urls[0]. Not thread-safe."""
+    """Sends requests to one server at a time, starting with urls[0]. Not thread-safe.
+
+    If the selected server is slow to accept a connection, the first other one that accepts replaces it.
+    """
 
     def __init__(
         self, urls: Sequence[str], credential: Credential, *, tcp_segment_bytes: int | None = None
     ) -> None:
-        if not urls:
-            raise InvalidInputError("urls must contain at least one server URL")
-        self.urls: list[str] = []
-        self.add_urls(urls)
-        self.url = self.urls[0]
+        self.servers = ServerList(urls)
+        self.url = self.request_url = self.servers.urls[0]  # The server of the next request, and of the last.
         self._headers = {"Authorization": credential.authorization, "Content-Type": CONTENT_TYPE}
         self._context = create_client_context(credential.ca_certificate)
-        self._context.sslsocket_class = _TlsSocket
         self._tcp_segment_bytes = tcp_segment_bytes
-        self._connection: _TlsConnection | None = None
-        self._failed_urls: set[str] = set()
+        self._connection: HttpStream | None = None
+        self._round_trip_seconds = 0.0
         self._tls_sessions: dict[str, ssl.SSLSession] = {}  # By URL: servers do not share ticket keys.
         self._has_saved_session = False  # Of the current socket.
-
-    def add_urls(self, urls: Iterable[str]) -> None:
-        """Add failover candidates."""
-        self.urls = list(dict.fromkeys([*self.urls, *map(normalize_url, urls)]))
 
     def select_server(self, url: str) -> None:
         """Send later requests to url."""
         if (url := normalize_url(url)) != self.url:
             self.close()
             self.url = url
-            self.add_urls([url])
 
-    def fail_over(self, probe_seconds: float = 0.0) -> None:
-        """Select a random other server. Every server is selected once before any is selected again.
+    def fail_over(self) -> None:
+        """Select another server, preferring one that has not failed recently."""
+        self.close()  # With a single URL, a load balancer selects it for the new connection.
+        self.servers.record_failure(self.url)
+        if alternatives := self.servers.list_alternatives(self.url):
+            self.select_server(alternatives[0])
 
-        With probe_seconds, prefers the first of several servers that accepts a connection within that time.
-        """
-        self._failed_urls.add(self.url)
-        if self._failed_urls.issuperset(self.urls):
-            self._failed_urls = {self.url}
-        if candidates := [url for url in self.urls if url not in self._failed_urls]:
-            candidates = random.sample(candidates, min(len(candidates), _PROBE_COUNT))
-            is_probing = probe_seconds > 0 and len(candidates) > 1
-            self.select_server(
-                (is_probing and _find_reachable_url(candidates, probe_seconds)) or candidates[0]
-            )
-
-    def connect(self, limits: SilenceLimits) -> None:
-        """Connect to `url` ahead of a request. limits must be finite. Fails as `send_request` does."""
-        with self._handle_failure("connecting to", "", limits):
-            self._open_connection(limits)
+    def connect(self, handshake_seconds: float) -> None:
+        """Connect ahead of a request. Fails as `send_request` does."""
+        with self._handle_failure("connecting to", ""):
+            self._open_connection(_CONNECT_TIMEOUT_SECONDS, handshake_seconds)
 
     def send_request(
         self,
@@ -234,34 +129,27 @@ class PoolConnection:
         body: bytes | None = None,
         *,
         timeout_seconds: float,
-        limits: SilenceLimits = _DEFAULT_LIMITS,
+        inactivity: InactivityTimeouts = _DEFAULT_TIMEOUTS,
         headers: Mapping[str, str] | None = None,
         consume_body: Callable[[Iterator[bytes]], None] | None = None,
     ) -> Response:
-        """Send an idempotent request to `url`. timeout_seconds and limits limit each socket operation.
+        """Send an idempotent request. timeout_seconds and inactivity limit each socket operation.
 
-        If limits.request_seconds is finite, interim responses do not extend timeout_seconds.
+        If inactivity.request_seconds is finite, interim responses do not extend timeout_seconds.
         consume_body receives the body of a 200 response in place of the result. A call may be repeated
         from the start of the body. It must not raise OSError for a failure of its own.
         On a timeout or connection error, fails over and raises ConnectionFailedError.
         """
-        deadline = time.monotonic() + (timeout_seconds if limits.request_seconds < math.inf else math.inf)
-        limits = SilenceLimits(*(min(seconds, timeout_seconds) for seconds in limits))
-        with self._handle_failure(method, path, limits):
+        deadline = time.monotonic() + (timeout_seconds if inactivity.request_seconds < math.inf else math.inf)
+        with self._handle_failure(method, path):
             while True:
-                is_reused = self._connection is not None and self._connection.sock is not None
+                is_reused = self._connection is not None
                 try:
-                    connection = self._open_connection(limits)
-                    tls_socket = connection.sock
-                    tls_socket.settimeout(limits.request_seconds)
-                    connection.request(method, path, body, {**self._headers, **(headers or {})})
-                    with connection.read_response(deadline) as response:
-                        self._save_session(tls_socket)
-                        if consume_body and response.status == HTTPStatus.OK:
-                            consume_body(_read_chunks(response))
-                            return Response(response.status, response.headers, b"")
-                        return Response(response.status, response.headers, response.read())
-                except _REQUEST_ERRORS as error:
+                    stream = self._open_connection(timeout_seconds, inactivity.handshake_seconds)
+                    self._set_timeout(stream.sock, inactivity.request_seconds, timeout_seconds)
+                    stream.send_request(method, path, {**self._headers, **(headers or {})}, body)
+                    return self._read_response(stream, deadline, consume_body)
+                except HTTP_ERRORS as error:
                     if not is_reused or isinstance(error, TimeoutError):
                         raise
                     self.close()  # The server may have closed the idle connection.
@@ -269,34 +157,82 @@ class PoolConnection:
     def close(self) -> None:
         """Close the socket. The next request reconnects."""
         if self._connection is not None:
-            self._connection.close()
+            self._connection.sock.close()
             self._connection = None
 
-    def _open_connection(self, limits: SilenceLimits) -> _TlsConnection:
-        if self._connection is None:
-            self._connection = _TlsConnection(self.url)
-        if self._connection.sock is None:
+    def _open_connection(self, timeout_seconds: float, handshake_seconds: float) -> HttpStream:
+        self.request_url = self.url
+        if self._connection is not None:
+            return self._connection
+        deadline = time.monotonic() + min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS)
+        route, tcp_socket, self._round_trip_seconds = connect_first(
+            self._list_targets(),
+            _CONNECT_INTERVAL_SECONDS,
+            lambda: time.monotonic() < deadline,
+            self._configure_socket,
+        )
+        if route.url != self.url:
+            self.servers.record_failure(self.url)
+        self.url = self.request_url = route.url
+        self._headers["Host"] = urlsplit(route.url).netloc.encode("idna").decode()
+        with tcp_socket:  # wrap_socket detaches it.
+            self._set_timeout(tcp_socket, handshake_seconds, timeout_seconds)
+            if route.proxy:
+                route.proxy.open_tunnel(tcp_socket, route.host, route.port)
             session = self._tls_sessions.pop(self.url, None)  # A ticket is for one use.
-            self._has_saved_session = False
-            self._connection.open_socket(self._context, session, limits, self._tcp_segment_bytes)
+            self._connection = HttpStream(self._context.wrap_socket(tcp_socket, session=session))
+        self._has_saved_session = False
         return self._connection
 
-    def _save_session(self, tls_socket: ssl.SSLSocket) -> None:
+    def _list_targets(self) -> Iterator[Target[_Route]]:
+        """Resolve each name only when its turn comes."""
+        yield from _resolve_route(self.url, is_fallback=False)
+        urls = itertools.cycle([*self.servers.list_alternatives(self.url), self.url])
+        for url in itertools.islice(urls, _FALLBACK_COUNT):
+            with contextlib.suppress(OSError, UnicodeError):
+                yield from _resolve_route(url, is_fallback=True)
+
+    def _configure_socket(self, tcp_socket: socket.socket) -> None:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self._tcp_segment_bytes is not None:
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, self._tcp_segment_bytes)
+
+    def _set_timeout(self, sock: socket.socket, inactivity_seconds: float, max_seconds: float) -> None:
+        if (seconds := min(inactivity_seconds + self._round_trip_seconds, max_seconds)) != sock.gettimeout():
+            sock.settimeout(seconds)
+
+    def _read_response(
+        self, stream: HttpStream, deadline: float, consume_body: Callable[[Iterator[bytes]], None] | None
+    ) -> Response:
+        head, body = stream.read_head(deadline), b""
+        self._save_session(stream.sock)
+        if consume_body and head.status_code == HTTPStatus.OK:
+            consume_body(stream.read_chunks())
+        else:
+            body = b"".join(stream.read_chunks())
+        if not stream.start_next_request():
+            self.close()
+        return Response(head, body)
+
+    def _save_session(self, sock: socket.socket) -> None:
         """Keep the session ticket, which TLS 1.3 delivers after the handshake, before the first response."""
-        if not self._has_saved_session and (session := tls_socket.session) and session.has_ticket:
+        assert isinstance(sock, ssl.SSLSocket)
+        if not self._has_saved_session and (session := sock.session) and session.has_ticket:
+            self._tls_sessions = {
+                url: old for url, old in self._tls_sessions.items() if url in self.servers.urls
+            }
             self._tls_sessions[self.url] = session
         self._has_saved_session = True
 
     @contextlib.contextmanager
-    def _handle_failure(self, action: str, path: str, limits: SilenceLimits) -> Iterator[None]:
+    def _handle_failure(self, action: str, path: str) -> Iterator[None]:
         try:
             yield
-        except _REQUEST_ERRORS as error:
-            proxy = self._connection and self._connection.proxy
+        except HTTP_ERRORS as error:
+            proxy = _find_route(self.url).proxy
             route = f" through the proxy {proxy.host}:{proxy.port}" if proxy else ""
             message = f"{action} {self.url}{path}{route} failed: {error}"
-            self.close()
-            self.fail_over(limits.connect_seconds if isinstance(error, TimeoutError) else 0.0)
+            self.fail_over()
             if isinstance(error, ssl.SSLCertVerificationError):
                 hint = "check that the credential belongs to this pool, and this machine's clock"
                 raise UntrustedServerError(f"{message}; {hint}") from error

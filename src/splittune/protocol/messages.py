@@ -91,14 +91,14 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     ticket: bytes
     version: int
     upload_url: str | None  # None selects the server that answered.
-    server_list_hash: int = 0  # Opaque; changes with `JobDescription.server_urls`.
-    ack_timeout_seconds: float = 0.0  # The shortest timeout of `submit` that suits the pool's rounds.
-    # With `Prefer: processing`, `begin` and `submit` send `102 Processing` at this interval. 0 means never.
-    heartbeat_seconds: float = 0.0
-    # An upload that starts within this time of the grant is not expected to be stale. 0 means unknown.
-    lifetime_seconds: float = 0.0
-    encodings: tuple[str, ...] = (Encoding.FLOAT16,)  # What `submit` accepts. Clients skip unknown names.
-    accepts_pass_marker: bool = False
+    server_list_hash: int  # Opaque; changes with `JobDescription.server_urls`.
+    ack_timeout_seconds: float  # The shortest timeout of `submit` that suits the pool's rounds.
+    heartbeat_seconds: float  # With `Prefer: processing`, the longest wait for a `102` or the response.
+    lifetime_seconds: (
+        float  # An upload that starts within this time of the grant is not expected to be stale.
+    )
+    encodings: tuple[str, ...]  # What `submit` accepts. Clients skip unknown names.
+    accepts_pass_marker: bool = True  # Devices of release 0.2.0 send no marker without it.
 
 
 class Ack(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="ack"):
@@ -147,11 +147,12 @@ class RefusalCause(StrEnum):
     FINISHED = "finished"  # The token budget is spent; the operator may extend it.
 
 
-class Refusal(msgspec.Struct, frozen=True, kw_only=True, tag="refusal"):
+class Refusal(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="refusal"):
     """A valid request that may succeed later. An earlier attempt of the step may still commit."""
 
     cause: RefusalCause
     retry_after_seconds: float
+    unavailable_urls: tuple[str, ...] = ()  # Other servers that probably refuse as `unavailable` too.
 
 
 class RejectionCause(StrEnum):

@@ -165,6 +165,16 @@ class Member:
             if heartbeat.info in members and heartbeat.is_eligible and not heartbeat.is_leaving
         ]
 
+    def count_members(self) -> int:
+        return len(self._context.view.record.members)
+
+    def list_unavailable_peers(self) -> list[MemberInfo]:
+        """Return the other members that are reachable but cannot serve: all of them, in a minority."""
+        members = self._context.view.record.members
+        peers = [peer for peer in self._context.peers.get_heartbeats(0.5).values() if peer.info in members]
+        is_minority = 2 * (len(peers) + 1) < len(members)
+        return [peer.info for peer in peers if is_minority or not peer.is_eligible]
+
     async def wait_until_current(self) -> int:
         """Return this member's version once it includes every step acked before the call."""
         context = self._context

@@ -14,7 +14,6 @@ from typing import Any
 
 import uvloop
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
 from splittune.common.concurrency import run_until_first
 from splittune.common.errors import InvalidInputError
@@ -34,6 +33,7 @@ from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.heldout import HeldoutEvaluator
 from splittune.server.rehearsal import RehearsalService
+from splittune.server.replies import HTTP_SERVER_OPTIONS, hide_client_errors
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings
 
@@ -63,7 +63,7 @@ def run_server_process(config: ServerConfig) -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would contain labels and activations.
     gc.set_threshold(*_GC_THRESHOLDS)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
-    logging.getLogger("aiohttp.server").addFilter(_is_server_error)
+    hide_client_errors()
     uvloop.run(run_until_signal())
 
 
@@ -121,9 +121,8 @@ async def _open_backend(services: Services) -> AsyncIterator[Backend]:
     device_api, address = DeviceApi(services), f"\0splittune-{uuid.uuid4().hex}"
     runner = web.AppRunner(
         _build_application(services, device_api),
-        access_log=None,
-        auto_decompress=False,  # A compressed body could exceed its Content-Length without bound.
         shutdown_timeout=_API_SHUTDOWN_TIMEOUT_SECONDS,
+        **HTTP_SERVER_OPTIONS,
     )
     await runner.setup()
     try:
@@ -185,9 +184,3 @@ async def _drain_server(services: Services, stop: asyncio.Event) -> None:
     services.member.leave()
     await asyncio.sleep(timeout_seconds)
     _logger.warning("the member did not leave within timeout_seconds=%g; exiting", timeout_seconds)
-
-
-def _is_server_error(record: logging.LogRecord) -> bool:
-    # aiohttp's parser errors quote the offending bytes, which may be labels or activations.
-    error = record.exc_info[1] if record.exc_info else None
-    return not isinstance(error, HttpProcessingError | web.RequestPayloadError | ConnectionError)

@@ -1,11 +1,14 @@
-"""Authentication and error replies, which the front end and the server's own HTTP handlers share."""
+"""Authentication, bodies and replies, which the front end and the server's own HTTP handlers share."""
 
 import functools
 import logging
 import math
-from typing import TypeVar
+from http import HTTPStatus
+from typing import Any, TypeVar
 
 import msgspec
+from aiohttp import HttpVersion11, web
+from aiohttp.http import HttpProcessingError
 
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
@@ -17,6 +20,14 @@ from splittune.server.interface import RequestError, build_refusal, build_reject
 
 REQUEST_ERRORS = (RequestError, InvalidInputError, PoolUnavailableError, MetadataUnavailableError, OSError)
 MAX_COMMAND_BYTES = 8 << 20
+HTTP_SERVER_OPTIONS: dict[str, Any] = {
+    "access_log": None,
+    "auto_decompress": False,  # A compressed body could exceed its Content-Length without bound.
+    "max_line_size": 16_384,
+    "max_field_size": 16_384,
+    "max_headers": 64,
+    "tcp_keepalive": False,
+}
 
 _logger = logging.getLogger(__name__)
 _Message = TypeVar("_Message")
@@ -37,9 +48,19 @@ _MAX_CACHED_TOKEN_COUNT = 16_384
 _verify_token = functools.lru_cache(_MAX_CACHED_TOKEN_COUNT)(Signer.verify_token)
 
 
-def authenticate_header(authorization: str, signer: Signer, *roles: Role) -> Identity:
-    """Return the identity in an Authorization header. Raises RequestError unless it has one of roles."""
-    scheme, _, token = authorization.partition(" ")
+def hide_client_errors() -> None:
+    """Keep aiohttp from logging parser errors. They quote bytes, which may be labels or activations."""
+
+    def is_server_error(record: logging.LogRecord) -> bool:
+        error = record.exc_info[1] if record.exc_info else None
+        return not isinstance(error, HttpProcessingError | web.RequestPayloadError | ConnectionError)
+
+    logging.getLogger("aiohttp.server").addFilter(is_server_error)
+
+
+def authenticate_request(request: web.BaseRequest, signer: Signer, *roles: Role) -> Identity:
+    """Return the identity in the Authorization header. Raises RequestError unless it has one of roles."""
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer":
         raise build_rejection(RejectionCause.UNAUTHORIZED, "the Authorization header has no bearer token")
     try:
@@ -62,6 +83,28 @@ def check_body_size(size_bytes: int | None, max_size_bytes: int) -> int:
             f"Content-Length={size_bytes} must be present and at most {max_size_bytes} bytes",
         )
     return size_bytes
+
+
+async def read_body(request: web.BaseRequest, max_size_bytes: int) -> bytes:
+    """Return the body, leaving no copy on the request. Raises ConnectionError if it is cut short."""
+    check_body_size(request.content_length, max_size_bytes)
+    if not request.content.is_eof() and request.headers.get("Expect", "").lower() == "100-continue":
+        send_interim_response(request, HTTPStatus.CONTINUE)
+    return await request.content.read()
+
+
+def send_interim_response(request: web.BaseRequest, status: HTTPStatus = HTTPStatus.PROCESSING) -> bool:
+    """Return whether it was sent: the connection is open, and the final response has not started."""
+    transport = request.transport
+    if (
+        not transport
+        or transport.is_closing()
+        or request.writer.output_size
+        or request.version < HttpVersion11
+    ):
+        return False
+    transport.write(f"HTTP/1.1 {status.value} {status.phrase}\r\n\r\n".encode())
+    return True
 
 
 def decode_message(body: bytes, message_type: type[_Message]) -> _Message:
@@ -91,8 +134,7 @@ def convert_error(error: Exception) -> Refusal | Rejection:
     return build_refusal(RefusalCause.UNAVAILABLE, 0.5).reply
 
 
-def encode_reply(reply: msgspec.Struct, *, is_json: bool = False) -> tuple[int, dict[str, str], bytes]:
-    """Return the status, headers and body of the response that carries reply."""
+def encode_response(reply: msgspec.Struct, *, is_json: bool = False) -> web.Response:
     status = 200
     headers = {"Content-Type": "application/json" if is_json else CONTENT_TYPE}
     if isinstance(reply, Refusal):
@@ -102,4 +144,5 @@ def encode_reply(reply: msgspec.Struct, *, is_json: bool = False) -> tuple[int, 
         status = _REJECTION_STATUSES[reply.cause]
         if status == 401:
             headers["WWW-Authenticate"] = "Bearer"
-    return status, headers, msgspec.json.encode(reply) if is_json else msgspec.msgpack.encode(reply)
+    body = msgspec.json.encode(reply) if is_json else msgspec.msgpack.encode(reply)
+    return web.Response(status=status, headers=headers, body=body)

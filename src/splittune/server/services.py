@@ -13,7 +13,7 @@ from splittune.engine.trainer import EngineTrainer, load_engine
 from splittune.engine.workers import lower_thread_priority
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.access import read_access_rules
-from splittune.protocol.connection import normalize_url
+from splittune.protocol.server_list import normalize_url
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
 from splittune.replication.adapters.metadata.stores import open_metadata_store

@@ -124,7 +124,8 @@ def test_compressed_body_is_not_expanded(device):
     assert reply.cause == "malformed"
 
 
-def test_truncated_and_invalid_http_requests_are_not_logged(pool, device):
+def test_truncated_and_invalid_http_requests_are_not_logged_or_counted(pool, operator, device):
+    rejection_counts = operator.get_status().counters.rejection_counts
     with open_tls_socket(device) as connection:
         connection.sendall(format_submit_header(device, 5_000) + b"private note")
     with open_tls_socket(device) as connection:
@@ -134,6 +135,7 @@ def test_truncated_and_invalid_http_requests_are_not_logged(pool, device):
     log_text = pool.servers[0].log_path.read_text()
     assert "private note" not in log_text
     assert "Traceback" not in log_text
+    assert operator.get_status().counters.rejection_counts == rejection_counts
 
 
 def test_third_slow_upload_of_device_ends_an_earlier_one(device):

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import gc
+import re
 import socket
-import weakref
+import ssl
 
 import pytest
 import uvloop
+from aiohttp import web
 
 from splittune.common.credentials import create_client_context
 from splittune.common.secrets import create_secrets
@@ -15,7 +17,7 @@ from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.uploads import UploadReader
 from splittune.server.interface import RequestError
-from splittune.server.replies import encode_reply
+from splittune.server.replies import encode_response
 
 BODY_SIZE_BYTES = 100
 
@@ -36,13 +38,14 @@ class UploadServer:
         self.writers = []
 
     async def handle_request(self, request):
-        self.listener.record_authentication(request.connection)
+        self.listener.record_authentication(request.protocol)
         try:
-            await self.uploads.read_upload(request, int(request.target[1:]), BODY_SIZE_BYTES)
+            await self.uploads.read_upload(request, int(request.path[1:]), BODY_SIZE_BYTES)
         except RequestError as error:
-            request.send_response(*encode_reply(error.reply))
-        else:
-            request.send_response(200, {}, b"")
+            return encode_response(error.reply)
+        except ConnectionError:
+            pass
+        return web.Response()
 
     async def send_bytes(self, content):
         """Send content on a new connection, and return its reader."""
@@ -69,6 +72,11 @@ async def serve_uploads(tmp_path, uploads=None):
 
 async def read_status(reader):
     return int((await reader.readuntil(b"\r\n\r\n")).split()[1])
+
+
+async def read_statuses(reader):
+    """Return the status of each response until the connection ends."""
+    return [int(status) for status in re.findall(rb"HTTP/1\.[01] (\d+) ", await reader.read())]
 
 
 async def wait_for_reserved_bytes(uploads, size_bytes):
@@ -147,16 +155,34 @@ def test_stalled_sockets_neither_evict_nor_block_clients(tmp_path, monkeypatch, 
         (format_upload(1, headers="Transfer-Encoding: chunked\r\n"), 400),
         (format_upload(1, headers="Content-Length: 5\r\n"), 400),
         (format_upload(1, headers="Connection: close\r\n"), 200),
-        (format_upload(1) * 2, 200),
     ],
-    ids=["long target", "long header", "many headers", "two framings", "two lengths", "close", "pipelined"],
+    ids=["long target", "long header", "many headers", "two framings", "two lengths", "close"],
 )
 def test_connection_closes_after_one_response(tmp_path, content, expected_status):
     async def run_test():
         async with serve_uploads(tmp_path) as server:
+            assert await read_statuses(await server.send_bytes(content)) == [expected_status]
+
+    uvloop.run(run_test())
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        format_upload(1),
+        format_upload(1, headers=f"Cookie: {'a' * 9_000}\r\n"),
+        format_upload(1, headers="Connection: Upgrade\r\nUpgrade: h2c\r\n"),
+        format_upload(1).replace(b"POST /", b"POST https://pool/"),
+    ],
+    ids=["plain", "long header", "upgrade", "absolute target"],
+)
+def test_request_is_answered_and_its_connection_stays_open(tmp_path, content):
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
             reader = await server.send_bytes(content)
-            assert await read_status(reader) == expected_status
-            assert await reader.read() == b""
+            assert await read_status(reader) == 200
+            server.writers[0].write(format_upload(1) + format_upload(1, headers="Connection: close\r\n"))
+            assert await read_statuses(reader) == [200, 200]
 
     uvloop.run(run_test())
 
@@ -179,8 +205,7 @@ def test_idle_connection_is_closed(tmp_path, monkeypatch):
             assert await read_status(reader) == 200
             assert await reader.read() == b""
 
-    monkeypatch.setattr("splittune.server.frontend.listener._SWEEP_INTERVAL_SECONDS", 0.05)
-    monkeypatch.setattr("splittune.server.frontend.http._IDLE_TIMEOUT_SECONDS", 1.0)
+    monkeypatch.setattr("splittune.server.frontend.listener.IDLE_TIMEOUT_SECONDS", 1.0)
     uvloop.run(run_test())
 
 
@@ -205,26 +230,30 @@ def test_failed_certificate_reload_is_retried(tmp_path, monkeypatch):
     uvloop.run(run_test())
 
 
-@pytest.mark.parametrize("missing_size_bytes", [0, 1])
-def test_closed_connection_is_freed_without_a_garbage_collection(tmp_path, missing_size_bytes):
+@pytest.mark.parametrize("behavior", ["complete", "cut short", "displaced during the handshake"])
+def test_closed_connections_are_freed_without_automatic_collections(tmp_path, monkeypatch, behavior):
+    def count_tls_objects():
+        return sum(isinstance(value, ssl.SSLObject) and value.server_side for value in gc.get_objects())
+
     async def run_test():
-        async def handle_request(request):
-            references.append(weakref.ref(request.connection))
-            await UploadServer.handle_request(server, request)
-
-        references = []
         async with serve_uploads(tmp_path) as server:
-            server.handle_request = handle_request
-            await server.send_bytes(format_upload(1, missing_size_bytes))
-            while not references:
-                await asyncio.sleep(0.01)
-            server.writers[0].transport.abort()
-            async with asyncio.timeout(10):
-                while references[0]() is not None:
-                    await asyncio.sleep(0.01)
+            for _ in range(40):
+                if behavior == "displaced during the handshake":
+                    with socket.create_connection(server.address):
+                        await asyncio.sleep(0.002)
+                    continue
+                await server.send_bytes(format_upload(1, missing_size_bytes=behavior == "cut short"))
+                await asyncio.sleep(0.002)
+                server.writers[-1].transport.abort()
+            while server.listener.count_connections() or count_tls_objects() > initial_count + 4:
+                await asyncio.sleep(0.05)
 
+    monkeypatch.setattr("splittune.server.frontend.listener._SWEEP_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr("splittune.server.frontend.listener._MIN_COLLECTED_CONNECTION_COUNT", 4)
+    gc.collect()
     gc.disable()
     try:
+        initial_count = count_tls_objects()
         uvloop.run(run_test())
     finally:
         gc.enable()

@@ -7,7 +7,7 @@ import uuid
 import uvloop
 
 from splittune.common.secrets import SecretsDirectory
-from splittune.server.frontend.gateway import RemoteGateway
+from splittune.server.frontend.link import RemoteGateway
 from splittune.server.frontend.routes import Router
 from tests.server.frontend.test_listener import read_status, serve_uploads
 from tests.support.jobs import copy_tiny_job
@@ -41,7 +41,7 @@ def test_a_device_holds_few_stalled_downloads_and_displaces_only_its_own(tmp_pat
             ).handle_request
             for index, device_id in enumerate(["other", *["stalled"] * 12]):
                 authorization = secrets.issue_credential(device_id).authorization
-                request = f"GET /v1/{index} HTTP/1.1\r\nAuthorization: {authorization}\r\n\r\n"
+                request = f"GET /v1/{index} HTTP/1.1\r\nHost: a\r\nAuthorization: {authorization}\r\n\r\n"
                 assert await read_status(await server.send_bytes(request.encode())) == 200
             while open_targets != {f"/v1/{index}" for index in (0, *range(5, 13))}:
                 await asyncio.sleep(0.01)
@@ -64,10 +64,11 @@ def test_job_request_receives_heartbeats_while_the_server_reads_its_revocations(
             )
             server.handle_request = router.handle_request
             authorization = secrets.issue_credential("device").authorization
-            request = f"GET /v1/job HTTP/1.1\r\nPrefer: processing\r\nAuthorization: {authorization}\r\n\r\n"
+            request = "GET /v1/job HTTP/1.1\r\nHost: a\r\nPrefer: processing, wait=10\r\n"
+            request += f"Authorization: {authorization}\r\n\r\n"
             status = asyncio.create_task(read_status(await server.send_bytes(request.encode())))
             while not (await asyncio.wait([status], timeout=0.1))[0]:
-                router.send_heartbeats()
+                router.heartbeats.send_due_heartbeats()
             assert status.result() == 102
 
     uvloop.run(run_test())

@@ -109,12 +109,13 @@ def test_forwarded_and_direct_requests_share_a_connection(device):
     assert device.connection._connection.sock is connection_socket
 
 
-def test_front_end_ignores_sigterm_and_exits_with_its_server(pool, device):
+def test_front_end_ignores_sigterm_and_exits_with_its_server_even_if_stopped(pool, device):
     front_end = find_front_end(pool)
     front_end.terminate()
     device.take_step()
     assert find_front_end(pool) == front_end
 
+    front_end.suspend()
     pool.kill_server(0)
 
     wait_until_exited([front_end])

@@ -33,7 +33,7 @@ def inject_link_faults(injector: Injector) -> None:
         raise ConnectionFailedError(f"injected {name}")
 
     def send_duplicate(connection: PoolConnection, body: bytes, delay_seconds: float) -> None:
-        duplicate = PoolConnection([random.choice(connection.urls)], connection.credential)
+        duplicate = PoolConnection([random.choice(connection.servers.urls)], connection.credential)
         with closing(duplicate), suppress(ConnectionFailedError):
             response = send_request(duplicate, "POST", "/v1/submit", body, timeout_seconds=30)
             reply = msgspec.msgpack.decode(response.body, type=Ack | Refusal | Rejection)

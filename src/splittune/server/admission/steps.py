@@ -9,6 +9,8 @@ import math
 import time
 import zlib
 
+import msgspec
+
 from splittune.common.isolation import isolate_failure
 from splittune.common.signing import Ticket
 from splittune.job.pool_settings import PoolSettings
@@ -124,7 +126,7 @@ class StepService:
         outcome = step.outcome.result() if step.outcome.done() else RefusalCause.UNAVAILABLE
         if isinstance(outcome, Ack):
             return outcome
-        raise RequestError(outcome) if isinstance(outcome, Rejection) else build_default_refusal(outcome)
+        raise RequestError(outcome) if isinstance(outcome, Rejection) else self._build_refusal(outcome)
 
     async def poll_member(self) -> None:
         """Forever: pass the peers' loads to the scheduler, and release the queue of an evicted member."""
@@ -141,9 +143,20 @@ class StepService:
             self._statistics.record_event_loop_lag(self._loop.time() - now - _POLL_SECONDS)
 
     def _is_regrouping(self) -> bool:
-        """Whether the member stopped serving so recently that a request should wait for it."""
-        grace_seconds = 2.5 * self._settings.peer_timeout_seconds
-        return not self._member.is_serving and self._loop.time() - self._last_serving_time < grace_seconds
+        """Whether a request should wait here: most members have just stopped serving, so none is better."""
+        member, grace_seconds = self._member, 2.5 * self._settings.peer_timeout_seconds
+        return (
+            not member.is_serving
+            and self._loop.time() - self._last_serving_time < grace_seconds
+            and 2 * (len(member.list_unavailable_peers()) + 1) > member.count_members()
+        )
+
+    def _build_refusal(self, cause: RefusalCause) -> RequestError:
+        error = build_default_refusal(cause)
+        if cause is RefusalCause.UNAVAILABLE:
+            urls = tuple({info.url for info in self._member.list_unavailable_peers()})
+            error.reply = msgspec.structs.replace(error.reply, unavailable_urls=urls)
+        return error
 
     async def _check_step(
         self, caller: Caller, sequence: int, chain_hash: bytes, ticket: Ticket | None
@@ -156,7 +169,7 @@ class StepService:
                 await asyncio.sleep(_POLL_SECONDS)
             if not member.is_serving:
                 self._statistics.record_step_request()
-                raise build_default_refusal(RefusalCause.UNAVAILABLE)
+                raise self._build_refusal(RefusalCause.UNAVAILABLE)
             if result is not None:
                 # The device may hold an ack from a member that applied the last commit before this one.
                 await self._current_ledger.wait_for_call()

@@ -4,8 +4,9 @@ from aiohttp import web
 
 from splittune.protocol.access import AccessRules
 from splittune.protocol.operator import OPERATOR_PREFIX
+from splittune.server.api.downloads import stream_file
 from splittune.server.api.operator_api import require_operator
-from splittune.server.api.responses import encode_response, stream_file
+from splittune.server.replies import encode_response
 from splittune.server.services import Services
 
 

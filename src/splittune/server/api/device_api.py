@@ -21,9 +21,16 @@ from splittune.protocol.messages import (
     RejectionCause,
 )
 from splittune.server.admission.shared_call import SharedCall
-from splittune.server.api.responses import authenticate_request, encode_response, read_body
 from splittune.server.interface import Caller, build_caller, build_refusal, build_rejection
-from splittune.server.replies import REQUEST_ERRORS, check_job, convert_error, decode_message
+from splittune.server.replies import (
+    REQUEST_ERRORS,
+    authenticate_request,
+    check_job,
+    convert_error,
+    decode_message,
+    encode_response,
+    read_body,
+)
 from splittune.server.services import Services
 from splittune.server.validation import PayloadValidator
 

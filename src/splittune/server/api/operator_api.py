@@ -32,13 +32,20 @@ from splittune.protocol.operator import (
     ShrinkRequest,
 )
 from splittune.protocol.step_records import build_ack
-from splittune.server.api.progress import report_progress, send_interim_response
-from splittune.server.api.responses import authenticate_request, encode_response, read_body, stream_file
+from splittune.server.api.downloads import stream_file
+from splittune.server.api.progress import report_progress, send_heartbeat
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
 from splittune.server.monitoring.health import describe_rollback
 from splittune.server.peers import LOCAL_STATUS_PATH, REPLICA_PATH, REPORT_PATH
-from splittune.server.replies import MAX_COMMAND_BYTES, REQUEST_ERRORS, convert_error
+from splittune.server.replies import (
+    MAX_COMMAND_BYTES,
+    REQUEST_ERRORS,
+    authenticate_request,
+    convert_error,
+    encode_response,
+    read_body,
+)
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)
@@ -82,7 +89,7 @@ def require_operator(handler: Handler, services: Services, *, allows_monitor: bo
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
             authenticate_request(request, services.secrets.signer, *roles)
-            async with report_progress(services, lambda: send_interim_response(request)):
+            async with report_progress(services, lambda: send_heartbeat(request)):
                 return await handler(request)
         except REQUEST_ERRORS as error:
             return encode_response(convert_error(error), is_json=True)

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from aiohttp import web
 
 from splittune.protocol.connection import PROGRESS_PREFERENCE
+from splittune.server.replies import send_interim_response
 from splittune.server.services import Services
 
 _INTERVAL_SECONDS = 1.0
@@ -42,9 +43,7 @@ async def report_progress(
         task.cancel()
 
 
-async def send_interim_response(request: web.Request) -> None:
-    """Send `102 Processing` if the client asked for it and the final response has not started."""
-    is_requested = request.headers.get("Prefer") == PROGRESS_PREFERENCE
-    transport = request.transport
-    if is_requested and not request.writer.output_size and transport and not transport.is_closing():
-        transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+async def send_heartbeat(request: web.Request) -> None:
+    """Send `102 Processing` if the front end asked for it on behalf of its client."""
+    if request.headers.get("Prefer") == PROGRESS_PREFERENCE:
+        send_interim_response(request)

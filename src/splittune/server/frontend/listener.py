@@ -1,20 +1,24 @@
-"""Accepts TLS connections and bounds their number.
+"""Accepts TLS connections for aiohttp, bounds their number, and returns the memory of closed ones.
 
 A connection is anonymous until one of its requests carries a valid token. Anonymous connections have their
 own limit, so sockets that stall at any point before that displace only each other.
 """
 
 import asyncio
-import contextlib
+import gc
 import logging
 import resource
 import socket
 import ssl
-import time
 from collections import OrderedDict
+from collections.abc import Awaitable, Callable
 
-from splittune.server.frontend.http import HttpConnection, RequestHandler
+from aiohttp import web
 
+from splittune.common.linux import release_free_memory
+from splittune.server.replies import HTTP_SERVER_OPTIONS
+
+IDLE_TIMEOUT_SECONDS = 120.0
 _logger = logging.getLogger(__name__)
 _BACKLOG = 16_384
 _MAX_AUTHENTICATED_COUNT = 16_384
@@ -24,14 +28,33 @@ _RESERVED_DESCRIPTOR_COUNT = 64
 _ACCEPT_BATCH_SIZE = 32
 _HANDSHAKE_TIMEOUT_SECONDS = 15.0
 _SWEEP_INTERVAL_SECONDS = 2.0
+_MIN_COLLECTED_CONNECTION_COUNT = 256
+
+RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+
+
+class _Server(web.Server):
+    def __init__(
+        self, handle_request: RequestHandler, on_close: Callable[[web.RequestHandler], None]
+    ) -> None:
+        super().__init__(handle_request, keepalive_timeout=IDLE_TIMEOUT_SECONDS, **HTTP_SERVER_OPTIONS)
+        self._on_close = on_close
+
+    def connection_lost(self, handler: web.RequestHandler, exc: BaseException | None = None) -> None:
+        super().connection_lost(handler, exc)
+        self._on_close(handler)
 
 
 class HttpsListener:
     def __init__(self, bound_socket: socket.socket, context: ssl.SSLContext) -> None:
         self.context = context  # Of new connections.
         self._socket = bound_socket
-        self._anonymous: dict[HttpConnection, asyncio.Task[None]] = {}  # With its handshake; oldest first.
-        self._authenticated: OrderedDict[HttpConnection, None] = OrderedDict()  # Least recently used first.
+        # Each connection has the task of its handshake, whose result is its transport.
+        self._anonymous: dict[
+            web.RequestHandler, asyncio.Task[asyncio.Transport | None]
+        ] = {}  # Oldest first.
+        self._authenticated = OrderedDict(self._anonymous)  # Least recently used first.
+        self._closed_count = 0  # Since the last collection.
         # A forwarded request takes a second descriptor.
         descriptor_count = (resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_DESCRIPTOR_COUNT) // 2
         self._max_anonymous_count = min(_MAX_ANONYMOUS_COUNT, descriptor_count // 4)
@@ -42,34 +65,41 @@ class HttpsListener:
     def count_connections(self) -> int:
         return len(self._anonymous) + len(self._authenticated)
 
-    def record_authentication(self, connection: HttpConnection) -> None:
+    def record_authentication(self, connection: web.RequestHandler) -> None:
         """Call for each request with a valid token."""
         if connection in self._authenticated:
             self._authenticated.move_to_end(connection)
-        elif self._anonymous.pop(connection, None) is not None:
-            self._authenticated[connection] = None
+        elif (handshake := self._anonymous.pop(connection, None)) is not None:
+            self._authenticated[connection] = handshake
             if len(self._authenticated) > self._max_authenticated_count:
                 self._abort_connection(next(iter(self._authenticated)))  # Every request can be retried.
 
     async def serve_requests(self, handle_request: RequestHandler) -> None:
         """Serve until cancelled, then close every connection."""
-        loop = asyncio.get_running_loop()
+        loop, server = asyncio.get_running_loop(), _Server(handle_request, self._remove_connection)
         self._socket.setblocking(False)
         self._socket.listen(_BACKLOG)
         try:
             while True:
-                loop.add_reader(self._socket, self._accept_connections, handle_request)
+                loop.add_reader(self._socket, self._accept_connections, server)
                 await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
-                now = time.monotonic()
-                for connection in [*self._anonymous, *self._authenticated]:
-                    if connection.deadline < now:
-                        self._abort_connection(connection)
+                self._collect_closed_connections()
         finally:
             loop.remove_reader(self._socket)
             for connection in [*self._anonymous, *self._authenticated]:
                 self._abort_connection(connection)
 
-    def _accept_connections(self, handle_request: RequestHandler) -> None:
+    def _collect_closed_connections(self) -> None:
+        """A closed connection can remain in a reference cycle, with its buffers (journal/0311).
+
+        A collection takes time in proportion to the open connections, so it waits until as many have closed.
+        """
+        if self._closed_count >= max(self.count_connections(), _MIN_COLLECTED_CONNECTION_COUNT):
+            self._closed_count = 0
+            gc.collect()
+            release_free_memory()
+
+    def _accept_connections(self, server: web.Server) -> None:
         for _ in range(_ACCEPT_BATCH_SIZE):
             try:
                 accepted_socket, _ = self._socket.accept()
@@ -83,28 +113,31 @@ class HttpsListener:
                 return
             if len(self._anonymous) >= self._max_anonymous_count:
                 self._abort_connection(next(iter(self._anonymous)))
-            connection = HttpConnection(handle_request, self._remove_connection)
+            connection = server()
             self._anonymous[connection] = asyncio.create_task(self._start_tls(accepted_socket, connection))
 
-    async def _start_tls(self, accepted_socket: socket.socket, connection: HttpConnection) -> None:
+    async def _start_tls(
+        self, accepted_socket: socket.socket, connection: web.RequestHandler
+    ) -> asyncio.Transport | None:
         try:
-            await asyncio.get_running_loop().connect_accepted_socket(
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: connection,
                 accepted_socket,
                 ssl=self.context,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
-                ssl_shutdown_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
+                ssl_shutdown_timeout=IDLE_TIMEOUT_SECONDS,  # A slow client still reads the response's end.
             )
         except OSError:  # The event loop has closed the socket.
             self._remove_connection(connection)
+            return None
+        return transport
 
-    def _abort_connection(self, connection: HttpConnection) -> None:
-        if (handshake := self._anonymous.get(connection)) is not None:
-            handshake.cancel()
-        with contextlib.suppress(AttributeError):  # It has no transport during its handshake.
-            connection.transport.abort()
+    def _abort_connection(self, connection: web.RequestHandler) -> None:
+        handshake = self._anonymous.get(connection) or self._authenticated[connection]
+        if not handshake.cancel() and (transport := handshake.result()):
+            transport.abort()
         self._remove_connection(connection)
 
-    def _remove_connection(self, connection: HttpConnection) -> None:
-        self._anonymous.pop(connection, None)
-        self._authenticated.pop(connection, None)
+    def _remove_connection(self, connection: web.RequestHandler) -> None:
+        if self._anonymous.pop(connection, None) or self._authenticated.pop(connection, None):
+            self._closed_count += 1

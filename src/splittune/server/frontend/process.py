@@ -1,4 +1,4 @@
-"""The front end's life cycle. It exits when its link closes, which the kernel does if the server dies."""
+"""The front end's life cycle. It exits when the server closes its link."""
 
 import asyncio
 import gc
@@ -15,10 +15,10 @@ from splittune.common.concurrency import run_until_first
 from splittune.common.logs import configure_logging
 from splittune.common.secrets import SecretsDirectory
 from splittune.server.certificate_watcher import watch_certificate
-from splittune.server.frontend.gateway import RemoteGateway
-from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, Report
+from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, RemoteGateway, Report
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
+from splittune.server.replies import hide_client_errors
 
 _BATCH_SECONDS = 0.01
 _MIN_BATCHED_REQUESTS_PER_SECOND = 150
@@ -56,7 +56,7 @@ async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -
         listener.context = secrets.create_server_context()
 
     def handle_tick() -> None:
-        router.send_heartbeats()
+        router.heartbeats.send_due_heartbeats()
         gateway.link.send_message(Report(listener.count_connections(), router.upload_bytes))
         router.upload_bytes = 0
 
@@ -92,6 +92,7 @@ def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # A draining server still needs its front end.
         signal.signal(signal_number, signal.SIG_IGN)
     configure_logging()
+    hide_client_errors()
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     bound_socket, link_socket = (socket.socket(fileno=int(argument)) for argument in sys.argv[1:])

@@ -1,37 +1,34 @@
 """Answers `begin`, `submit` and `job` through the gateway, and forwards every other request."""
 
 import asyncio
-import itertools
 from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
+
+from aiohttp import web
 
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
 from splittune.common.signing import Identity, Signer
 from splittune.job.settings import JobSettings
-from splittune.protocol.connection import PROGRESS_PREFERENCE
 from splittune.protocol.messages import BeginRequest, RefusalCause, SubmitRequest
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.server.admission.rate_limits import TokenBucket
 from splittune.server.frontend.forwarding import Forwarder
-from splittune.server.frontend.gateway import RemoteGateway
-from splittune.server.frontend.http import HttpConnection, Request
-from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, Failure
+from splittune.server.frontend.heartbeats import HeartbeatSchedule, can_receive_heartbeats, prefers_heartbeats
+from splittune.server.frontend.link import Failure, RemoteGateway
 from splittune.server.frontend.steps import StepRequests
 from splittune.server.frontend.uploads import UploadReader
 from splittune.server.interface import Caller, RequestError, build_caller, build_refusal
 from splittune.server.replies import (
     MAX_COMMAND_BYTES,
-    authenticate_header,
-    check_body_size,
+    authenticate_request,
     convert_error,
     decode_message,
-    encode_reply,
+    encode_response,
+    read_body,
 )
 
-_OPERATOR_PREFIX = OPERATOR_PREFIX.encode()
-_PROGRESS_PREFERENCE = PROGRESS_PREFERENCE.encode()
 _MAX_SMALL_BODY_BYTES = 2_048
 _MAX_CONCURRENT_FULL_UPLOADS = 256
 _MAX_DOWNLOADS_PER_DEVICE = 8  # Each holds over 1 MB of buffers while its client reads nothing.
@@ -48,6 +45,11 @@ class _Session(NamedTuple):
     requests: TokenBucket
 
 
+def _abort_connection(connection: web.RequestHandler) -> None:
+    if connection.transport is not None:
+        connection.transport.abort()
+
+
 class Router:
     def __init__(
         self,
@@ -56,7 +58,7 @@ class Router:
         signer: Signer,
         gateway: RemoteGateway,
         api_address: str,
-        record_authentication: Callable[[HttpConnection], None],
+        record_authentication: Callable[[web.RequestHandler], None],
     ) -> None:
         pool = settings.pool
         self.request_count = 0
@@ -69,6 +71,7 @@ class Router:
         self._record_authentication = record_authentication
         self._loop = asyncio.get_running_loop()
         self._steps = StepRequests(settings, signer, gateway)
+        self.heartbeats = HeartbeatSchedule(self._steps.heartbeat_seconds)
         gateway.silence_timeout_seconds = 2 * self._steps.heartbeat_seconds
         self._max_upload_bytes = self._steps.validator.max_body_size_bytes
         self._uploads = UploadReader(
@@ -80,111 +83,101 @@ class Router:
         )
         # The key is the verified identity: many spellings of a header decode to the same token.
         self._sessions: OrderedDict[Identity, _Session] = OrderedDict()
-        self._downloads: dict[int, list[Request]] = {}  # By device key; oldest first.
-        self._heartbeat_times: dict[Request, float] = {}  # When each is due; earliest first.
+        self._downloads: dict[int, list[web.RequestHandler]] = {}  # By device key; oldest first.
 
-    def send_heartbeats(self) -> None:
-        """Send `102 Processing` to each waiting `begin`, `submit` and `job` whose heartbeat is due."""
-        now = self._loop.time()
-        horizon = now + TICK_INTERVAL_SECONDS / 2
-        for request, _ in list(
-            itertools.takewhile(lambda item: item[1] <= horizon, self._heartbeat_times.items())
-        ):
-            del self._heartbeat_times[request]
-            if request.send_interim_response(102):
-                self._heartbeat_times[request] = now + self._steps.heartbeat_seconds
-
-    async def handle_request(self, request: Request) -> None:
+    async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         self.request_count += 1
-        if request.target.startswith(b"/v1/") and not request.target.startswith(_OPERATOR_PREFIX):
-            await self._handle_device_request(request)
-        else:
-            await self._handle_other_request(request)
+        try:
+            if request.path.startswith("/v1/") and not request.path.startswith(OPERATOR_PREFIX):
+                return await self._handle_device_request(request)
+            return await self._handle_other_request(request)
+        except (ConnectionError, web.RequestPayloadError):
+            _abort_connection(request.protocol)  # The client must not take a partial response for complete.
+            return web.Response()
 
-    async def _handle_device_request(self, request: Request) -> None:
+    async def _handle_device_request(self, request: web.BaseRequest) -> web.StreamResponse:
         site = None
         try:
             caller, requests = self._get_session(self._authenticate_request(request, Role.DEVICE))
             site = caller.site
             if not requests.try_consume(self._loop.time()):
-                request.discard_body()
                 await asyncio.sleep(_RATE_LIMIT_DELAY_SECONDS)
                 raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
-            await self._route_device_request(request, caller)
+            return await self._route_device_request(request, caller)
         except (RequestError, InvalidInputError) as error:
             reply = convert_error(error)
             self._gateway.link.send_message(Failure(reply, site))
-            request.send_response(*encode_reply(reply))
+            return encode_response(reply)
         finally:
-            self._heartbeat_times.pop(request, None)
+            self.heartbeats.remove_request(request)
 
-    async def _route_device_request(self, request: Request, caller: Caller) -> None:
-        match request.method, request.target.partition(b"?")[0]:
-            case b"POST", b"/v1/submit":
-                self._start_heartbeats(request)
+    async def _route_device_request(self, request: web.BaseRequest, caller: Caller) -> web.StreamResponse:
+        match request.method, request.path:
+            case "POST", "/v1/submit":
+                has_heartbeats = self._start_heartbeats(request)
                 # No variable keeps the payload, so it is freed before the wait.
                 ack = await self._steps.submit_step(
                     caller,
                     decode_message(
                         await self._read_body(request, caller, self._max_upload_bytes), SubmitRequest
                     ),
+                    has_heartbeats,
                 )
-                request.send_response(*encode_reply(ack))
-            case b"POST", b"/v1/begin":
-                self._start_heartbeats(request)
-                body = await self._read_body(request, caller, _MAX_SMALL_BODY_BYTES)
-                reply = await self._steps.begin_step(caller, decode_message(body, BeginRequest))
-                request.send_response(*encode_reply(reply))
-            case b"POST", path:
-                max_size_bytes = self._max_upload_bytes if path == b"/v1/predict" else _MAX_SMALL_BODY_BYTES
+                return encode_response(ack)
+            case "POST", "/v1/begin":
+                has_heartbeats = self._start_heartbeats(request)
+                message = decode_message(
+                    await self._read_body(request, caller, _MAX_SMALL_BODY_BYTES), BeginRequest
+                )
+                return encode_response(await self._steps.begin_step(caller, message, has_heartbeats))
+            case "POST", path:
+                max_size_bytes = self._max_upload_bytes if path == "/v1/predict" else _MAX_SMALL_BODY_BYTES
                 body = await self._read_body(request, caller, max_size_bytes)
-                await self._device_forwarder.forward_request(request, body)
-            case b"GET" | b"HEAD", b"/v1/job":
+                return await self._device_forwarder.forward_request(request, body)
+            case "GET" | "HEAD", "/v1/job":
                 self._start_heartbeats(request)
-                request.discard_body()
-                request.send_response(*encode_reply(await self._gateway.describe_job(caller)))
+                return encode_response(await self._gateway.describe_job(caller))
             case _:
-                request.discard_body()
-                await self._forward_download(request, caller.device_key)
+                return await self._forward_download(request, caller.device_key)
 
-    async def _forward_download(self, request: Request, device_key: int) -> None:
+    async def _forward_download(self, request: web.BaseRequest, device_key: int) -> web.StreamResponse:
         downloads = self._downloads.setdefault(device_key, [])
-        downloads.append(request)
+        downloads.append(request.protocol)
         for oldest in downloads[:-_MAX_DOWNLOADS_PER_DEVICE]:  # Its connection may be silently lost.
-            oldest.connection.transport.abort()
+            _abort_connection(oldest)
         try:
-            await self._device_forwarder.forward_request(request)
+            return await self._device_forwarder.forward_request(request)
         finally:
-            downloads.remove(request)
+            downloads.remove(request.protocol)
             if not downloads:
                 del self._downloads[device_key]
 
-    async def _handle_other_request(self, request: Request) -> None:
+    async def _handle_other_request(self, request: web.BaseRequest) -> web.StreamResponse:
         """The server checks the role. Only an operator's body is worth memory here."""
         body, forwarder = b"", self._operator_forwarder
         try:
-            if request.content_length or b"transfer-encoding" in request.headers:
+            if request.content_length or "Transfer-Encoding" in request.headers:
                 self._authenticate_request(request, Role.OPERATOR)
-                check_body_size(request.content_length, MAX_COMMAND_BYTES)
                 async with asyncio.timeout(self._command_timeout_seconds):
-                    body = await request.read_body()
+                    body = await read_body(request, MAX_COMMAND_BYTES)
             else:
                 try:
                     self._authenticate_request(request, Role.OPERATOR, Role.MONITOR)
                 except RequestError:
                     forwarder = self._anonymous_forwarder
-            await forwarder.forward_request(request, body)
+            return await forwarder.forward_request(request, body)
         except (RequestError, TimeoutError) as error:
-            request.send_response(*encode_reply(convert_error(error), is_json=True))
+            return encode_response(convert_error(error), is_json=True)
 
-    def _start_heartbeats(self, request: Request) -> None:
-        if request.headers.get(b"prefer") == _PROGRESS_PREFERENCE:
-            self._heartbeat_times[request] = self._loop.time() + self._steps.heartbeat_seconds
+    def _start_heartbeats(self, request: web.BaseRequest) -> bool:
+        """Return whether the client can receive heartbeats, even if this request asks for none."""
+        if (has_heartbeats := can_receive_heartbeats(request)) and prefers_heartbeats(request):
+            self.heartbeats.add_request(request)
+        return has_heartbeats
 
-    def _authenticate_request(self, request: Request, *roles: Role) -> Identity:
-        authorization = request.headers.get(b"authorization", b"").decode("latin-1")
-        identity = authenticate_header(authorization, self._signer, *roles)
-        self._record_authentication(request.connection)
+    def _authenticate_request(self, request: web.BaseRequest, *roles: Role) -> Identity:
+        identity = authenticate_request(request, self._signer, *roles)
+        self._record_authentication(request.protocol)
         return identity
 
     def _get_session(self, identity: Identity) -> _Session:
@@ -197,7 +190,7 @@ class Router:
         session = self._sessions[identity] = _Session(build_caller(identity), requests)
         return session
 
-    async def _read_body(self, request: Request, caller: Caller, max_size_bytes: int) -> bytes:
+    async def _read_body(self, request: web.BaseRequest, caller: Caller, max_size_bytes: int) -> bytes:
         body = await self._uploads.read_upload(request, caller.device_key, max_size_bytes)
         self.upload_bytes += len(body)
         return body

@@ -28,7 +28,7 @@ class StepRequests:
         self._signer = signer
         self._gateway = gateway
 
-    async def begin_step(self, caller: Caller, request: BeginRequest) -> Grant | Ack:
+    async def begin_step(self, caller: Caller, request: BeginRequest, has_heartbeats: bool) -> Grant | Ack:
         self._validate_begin(caller, request)
         last_ticket = None
         if request.last_ticket:
@@ -37,9 +37,9 @@ class StepRequests:
         result = await self._gateway.begin_step(caller, request.sequence, request.chain_hash, last_ticket)
         if isinstance(result, Ack):
             return result
-        return self._build_grant(caller, request.sequence, request.chain_hash, result)
+        return self._build_grant(caller, request.sequence, request.chain_hash, result, has_heartbeats)
 
-    async def submit_step(self, caller: Caller, request: SubmitRequest) -> Ack:
+    async def submit_step(self, caller: Caller, request: SubmitRequest, has_heartbeats: bool) -> Ack:
         ticket = self._verify_ticket(caller, request.ticket)
         submission = self._gateway.submit_step(caller, self._build_upload(ticket, request))
         del request  # Frees the payload of a concurrent duplicate before the wait.
@@ -48,10 +48,13 @@ class StepRequests:
         if receipt.next_permit is None:
             return ack
         chain_hash = extend_chain_hash(ticket.chain_hash, ack.seed, ack.scalar)
-        grant = self._build_grant(caller, ack.sequence + 1, chain_hash, receipt.next_permit)
+        grant = self._build_grant(caller, ack.sequence + 1, chain_hash, receipt.next_permit, has_heartbeats)
         return msgspec.structs.replace(ack, next_grant=grant)
 
-    def _build_grant(self, caller: Caller, sequence: int, chain_hash: bytes, permit: Permit) -> Grant:
+    def _build_grant(
+        self, caller: Caller, sequence: int, chain_hash: bytes, permit: Permit, has_heartbeats: bool
+    ) -> Grant:
+        """Without heartbeats, the interval that the grant announces is one within which the ack is due."""
         ticket = Ticket(
             job_id=self._settings.job_id,
             device_key=caller.device_key,
@@ -68,10 +71,9 @@ class StepRequests:
             upload_url=permit.upload_url,
             server_list_hash=permit.server_list_hash,
             ack_timeout_seconds=permit.ack_timeout_seconds,
-            heartbeat_seconds=self.heartbeat_seconds,
+            heartbeat_seconds=self.heartbeat_seconds if has_heartbeats else permit.ack_timeout_seconds,
             lifetime_seconds=permit.lifetime_seconds,
             encodings=tuple(Encoding),
-            accepts_pass_marker=True,
         )
 
     def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:

@@ -3,10 +3,11 @@
 import asyncio
 from dataclasses import dataclass
 
+from aiohttp import web
+
 from splittune.protocol.messages import RefusalCause
-from splittune.server.frontend.http import Request
 from splittune.server.interface import build_refusal
-from splittune.server.replies import check_body_size
+from splittune.server.replies import check_body_size, read_body
 
 _MAX_UPLOADS_PER_DEVICE = 2  # A retry may overlap with an attempt whose connection was silently lost.
 _SLOW_UPLOAD_FRACTION = 0.1  # Of the timeout.
@@ -30,11 +31,11 @@ class UploadReader:
         self._uploads: dict[_Upload, None] = {}  # Oldest first.
         self._device_uploads: dict[int, list[_Upload]] = {}
 
-    async def read_upload(self, request: Request, device_key: int, max_size_bytes: int) -> bytes:
-        """Return the request's body. Raises RequestError."""
+    async def read_upload(self, request: web.BaseRequest, device_key: int, max_size_bytes: int) -> bytes:
+        """Return the request's body. Raises RequestError, or ConnectionError if it is cut short."""
         size_bytes = check_body_size(request.content_length, max_size_bytes)
-        if request.is_complete:
-            return await request.read_body()
+        if request.content.is_eof():
+            return request.content.read_nowait()
         now = asyncio.get_running_loop().time()
         self._evict_uploads(device_key, size_bytes, now)
         upload = _Upload(device_key, size_bytes, now, asyncio.timeout(self._timeout_seconds))
@@ -43,7 +44,7 @@ class UploadReader:
         self.reserved_bytes += size_bytes
         try:
             async with upload.timeout:
-                return await request.read_body()
+                return await read_body(request, max_size_bytes)
         except TimeoutError:
             raise build_refusal(RefusalCause.UNAVAILABLE, 1.0) from None
         finally:

@@ -1,23 +1,18 @@
 """Addresses, connection attempts and TCP options."""
 
 import asyncio
-import errno
-import os
-import selectors
+import itertools
 import socket
 import threading
-import time
-from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
-from itertools import count
 from typing import TypeVar
 from urllib.parse import urlsplit
 
+from splittune.common.connecting import connect_first, resolve_targets
 from splittune.common.errors import InvalidInputError
 
 RETRY_INTERVAL_SECONDS = 0.1
-_MAX_OPEN_ATTEMPT_COUNT = 10
 _MAX_UNSENT_BYTES = 1 << 18  # An urgent message cannot overtake them. One system call still sends a tile.
 _Result = TypeVar("_Result")
 
@@ -42,41 +37,10 @@ def get_advertised_address(listen_address: str, bound_port: int) -> str:
 
 
 def open_connection(host: str, port: int, should_continue: Callable[[], bool]) -> socket.socket:
-    """Return a connected socket. Raises OSError if every attempt fails or should_continue returns False.
-
-    The kernel repeats a lost SYN only after 1 s or more, so a new attempt starts at each retry interval.
-    Earlier attempts stay open, because the round-trip time may exceed the interval.
-    """
-    candidates = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    attempts: deque[socket.socket] = deque()
-    selector = selectors.PollSelector()
-    error_number = errno.ETIMEDOUT
-    try:
-        for attempt_index in count():
-            if not should_continue() or (attempt_index >= len(candidates) and not attempts):
-                break
-            if len(attempts) == _MAX_OPEN_ATTEMPT_COUNT:
-                selector.unregister(attempts[0])
-                attempts.popleft().close()
-            family, _, _, _, socket_address = candidates[attempt_index % len(candidates)]
-            attempts.append(socket.socket(family))
-            attempts[-1].setblocking(False)
-            if (result := attempts[-1].connect_ex(socket_address)) not in (0, errno.EINPROGRESS):
-                error_number = result
-                attempts.pop().close()
-            else:
-                selector.register(attempts[-1], selectors.EVENT_WRITE, attempts[-1])
-            deadline = time.monotonic() + RETRY_INTERVAL_SECONDS
-            while attempts and (events := selector.select(deadline - time.monotonic())):
-                attempt: socket.socket = selector.unregister(events[0][0].fileobj).data
-                attempts.remove(attempt)
-                if (error_number := attempt.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)) == 0:
-                    return attempt
-                attempt.close()
-        raise OSError(error_number, os.strerror(error_number))
-    finally:
-        for attempt in attempts:
-            attempt.close()
+    """Return a connected socket. Raises OSError if every attempt fails or should_continue returns False."""
+    targets = resolve_targets(None, host, port)
+    repeats = itertools.cycle(target._replace(is_fallback=True) for target in targets)
+    return connect_first(itertools.chain(targets, repeats), RETRY_INTERVAL_SECONDS, should_continue).socket
 
 
 async def run_in_thread(function: Callable[[], _Result]) -> _Result:
