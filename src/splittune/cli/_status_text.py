@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from datetime import timedelta
 
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
+from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.operator import DeviceStatus
 from splittune.protocol.status import (
     Distribution,
@@ -35,7 +36,6 @@ _ACK_COLUMNS = ("SEQUENCE", "STEP", "SEED", "SCALAR", "SCORED VERSION", "STALENE
 
 def format_pool_status(status: PoolStatus) -> str:
     health, recent, counters = status.health, status.recent, status.counters
-    pinned = status.pinned_checkpoint
     tokens = f"{status.token_count:,} tokens"
     if status.token_budget != UNLIMITED_TOKEN_BUDGET:
         fraction = status.token_count / status.token_budget
@@ -65,7 +65,7 @@ def format_pool_status(status: PoolStatus) -> str:
         "Traffic": f"{_format_bytes(counters.upload_bytes)} uploaded, "
         f"{_format_bytes(counters.peer_sent_bytes)} between servers, "
         f"{_format_bytes(counters.disk_written_bytes)} to disk",
-        "Pinned": f"version {pinned.version:,}, {pinned.weights} weights" if pinned else "none",
+        "Pinned": _format_pin(status.pinned_checkpoint),
     }
     sections = [
         _format_table(list(summary.items())),
@@ -90,6 +90,14 @@ def format_device_status(status: DeviceStatus) -> str:
         for ack in status.recent_acks
     ]
     return f"{summary}\n\n{_format_table([_ACK_COLUMNS, *rows])}" if rows else summary
+
+
+def _format_pin(pinned: PinnedCheckpoint | None) -> str:
+    if pinned is None:
+        return "none"
+    return f"version {pinned.version:,}, {pinned.weights} weights" + (
+        ", automatic" if pinned.is_automatic else ""
+    )
 
 
 def _format_server(server: ServerStatus) -> list[object]:

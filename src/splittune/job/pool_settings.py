@@ -28,6 +28,8 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # Duration after which one disk or model operation counts as lagging. Default: six full rounds.
     lag_timeout_seconds: float | UnsetType = UNSET
     snapshot_interval_versions: int = 32
+    # Unless an operator pins a checkpoint, one that is 1 to 2 times this old stays pinned. 0 disables that.
+    automatic_pin_seconds: float = 86_400.0
     # Input type of matrix products. "auto" selects int8 on CPUs with AVX2, and float32 on others.
     precision: Literal["auto", "float32", "bfloat16", "int8"] = "auto"
     # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
@@ -38,7 +40,7 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
             is_checked = type(value) in (int, float) and name != "max_staleness_versions"
-            if is_checked and not 0 < value < math.inf:
+            if is_checked and (name, value) != ("automatic_pin_seconds", 0) and not 0 < value < math.inf:
                 raise InvalidInputError(f"pool.{name}={value} must be positive and finite")
         if not 0 <= self.get_max_staleness_versions() <= _MAX_STALENESS_VERSIONS:
             raise InvalidInputError(

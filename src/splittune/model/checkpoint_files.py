@@ -34,7 +34,7 @@ class CheckpointFile:
         if kind not in self.weights:
             raise InvalidInputError(
                 f"the checkpoint of version={self.pool_version.version} has no {kind} weights; "
-                "one that release 0.2.0 or earlier pinned has only the average"
+                "one that the pool pinned automatically, or with release 0.2.0, has only the average"
             )
         return self.weights[kind]
 

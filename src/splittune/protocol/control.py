@@ -55,6 +55,7 @@ class PinnedCheckpoint(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     sha256: str
     weights: WeightKind = WeightKind.AVERAGE  # Those that completions and exports use by default.
+    is_automatic: bool = False  # Completions ignore it; see `server.automatic_pin`.
 
 
 class SetPinnedCheckpoint(_Command, frozen=True, tag="set_pinned_checkpoint"):

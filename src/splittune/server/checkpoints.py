@@ -44,7 +44,7 @@ class CheckpointStore:
     def __init__(
         self, directory: Path, member: Member, reader: PoolReader, peers: PeerClient, timeout_seconds: float
     ) -> None:
-        self._directory = directory
+        self.directory = directory
         self._member = member
         self._reader = reader
         self._peers = peers
@@ -62,7 +62,7 @@ class CheckpointStore:
         member.set_checkpoint_probe(self._is_pinned_file_durable)
 
     def get_path(self, sha256: str) -> Path:
-        return self._directory / f"{sha256}.safetensors"
+        return self.directory / f"{sha256}.safetensors"
 
     @contextlib.asynccontextmanager
     async def export_latest(self, kinds: Iterable[WeightKind]) -> AsyncIterator[tuple[Path, PoolVersion]]:
@@ -85,17 +85,23 @@ class CheckpointStore:
 
     async def pin_latest(self, after_version: int, default_kind: WeightKind) -> None:
         """Pin the current version, unless a command has set or cleared the pin since after_version."""
+        async with self.export_latest(WeightKind) as (path, pool_version):
+            sha256 = await asyncio.to_thread(hash_file, path)
+            await self.pin_file(
+                path, PinnedCheckpoint(pool_version.version, sha256, default_kind), after_version
+            )
+
+    async def pin_file(self, path: Path, checkpoint: PinnedCheckpoint, after_version: int) -> None:
+        """Like pin_latest, for a file in this store's directory, which is renamed."""
+        sha256 = checkpoint.sha256
         with contextlib.ExitStack() as stack:
-            async with self.export_latest(WeightKind) as (path, pool_version):
-                sha256 = await asyncio.to_thread(hash_file, path)
-                self._pending_sha256s.append(sha256)
-                stack.callback(self._pending_sha256s.remove, sha256)
-                async with self._fetch_lock:
-                    await asyncio.to_thread(self._publish_file, path, sha256)
+            self._pending_sha256s.append(sha256)
+            stack.callback(self._pending_sha256s.remove, sha256)
+            async with self._fetch_lock:
+                await asyncio.to_thread(self._publish_file, path, sha256)
             peers = await self._replicate_file(sha256, [])
             # The first copies may have expired while later ones were sent. Confirming a copy renews it.
             peers = await self._replicate_file(sha256, peers)
-            checkpoint = PinnedCheckpoint(pool_version.version, sha256, default_kind)
             await self._member.execute_command(SetPinnedCheckpoint(checkpoint, after_version=after_version))
             # No timeout bounds a pause before the commit, so success is reported only after this check.
             await self._replicate_file(sha256, peers)
@@ -156,6 +162,7 @@ class CheckpointStore:
             return path
         self._durable_sha256s.discard(sha256)
         status = self._member.get_status()
+        self._check_free_space(kind_count=1)
         others = [info for info in status.registered_members if info not in status.members]
         reasons = []
         for peer in [*self._shuffle_peers(status.members), *self._shuffle_peers(others)]:
@@ -172,9 +179,9 @@ class CheckpointStore:
     def _check_free_space(self, kind_count: int) -> None:
         """Refuse a temporary file that would fill the disk, which would stop the round log."""
         required_bytes = (kind_count + _SPARE_COPY_COUNT) * self._reader.weight_bytes
-        if (free_bytes := shutil.disk_usage(self._directory).free) < required_bytes:
+        if (free_bytes := shutil.disk_usage(self.directory).free) < required_bytes:
             _logger.warning(
-                message := f"{self._directory} has {free_bytes=}; an export has {required_bytes=}"
+                message := f"{self.directory} has {free_bytes=}; a checkpoint has {required_bytes=}"
             )
             raise PoolUnavailableError(message)
 
@@ -220,7 +227,7 @@ class CheckpointStore:
 
     @contextlib.asynccontextmanager
     async def _create_temporary_path(self) -> AsyncIterator[Path]:
-        path = self._directory / f".tmp{uuid.uuid4().hex}"
+        path = self.directory / f".tmp{uuid.uuid4().hex}"
         try:
             yield path
         finally:
@@ -229,7 +236,7 @@ class CheckpointStore:
     def _publish_file(self, path: Path, sha256: str) -> None:
         self._durable_sha256s.discard(sha256)
         commit_file(path, self.get_path(sha256))
-        sync_path(self._directory.parent)
+        sync_path(self.directory.parent)
         self._durable_sha256s.add(sha256)
 
     def _is_pinned_file_durable(self) -> bool:
@@ -248,7 +255,7 @@ class CheckpointStore:
         pinned = self._member.ledger.control.pinned_checkpoint
         retained_sha256s = [*self._pending_sha256s, *([pinned.sha256] if pinned else [])]
         expiry_time = time.time() - _UNPINNED_LIFETIME * self._timeout_seconds
-        paths = (path for path in self._directory.glob("[!.]*") if path.stem not in retained_sha256s)
+        paths = (path for path in self.directory.glob("[!.]*") if path.stem not in retained_sha256s)
         return [path for path in paths if path.stat().st_mtime < expiry_time]
 
 

@@ -75,7 +75,7 @@ class Predictor:
     ) -> AsyncIterator[tuple[int, WeightKind, WeightSource]]:
         await self._member.wait_until_current()
         pinned = self._member.ledger.control.pinned_checkpoint
-        if pinned is None:
+        if pinned is None or pinned.is_automatic:
             self._pinned, kind = None, kind or WeightKind.AVERAGE
             async with self._reader.hold_latest() as (pool_version, held):
                 yield pool_version.version, kind, held.get_weights(kind)

@@ -26,6 +26,7 @@ from splittune.server.api.dashboard import build_dashboard_routes
 from splittune.server.api.device_api import DeviceApi
 from splittune.server.api.metrics import build_metrics_route
 from splittune.server.api.operator_api import OperatorApi
+from splittune.server.automatic_pin import AutomaticPin
 from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.link import Start
@@ -88,6 +89,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             services.steps.poll_member(),
             services.steps.rollback_detector.commit_evidence_forever(),
             services.checkpoints.maintain_files(),
+            run_isolated("the automatic pin", AutomaticPin(services).maintain_pin),
             RehearsalService(
                 config.job, settings, services.member, services.reader, services.scheduler
             ).submit_steps(),

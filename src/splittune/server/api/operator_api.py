@@ -211,7 +211,12 @@ class OperatorApi:
         await self._services.checkpoints.pin_latest(after_version, kind)
         # The checkpoint of an earlier attempt also contains every step acked before the client's call.
         pinned = self._services.member.ledger.control.pinned_checkpoint
-        if pinned is None or pinned.version < after_version or pinned.weights is not kind:
+        if (
+            pinned is None
+            or pinned.is_automatic
+            or pinned.version < after_version
+            or pinned.weights is not kind
+        ):
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
         return encode_response(pinned, is_json=True)
 

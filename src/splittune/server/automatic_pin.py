@@ -1,0 +1,90 @@
+"""Keeps an older checkpoint pinned while no operator has pinned one, so that bad training can be undone.
+
+A recent checkpoint may already contain the damage. One member therefore saves a candidate, and pins it an
+interval later, unless the status then warns about the model. The pin is thus one to two intervals old
+(journal/0303). Losing a candidate only delays the next pin.
+"""
+
+import asyncio
+import logging
+import time
+from pathlib import Path
+
+from splittune.common.durability import commit_file, hash_file
+from splittune.model.checkpoint_files import map_checkpoint
+from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.messages import WeightKind
+from splittune.protocol.status import WarningKind
+from splittune.replication.interface import PoolUnavailableError
+from splittune.server.services import Services
+
+_logger = logging.getLogger(__name__)
+_POLLS_PER_INTERVAL = 24
+_DISABLED_POLL_SECONDS = 3600.0  # A candidate may be left from before the setting changed.
+# A large fleet always has some outlying device, and the pool limits its influence.
+_BLOCKING_WARNING_KINDS = {
+    WarningKind.DIVERGENCE,
+    WarningKind.REGRESSION,
+    WarningKind.OVERFITTING,
+    WarningKind.OUTLYING_SITE,
+}
+
+
+class AutomaticPin:
+    def __init__(self, services: Services) -> None:
+        self._services = services
+        self._member = services.member
+        self._directory = services.checkpoints.directory
+        self._interval_seconds = services.settings.pool.automatic_pin_seconds
+
+    async def maintain_pin(self) -> None:
+        """Run forever."""
+        while True:
+            await asyncio.sleep(self._interval_seconds / _POLLS_PER_INTERVAL or _DISABLED_POLL_SECONDS)
+            try:
+                if self._member.is_serving:
+                    await self._advance_pin()
+            except (PoolUnavailableError, OSError) as error:
+                _logger.warning("cannot pin a checkpoint automatically: %s", error)
+
+    async def _advance_pin(self) -> None:
+        after_version = await self._member.wait_until_current()
+        control, status = self._member.ledger.control, self._member.get_status()
+        pinned = control.pinned_checkpoint
+        is_responsible = (
+            self._interval_seconds > 0
+            and (pinned is None or pinned.is_automatic)
+            and status.member_id == min(info.member_id for info in status.members)
+        )
+        # A hidden name exempts the file from expiry. One from before a rollback is not part of this job.
+        prefix = f".candidate-{control.timeline}-"
+        for path in list(self._directory.glob(".candidate-*")):
+            if is_responsible and path.name.startswith(prefix):
+                if time.time() - path.stat().st_mtime < self._interval_seconds:
+                    return
+                await self._pin_candidate(path, path.name.removeprefix(prefix), after_version)
+            await asyncio.to_thread(path.unlink, missing_ok=True)
+        pinned = self._member.ledger.control.pinned_checkpoint
+        # A pin is itself a version, so only the step count shows whether the weights have changed.
+        if is_responsible and self._member.ledger.step_count > await self._count_pinned_steps(pinned):
+            async with self._services.checkpoints.export_latest([WeightKind.AVERAGE]) as (path, _):
+                sha256 = await asyncio.to_thread(hash_file, path)
+                await asyncio.to_thread(commit_file, path, self._directory / (prefix + sha256))
+
+    async def _pin_candidate(self, path: Path, sha256: str, after_version: int) -> None:
+        status = await self._services.status.collect_status()
+        kinds = _BLOCKING_WARNING_KINDS.intersection(warning.kind for warning in status.warnings)
+        if kinds and status.pinned_checkpoint is not None:
+            _logger.warning("the pinned checkpoint stays as it is, because of %s", ", ".join(sorted(kinds)))
+        elif await asyncio.to_thread(hash_file, path) != sha256:
+            _logger.warning("%s is corrupt; saving a new candidate", path)
+        else:
+            version = map_checkpoint(path).pool_version.version
+            checkpoint = PinnedCheckpoint(version, sha256, is_automatic=True)
+            await self._services.checkpoints.pin_file(path, checkpoint, after_version)
+
+    async def _count_pinned_steps(self, pinned: PinnedCheckpoint | None) -> int:
+        if pinned is None or not self._services.checkpoints.has_pinned_file():
+            return 0
+        path = await self._services.checkpoints.fetch_verified_file(pinned.sha256)
+        return map_checkpoint(path).pool_version.step_count

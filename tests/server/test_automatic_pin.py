@@ -1,0 +1,135 @@
+"""The pin that a pool keeps without an operator."""
+
+import asyncio
+import contextlib
+import os
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from splittune.cli.main import main
+from splittune.emulation.pool.local_pool import LocalPool
+from splittune.model.checkpoint_files import write_checkpoint
+from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.messages import WeightKind
+from splittune.protocol.operator import PoolVersion
+from splittune.protocol.status import PoolWarning
+from splittune.server.automatic_pin import AutomaticPin
+from tests.server.api.test_operator_api import predict_token
+from tests.server.test_process import wait_until
+from tests.support.jobs import copy_tiny_job
+from tests.support.raw_devices import RawDevice
+
+
+def test_pool_pins_by_itself_until_an_operator_pins(tmp_path):
+    job = copy_tiny_job(tmp_path / "job", pool={"automatic_pin_seconds": 0.5})
+    with LocalPool(job, tmp_path / "pool", thread_count=1) as pool, pool.create_client() as client:
+        pool.start_servers()
+        device = RawDevice(job, pool.urls[0], "device")
+        device.take_step()
+        wait_until(lambda: client.get_status().pinned_checkpoint)
+        first = client.get_status().pinned_checkpoint
+        device.take_step()
+        wait_until(lambda: client.get_status().pinned_checkpoint != first)
+        second = client.get_status().pinned_checkpoint
+        assert first.is_automatic and second.is_automatic and second.version > first.version
+        assert sum(server.figures.has_pinned_checkpoint for server in client.get_status().servers) == 3
+        assert predict_token(device, device.build_payload().plus).version > second.version
+        command = ["export", f"--job-directory={job.path}", f"--url={pool.urls[1]}", "--pinned"]
+        assert main([*command, f"--output-directory={tmp_path / 'model'}"]) == 0
+
+        pinned = client.pin_checkpoint()
+        device.connection.close()
+
+        assert client.get_status().pinned_checkpoint == pinned and not pinned.is_automatic
+
+
+class FakeServices:
+    """A pool in which each day has one step."""
+
+    def __init__(self, directory):
+        self.directory, self.warnings, self.is_serving = directory, [], True
+        self.ledger = SimpleNamespace(
+            step_count=0, control=SimpleNamespace(pinned_checkpoint=None, timeline=0)
+        )
+        self.settings = SimpleNamespace(pool=SimpleNamespace(automatic_pin_seconds=86_400))
+        self.member = self.checkpoints = self.status = self
+
+    def get_status(self):
+        return SimpleNamespace(member_id="a", members=[SimpleNamespace(member_id=name) for name in "ba"])
+
+    async def wait_until_current(self):
+        return self.ledger.step_count
+
+    async def collect_status(self):
+        return SimpleNamespace(
+            warnings=self.warnings, pinned_checkpoint=self.ledger.control.pinned_checkpoint
+        )
+
+    @contextlib.asynccontextmanager
+    async def export_latest(self, kinds):
+        count = self.ledger.step_count
+        version = PoolVersion(job_id="", version=count, step_count=count, token_count=0, budget_changes=[])
+        write_checkpoint(
+            self.directory / "latest", version, {"a": (1,)}, {WeightKind.AVERAGE: {"a": np.ones(1, "f4")}}
+        )
+        yield self.directory / "latest", version
+
+    async def pin_file(self, path, checkpoint, after_version):
+        path.rename(self.directory / checkpoint.sha256)
+        self.ledger.control.pinned_checkpoint = checkpoint
+
+    def has_pinned_file(self):
+        return True
+
+    async def fetch_verified_file(self, sha256):
+        return self.directory / sha256
+
+    def train_days(self, day_count):
+        """Return the pinned version after each day. Each poll is a new process."""
+        versions = []
+        for _ in range(day_count):
+            self.ledger.step_count += 1
+            for path in self.directory.glob(".candidate-*"):
+                os.utime(path, (0, path.stat().st_mtime - 86_400))
+            for _ in range(2):
+                asyncio.run(AutomaticPin(self)._advance_pin())
+            versions.append((pinned := self.ledger.control.pinned_checkpoint) and pinned.version)
+        return versions
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_versions"),
+    [("divergence", [2, 2]), ("regression", [2, 2]), ("outlying_device", [3, 4])],
+)
+def test_pin_lags_by_an_interval_and_stays_while_the_model_is_bad(tmp_path, kind, expected_versions):
+    services = FakeServices(tmp_path)
+    assert services.train_days(3) == [None, 1, 2]
+
+    services.warnings = [PoolWarning(kind, "")]
+
+    assert services.train_days(2) == expected_versions
+
+
+def test_pin_of_an_operator_is_never_replaced(tmp_path):
+    services = FakeServices(tmp_path)
+    services.train_days(2)
+
+    services.ledger.control.pinned_checkpoint = PinnedCheckpoint(0, "")
+
+    assert services.train_days(3) == [0, 0, 0]
+    assert list(tmp_path.glob(".candidate-*")) == []
+
+
+@pytest.mark.parametrize("cause", ["corruption", "rollback"])
+def test_invalid_candidate_is_not_pinned(tmp_path, cause):
+    services = FakeServices(tmp_path)
+    services.train_days(2)
+    if cause == "rollback":
+        services.ledger.control.timeline += 1
+    else:
+        [path] = tmp_path.glob(".candidate-*")
+        path.write_bytes(path.read_bytes()[:-1] + b"\0")
+
+    assert services.train_days(2) == [1, 3]
