@@ -13,7 +13,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.interface import NonFiniteStepsError
 from splittune.engine.kernels import precision as precision_module
 from splittune.engine.kernels import tracing
-from splittune.engine.kernels.microkernel import MAX_CODE
+from splittune.engine.kernels.int8_microkernel import MAX_CODE
 from splittune.engine.kernels.precision import LAYER_KINDS, Product
 from splittune.engine.scheduler import RoundControl
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
@@ -32,9 +32,10 @@ from tests.support.engines import (
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
 @pytest.mark.parametrize(
-    ("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.1), ("int8", 0.2), ("auto", 0.2)]
+    ("precision", "tolerance", "scalar_tolerance"),
+    [("float32", 2e-5, 1e-4), ("bfloat16", 0.1, 0.1), ("int8", 0.2, 0.35), ("auto", 0.2, 0.35)],
 )
-def test_round_matches_autograd(family, precision, tolerance):
+def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
     payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
     payloads += generate_payloads(ARCHITECTURES[family], 5, seed=2, encoding=Encoding.INT8)
@@ -44,13 +45,16 @@ def test_round_matches_autograd(family, precision, tolerance):
 
     for score, expected in zip(scores, expected_scores, strict=True):
         assert score.loss == pytest.approx(expected.loss, abs=tolerance)
-        assert score.scalar == pytest.approx(expected.scalar, abs=10 * tolerance)
         assert score.scalar == float(np.float32(score.scalar))
+    scalars, expected_scalars = (
+        np.array([score.scalar for score in items]) for items in (scores, expected_scores)
+    )
+    assert np.abs(scalars - expected_scalars).max() <= scalar_tolerance * np.median(np.abs(expected_scalars))
     for name, expected in expected_gradients.items():
         assert (gradients[name] - expected).norm() <= tolerance * expected.norm(), name
 
 
-@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8"])
+@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8", "auto"])
 def test_plus_and_minus_take_the_same_numerical_path(precision):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
     with open_engine(precision=precision) as engine:
@@ -74,7 +78,7 @@ def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
     assert negated_scalars == pytest.approx(scalars, rel=0, abs=tolerance)
 
 
-@pytest.mark.parametrize("precision", ["bfloat16", "int8"])
+@pytest.mark.parametrize("precision", ["bfloat16", "int8", "auto"])
 def test_rounding_neither_shifts_nor_scales_the_scalars(precision):
     payloads, scalars = generate_payloads(ARCHITECTURES["neox"], 1000), []
     for name in ("float32", precision):
@@ -126,7 +130,7 @@ def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default():
 
 @pytest.mark.parametrize("field", ["plus", "minus"])
 @pytest.mark.parametrize("value", [math.nan, math.inf])
-@pytest.mark.parametrize("precision", ["float32", "int8"])
+@pytest.mark.parametrize("precision", ["float32", "int8", "auto"])
 def test_non_finite_steps_are_identified_and_leave_no_trace(field, value, precision):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
     corrupted = list(payloads)
@@ -185,7 +189,7 @@ def test_wrong_sizes_are_rejected():
     with pytest.raises(InvalidInputError, match=r"blocks\.1\.attention_norm\.weight has shape=\(40,\)"):
         Engine(build_settings("neox"), generate_weights(ARCHITECTURES["opt"]))
     with open_engine() as engine:
-        with pytest.raises(InvalidInputError, match="tile_index=0"):
+        with pytest.raises(InvalidInputError, match="bytes, not 8"):
             engine.import_tile(0, bytes(8))
         with pytest.raises(InvalidInputError, match="buffer of 3 bytes"):
             engine.reduce_tile(0, 0, [bytes(3)], PROGRESS)
@@ -193,7 +197,7 @@ def test_wrong_sizes_are_rejected():
             compute_round(engine, [])
 
 
-@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8"])
+@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8", "auto"])
 def test_results_do_not_depend_on_thread_count(precision):
     payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
     for thread_count in (1, 2, 5):

@@ -14,7 +14,7 @@ from splittune.protocol.arithmetic import Arithmetic
 # The x86-64 features that select the kernels' instructions. The others do not affect any result.
 _KERNEL_FEATURES = (
     *("avx", "avx2", "fma", "f16c", "avxvnni"),
-    *("avx512f", "avx512vl", "avx512bw", "avx512dq", "avx512vnni", "avx512bf16"),
+    *("avx512f", "avx512vl", "avx512bw", "avx512dq", "avx512vnni", "avx512bf16", "sse4a"),
 )
 _PACKAGES = ("splittune", "numpy", "numba")
 

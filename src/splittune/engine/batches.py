@@ -1,7 +1,7 @@
 """Concatenates a round's steps, checks them before the kernels trust their sizes, and splits them."""
 
+import ctypes
 import math
-import struct
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -31,20 +31,15 @@ _MAX_EVEN_TOKEN_COUNT = _PARALLEL_MICROBATCH_COUNT * _SHORT_TOKEN_COUNT
 
 def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture, clip_count: int) -> Tokens:
     """Return the tokens of payloads, which must outlive the result: their activations are not copied."""
-    for payload in payloads:
-        _check_sizes(payload, architecture)
-    note_lengths = np.frombuffer(b"".join(step.note_lengths for step in payloads), "<u2")
-    labels = np.frombuffer(b"".join(step.labels for step in payloads), "<i4")
+    note_lengths, token_counts, row_sizes = _check_sizes(payloads, architecture)
+    labels = np.frombuffer(b"".join([step.labels for step in payloads]), "<i4")
     if (labels.view("<u4") >= architecture.vocabulary_size).any():
         raise InvalidInputError(f"labels must be in [0, vocabulary_size={architecture.vocabulary_size})")
 
-    token_counts = np.array([step.token_count for step in payloads], np.int64)
-    addresses = [
-        np.frombuffer(data, np.uint8).ctypes.data for step in payloads for data in (step.plus, step.minus)
-    ]
-    row_sizes = np.array([get_row_size(step.encoding, architecture.hidden_size) for step in payloads])
+    passes = [data for step in payloads for data in (step.plus, step.minus)]
+    addresses = np.frombuffer(bytes((ctypes.c_char_p * len(passes))(*passes)), np.int64).reshape(-1, 2)
     is_int8 = [step.encoding == Encoding.INT8 for step in payloads]
-    upload_addresses = np.column_stack([np.reshape(addresses, (-1, 2)), is_int8]).repeat(token_counts, axis=0)
+    upload_addresses = np.column_stack([addresses, is_int8]).repeat(token_counts, axis=0)
     rows = np.arange(len(labels)) - (token_counts.cumsum() - token_counts).repeat(token_counts)
     upload_addresses[:, :IS_INT8] += (rows * row_sizes.repeat(token_counts))[:, None]
     return Tokens(
@@ -69,16 +64,31 @@ def _compute_segment_lengths(note_lengths: npt.NDArray[np.uint16], rows: Int64Ar
     return lengths.repeat(lengths)
 
 
-def _check_sizes(payload: StepPayload, architecture: Architecture) -> None:
-    lengths = struct.unpack_from(f"<{len(payload.note_lengths) // 2}H", payload.note_lengths)
-    if 0 in lengths or not 0 < max(lengths, default=0) <= architecture.max_position_count:
+def _check_sizes(
+    payloads: Sequence[StepPayload], architecture: Architecture
+) -> tuple[npt.NDArray[np.uint16], Int64Array, Int64Array]:
+    """Return the notes' lengths, and each step's token count and row size in bytes."""
+    row_sizes_by_encoding = {
+        encoding: get_row_size(encoding, architecture.hidden_size) for encoding in Encoding
+    }
+    row_sizes = np.array([row_sizes_by_encoding[step.encoding] for step in payloads])
+    sizes = np.array(
+        [(len(step.note_lengths), len(step.labels), len(step.plus), len(step.minus)) for step in payloads]
+    )
+    note_counts = sizes[:, 0] // 2
+    note_lengths = np.frombuffer(b"".join([step.note_lengths for step in payloads]), "<u2", note_counts.sum())
+    if not (note_counts.all() and note_lengths.all()) or note_lengths.max() > architecture.max_position_count:
         raise InvalidInputError(
-            f"note_lengths={lengths} must be from 1 to max_position_count={architecture.max_position_count}"
+            f"each step needs note_lengths from 1 to max_position_count={architecture.max_position_count}"
         )
-    sizes = len(payload.note_lengths), len(payload.labels), len(payload.plus), len(payload.minus)
-    upload_bytes = sum(lengths) * get_row_size(payload.encoding, architecture.hidden_size)
-    if sizes != (2 * len(lengths), 4 * sum(lengths), upload_bytes, upload_bytes):
-        raise InvalidInputError(f"payload fields of {sizes} bytes do not match note_lengths={lengths}")
+    token_counts = np.add.reduceat(note_lengths, note_counts.cumsum() - note_counts, dtype=np.int64)
+    upload_bytes = token_counts * row_sizes
+    is_wrong = sizes != np.column_stack([2 * note_counts, 4 * token_counts, upload_bytes, upload_bytes])
+    if is_wrong.any():
+        raise InvalidInputError(
+            f"payload fields of {sizes[is_wrong.any(axis=1)][0]} bytes do not match note_lengths"
+        )
+    return note_lengths, token_counts, row_sizes
 
 
 class Partition(NamedTuple):

@@ -6,40 +6,48 @@ changes with the smallest rounding of any earlier layer. The sensitivity of one 
 
     norm of the gradient of its dot products * norm of its query / norm of the gradient of its context.
 
-The memory of the operands must extend 16 rows past the note; see `attention_products`.
+The memory of the operands must extend 4 rows past the note; see `attention_products`.
 """
 
 import math
 from typing import NamedTuple
 
-from splittune.engine.kernels.attention_products import compute_scores, mix_rows
+from splittune.engine.kernels.attention_products import (
+    BLOCK_SIZE,
+    compute_score_block,
+    compute_squared_norms,
+    mask_later_keys,
+    maximize_over_keys,
+    mix_rows,
+    sum_over_keys,
+    transpose_scores,
+)
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.elements import FLOAT32_BYTES
 from splittune.engine.kernels.matrices import (
     Matrix,
-    get_address,
     load_vector,
-    prefetch_values,
-    round_up,
+    prefetch_wide,
     slice_columns,
-    transpose_matrix,
 )
 from splittune.engine.kernels.memory import load_float32, load_full_vector, store_float32, store_full_vector
 from splittune.engine.kernels.vectors import (
     LANE_COUNT,
     VECTOR_BYTES,
+    WIDE_LANE_COUNT,
     broadcast_scalar,
     compute_exponential,
-    keep_lanes,
+    compute_square_root,
     multiply_add,
-    reduce_maximum,
-    reduce_sum,
+    select_less,
     select_maximum,
 )
 
 MAX_SCORE_SENSITIVITY = 8.0
 # Indexes of the temporary matrices in the workspace.
-_TRANSPOSED_KEY, _TRANSPOSED_VALUE, _PROBABILITIES, _SCORE_GRADIENTS, _TEMPORARY_COUNT = range(5)
+_PROBABILITIES, _SCORE_GRADIENTS, _TRANSPOSED_PROBABILITIES, _TRANSPOSED_GRADIENTS, _TEMPORARY_COUNT = range(
+    5
+)
 
 
 class Heads(NamedTuple):
@@ -52,23 +60,24 @@ class Heads(NamedTuple):
 
 
 @compile_inline
-def _get_temporary_size(token_count: int, head_size: int) -> int:
-    return (
-        round_up(max(token_count, head_size), LANE_COUNT) * round_up(token_count, LANE_COUNT) * FLOAT32_BYTES
-    )
-
-
-def get_workspace_size(max_note_length: int, head_size: int) -> int:
-    """Return the number of bytes that attention needs."""
-    return _TEMPORARY_COUNT * _get_temporary_size(max_note_length, head_size)
+def _count_blocks(token_count: int) -> int:
+    return (token_count + BLOCK_SIZE - 1) // BLOCK_SIZE
 
 
 @compile_inline
-def _get_temporary(heads: Heads, index: int, row_count: int, token_count: int) -> Matrix:
-    """Return a matrix in the workspace, with one column for each token."""
-    address = heads.workspace + index * _get_temporary_size(token_count, heads.head_size)
-    row_stride = round_up(token_count, LANE_COUNT) * FLOAT32_BYTES
-    return Matrix(address, row_stride, row_count, token_count, ElementType.FLOAT32)
+def _get_temporary_stride(token_count: int) -> int:
+    """Return the bytes for the score blocks of 4 queries. An odd number of lines avoids cache conflicts."""
+    return (_count_blocks(token_count) | 1) * VECTOR_BYTES
+
+
+@compile_inline
+def _get_temporary_offset(index: int, token_count: int) -> int:
+    return index * _count_blocks(token_count) * _get_temporary_stride(token_count)
+
+
+def get_workspace_size(max_note_length: int) -> int:
+    """Return the number of bytes that attention needs."""
+    return _get_temporary_offset(_TEMPORARY_COUNT, max_note_length)
 
 
 @compile_inline
@@ -77,62 +86,67 @@ def _get_head(matrix: Matrix, index: int, heads: Heads) -> Matrix:
 
 
 @compile_inline
-def _transpose_head(head: Matrix, index: int, heads: Heads) -> Matrix:
-    transposed = _get_temporary(heads, index, heads.head_size, head.row_count)
-    transpose_matrix(head, transposed)
-    return transposed
+def _prefetch_head(matrix: Matrix, index: int, block_index: int, head_size: int) -> None:
+    for row in range(block_index * BLOCK_SIZE, (block_index + 1) * BLOCK_SIZE):
+        for column in range(index * head_size, (index + 1) * head_size, WIDE_LANE_COUNT):
+            prefetch_wide(matrix, row, column)
 
 
 @compile_kernel
-def _rotate_heads(matrix: Matrix, head_count: int, heads: Heads, direction: float) -> None:
-    """Apply the rotary embedding (direction 1) or its inverse (direction -1) to the leading heads."""
+def _rotate_head(head: Matrix, heads: Heads, direction: float) -> None:
+    """Apply the rotary embedding (direction 1) or its inverse (direction -1)."""
     pair_count = heads.cosines.column_count
-    for row in range(matrix.row_count):
-        for column in range(0, pair_count, LANE_COUNT):
+    for column in range(0, pair_count, LANE_COUNT):
+        for row in range(head.row_count):
             cosine, sine = (
                 load_vector(heads.cosines, row, column),
                 load_vector(heads.sines, row, column) * direction,
             )
-            for head in range(head_count):
-                prefetch_values(matrix, row + 1, head * heads.head_size, heads.head_size)
-                first_address, lane_count = (
-                    get_address(matrix, row, head * heads.head_size + column),
-                    pair_count - column,
-                )
-                second_address = first_address + pair_count * FLOAT32_BYTES
-                first, second = (
-                    load_float32(first_address, lane_count),
-                    load_float32(second_address, lane_count),
-                )
-                store_float32(first_address, lane_count, first * cosine - second * sine)
-                store_float32(second_address, lane_count, second * cosine + first * sine)
+            first_address, lane_count = (
+                head.address + row * head.row_stride + column * FLOAT32_BYTES,
+                pair_count - column,
+            )
+            second_address = first_address + pair_count * FLOAT32_BYTES
+            first, second = load_float32(first_address, lane_count), load_float32(second_address, lane_count)
+            store_float32(first_address, lane_count, first * cosine - second * sine)
+            store_float32(second_address, lane_count, second * cosine + first * sine)
 
 
 @compile_kernel
-def _compute_probabilities(query: Matrix, transposed_key: Matrix, heads: Heads) -> Matrix:
-    """Return the attention probabilities [query, key], as `mix_rows` needs them."""
-    length, scale = query.row_count, 1 / math.sqrt(heads.head_size)
-    scores = _get_temporary(heads, _PROBABILITIES, length, length)
-    compute_scores(query, transposed_key, scores)
-    for row in range(length):
-        start = scores.address + row * scores.row_stride
-        last, lane_count = start + row // LANE_COUNT * VECTOR_BYTES, row % LANE_COUNT + 1
-        maxima = keep_lanes(load_full_vector(last), lane_count, -math.inf)
+def _compute_scores(left: Matrix, right: Matrix, scores: int) -> None:
+    """Write the lower triangle of left @ right.T at the address scores, and prefetch the following heads."""
+    stride = _get_temporary_stride(left.row_count)
+    for query_index in range(_count_blocks(left.row_count)):
+        _prefetch_head(left, 1, query_index, left.column_count)
+        for key_index in range(query_index + 1):
+            block = compute_score_block(left, query_index, right, key_index)
+            store_full_vector(scores + query_index * stride + key_index * VECTOR_BYTES, block)
+        _prefetch_head(right, 1, query_index, left.column_count)
+
+
+@compile_kernel
+def _compute_probabilities(query: Matrix, key: Matrix, probabilities: int) -> None:
+    """Write the attention probabilities at that address, as `mix_rows` needs them."""
+    stride, scale = _get_temporary_stride(query.row_count), 1 / math.sqrt(query.column_count)
+    _compute_scores(query, key, probabilities)
+    for index in range(_count_blocks(query.row_count)):
+        start = probabilities + index * stride
+        last = start + index * VECTOR_BYTES
+        maxima = mask_later_keys(load_full_vector(last), -math.inf)
         for address in range(start, last, VECTOR_BYTES):
             maxima = select_maximum(maxima, load_full_vector(address))
-        maximum = reduce_maximum(maxima)
-        totals = last_values = keep_lanes(
-            compute_exponential((load_full_vector(last) - maximum) * scale), lane_count, 0.0
+        maxima = maximize_over_keys(maxima)
+        totals = last_values = mask_later_keys(
+            compute_exponential((load_full_vector(last) - maxima) * scale), 0.0
         )
         for address in range(start, last, VECTOR_BYTES):
-            values = compute_exponential((load_full_vector(address) - maximum) * scale)
+            values = compute_exponential((load_full_vector(address) - maxima) * scale)
             store_full_vector(address, values)
             totals += values
-        factor = 1.0 / broadcast_scalar(reduce_sum(totals))
-        store_full_vector(last, last_values * factor)
+        factors = 1.0 / sum_over_keys(totals)
+        store_full_vector(last, last_values * factors)
         for address in range(start, last, VECTOR_BYTES):
-            store_full_vector(address, load_full_vector(address) * factor)
-    return scores
+            store_full_vector(address, load_full_vector(address) * factors)
 
 
 @compile_inline
@@ -146,55 +160,58 @@ def _count_heads(projections: Matrix, context: Matrix, heads: Heads) -> tuple[in
 def apply_attention(projections: Matrix, context: Matrix, heads: Heads) -> None:
     """Set one note's context from its queries, keys and values. Rotates the first two in place."""
     head_count, group_count = _count_heads(projections, context, heads)
-    group_size = head_count // group_count
-    _rotate_heads(projections, head_count + group_count, heads, 1.0)
-    for group in range(group_count):
-        transposed_key = _transpose_head(
-            _get_head(projections, head_count + group, heads), _TRANSPOSED_KEY, heads
-        )
-        value = _get_head(projections, head_count + group_count + group, heads)
-        for head in range(group * group_size, (group + 1) * group_size):
-            probabilities = _compute_probabilities(_get_head(projections, head, heads), transposed_key, heads)
-            mix_rows(probabilities, False, value, _get_head(context, head, heads), False)
-
-
-@compile_inline
-def _compute_squared_row_norm(matrix: Matrix, row: int) -> float:
-    squares = broadcast_scalar(0.0)
-    for column in range(0, matrix.column_count, LANE_COUNT):
-        value = load_vector(matrix, row, column)
-        squares = multiply_add(value, value, squares)
-    return float(reduce_sum(squares))
+    group_size, stride = head_count // group_count, _get_temporary_stride(projections.row_count)
+    for head in range(head_count):
+        key_index = head_count + head // group_size
+        query, key = _get_head(projections, head, heads), _get_head(projections, key_index, heads)
+        if head % group_size == 0:
+            _rotate_head(key, heads, 1.0)
+        _rotate_head(query, heads, 1.0)
+        _compute_probabilities(query, key, heads.workspace)
+        for index in range(_count_blocks(projections.row_count)):
+            _prefetch_head(projections, key_index + group_count + 1, index, heads.head_size)
+        value = _get_head(projections, key_index + group_count, heads)
+        mix_rows(heads.workspace, stride, False, value, _get_head(context, head, heads), False)
 
 
 @compile_kernel
 def _backpropagate_softmax(
-    probabilities: Matrix, gradients: Matrix, query: Matrix, context_gradients: Matrix, max_sensitivity: float
+    query: Matrix, context_gradients: Matrix, max_sensitivity: float, workspace: int
 ) -> None:
-    """Replace the gradients of probabilities with the clipped ones of the unscaled scores."""
-    scale = 1 / math.sqrt(query.column_count)
-    for row in range(gradients.row_count):
-        totals = broadcast_scalar(0.0)
-        for column in range(0, row + 1, LANE_COUNT):
-            values = load_full_vector(get_address(probabilities, row, column))
-            products = values * load_full_vector(get_address(gradients, row, column))
-            totals += keep_lanes(products, row + 1 - column, 0.0)
-        mean, squares = reduce_sum(totals), broadcast_scalar(0.0)
-        for column in range(0, row + 1, LANE_COUNT):
-            values = load_full_vector(get_address(probabilities, row, column))
-            address = get_address(gradients, row, column)
-            products = (load_full_vector(address) - mean) * values * scale
-            products = keep_lanes(products, row + 1 - column, 0.0)
-            store_full_vector(address, products)
+    """Turn the probabilities' gradients into the unscaled scores' clipped ones, and store both transposes."""
+    length, scale = query.row_count, 1 / math.sqrt(query.column_count)
+    stride, gradients_offset = _get_temporary_stride(length), _get_temporary_offset(_SCORE_GRADIENTS, length)
+    for index in range(_count_blocks(length)):
+        start, totals, squares = workspace + index * stride, broadcast_scalar(0.0), broadcast_scalar(0.0)
+        last = start + index * VECTOR_BYTES
+        store_full_vector(
+            last + gradients_offset, mask_later_keys(load_full_vector(last + gradients_offset), 0.0)
+        )
+        for address in range(start, last + 1, VECTOR_BYTES):
+            totals = multiply_add(
+                load_full_vector(address), load_full_vector(address + gradients_offset), totals
+            )
+        means = sum_over_keys(totals)
+        for address in range(start, last + 1, VECTOR_BYTES):
+            products = (load_full_vector(address + gradients_offset) - means) * (
+                load_full_vector(address) * scale
+            )
+            store_full_vector(address + gradients_offset, products)
             squares = multiply_add(products, products, squares)
-        squared_size = reduce_sum(squares) * _compute_squared_row_norm(query, row)
-        squared_limit = max_sensitivity * max_sensitivity * _compute_squared_row_norm(context_gradients, row)
-        if squared_size > squared_limit:
-            for column in range(0, row + 1, LANE_COUNT):
-                address = get_address(gradients, row, column)
-                store_full_vector(
-                    address, load_full_vector(address) * math.sqrt(squared_limit / squared_size)
-                )
+        sizes = compute_square_root(sum_over_keys(squares)) * compute_square_root(
+            compute_squared_norms(query, index)
+        )
+        limits = compute_square_root(compute_squared_norms(context_gradients, index)) * max_sensitivity
+        factors = select_less(limits, sizes, limits / sizes, 1.0)
+        transposed = (
+            workspace + _get_temporary_offset(_TRANSPOSED_PROBABILITIES, length) + index * VECTOR_BYTES
+        )
+        for address in range(start, last + 1, VECTOR_BYTES):
+            gradients = load_full_vector(address + gradients_offset) * factors
+            store_full_vector(address + gradients_offset, gradients)
+            store_full_vector(transposed, transpose_scores(load_full_vector(address)))
+            store_full_vector(transposed + gradients_offset, transpose_scores(gradients))
+            transposed += stride
 
 
 @compile_kernel
@@ -203,30 +220,26 @@ def backpropagate_attention(
 ) -> None:
     """Set the gradients of one note's projections, given them as apply_attention left them."""
     head_count, group_count = _count_heads(projections, context_gradients, heads)
-    group_size, length = head_count // group_count, projections.row_count
-    score_gradients = _get_temporary(heads, _SCORE_GRADIENTS, length, length)
-    for group in range(group_count):
-        key_index, value_index = head_count + group, head_count + group_count + group
-        for row in range(length):  # The projections were saved long ago, and come from main memory.
-            for index in ((group + 1) * group_size, key_index + 1, value_index + 1):
-                prefetch_values(projections, row, index * heads.head_size, heads.head_size)
-        key = _get_head(projections, key_index, heads)
-        transposed_key = _transpose_head(key, _TRANSPOSED_KEY, heads)
-        transposed_value = _transpose_head(
-            _get_head(projections, value_index, heads), _TRANSPOSED_VALUE, heads
-        )
-        for head in range(group * group_size, (group + 1) * group_size):
-            is_added = head > group * group_size
-            query, context_gradient = (
-                _get_head(projections, head, heads),
-                _get_head(context_gradients, head, heads),
-            )
-            probabilities = _compute_probabilities(query, transposed_key, heads)
-            mix_rows(
-                probabilities, True, context_gradient, _get_head(gradients, value_index, heads), is_added
-            )
-            compute_scores(context_gradient, transposed_value, score_gradients)
-            _backpropagate_softmax(probabilities, score_gradients, query, context_gradient, max_sensitivity)
-            mix_rows(score_gradients, True, query, _get_head(gradients, key_index, heads), is_added)
-            mix_rows(score_gradients, False, key, _get_head(gradients, head, heads), False)
-    _rotate_heads(gradients, head_count + group_count, heads, -1.0)
+    group_size, length, workspace = head_count // group_count, projections.row_count, heads.workspace
+    stride, score_gradients = (
+        _get_temporary_stride(length),
+        workspace + _get_temporary_offset(_SCORE_GRADIENTS, length),
+    )
+    for head in range(head_count):
+        key_index, is_added = head_count + head // group_size, head % group_size > 0
+        value_index = key_index + group_count
+        query, key = _get_head(projections, head, heads), _get_head(projections, key_index, heads)
+        context_gradient = _get_head(context_gradients, head, heads)
+        _compute_probabilities(query, key, workspace)
+        _compute_scores(context_gradient, _get_head(projections, value_index, heads), score_gradients)
+        _backpropagate_softmax(query, context_gradient, max_sensitivity, workspace)
+        mix_rows(score_gradients, stride, False, key, _get_head(gradients, head, heads), False)
+        for temporary, rows, index in (
+            (_TRANSPOSED_PROBABILITIES, context_gradient, value_index),
+            (_TRANSPOSED_GRADIENTS, query, key_index),
+        ):
+            weights = workspace + _get_temporary_offset(temporary, length)
+            mix_rows(weights, stride, True, rows, _get_head(gradients, index, heads), is_added)
+        _rotate_head(_get_head(gradients, head, heads), heads, -1.0)
+        if (head + 1) % group_size == 0:
+            _rotate_head(_get_head(gradients, key_index, heads), heads, -1.0)

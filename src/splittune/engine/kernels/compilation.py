@@ -22,6 +22,8 @@ HAS_AVX2 = "+avx2" in TARGET_FEATURES
 HAS_AVX512 = "+avx512f" in TARGET_FEATURES
 HAS_AVX512_BYTES = "+avx512bw" in TARGET_FEATURES
 HAS_VNNI = "+avx512vnni" in TARGET_FEATURES or ("+avxvnni" in TARGET_FEATURES and not HAS_AVX512_BYTES)
+# AMD's cores, which alone have SSE4a, add vectors on two pipes that do not multiply.
+HAS_SEPARATE_ADDERS = "+avx512vnni" in TARGET_FEATURES and "+sse4a" in TARGET_FEATURES
 HAS_NATIVE_BFLOAT16 = "+avx512bf16" in TARGET_FEATURES
 
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}

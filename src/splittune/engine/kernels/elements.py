@@ -18,6 +18,12 @@ class ElementType(IntEnum):
     BFLOAT16 = auto()
     INT8 = auto()
     INT4 = auto()
+    INT7 = auto()  # Bytes with half the range of INT8, which `int8_microkernel` multiplies faster.
+
+
+@compile_inline
+def has_byte_codes(element_type: ElementType) -> bool:
+    return element_type in (ElementType.INT8, ElementType.INT7)
 
 
 @compile_inline
@@ -25,7 +31,7 @@ def get_element_size(element_type: ElementType) -> int:
     """Return the distance between two columns in bytes. It is 0 for INT4, whose values share bytes."""
     if element_type == ElementType.FLOAT32:
         return FLOAT32_BYTES
-    return 2 if element_type == ElementType.BFLOAT16 else int(element_type == ElementType.INT8)
+    return 2 if element_type == ElementType.BFLOAT16 else int(has_byte_codes(element_type))
 
 
 @define_intrinsic(types.IntEnumMember(ElementType, types.int64)(types.int64))

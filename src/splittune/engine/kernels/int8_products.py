@@ -1,10 +1,13 @@
 """The linear layers' matrix products in int8, on the operands of `quantization`."""
 
+from typing import NamedTuple
+
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels.compilation import HAS_AVX512, compile_kernel
+from splittune.engine.kernels.compilation import HAS_AVX512, HAS_SEPARATE_ADDERS, compile_kernel
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.int8_microkernel import RUN_LENGTH, build_int8_microkernel
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_STRIDE,
@@ -17,18 +20,42 @@ from splittune.engine.kernels.layouts import (
     get_scale_address,
     get_weights_size,
 )
-from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, round_up, slice_columns, slice_rows
-from splittune.engine.kernels.microkernel import BLOCK_WIDTH, build_int8_microkernel
+from splittune.engine.kernels.matrices import (
+    ABSENT_MATRIX,
+    Matrix,
+    add_rows,
+    round_up,
+    slice_columns,
+    slice_rows,
+)
+from splittune.engine.kernels.microkernel import BLOCK_WIDTH
 from splittune.engine.kernels.vectors import VECTOR_BYTES
 
 _BLOCK_HEIGHT = 6 if HAS_AVX512 else 4
+_INT7_BLOCK_HEIGHT = 5
 _GRADIENT_BLOCK_HEIGHT = 4  # Divides PANEL_WIDTH.
 _GRADIENT_STRIP_HEIGHT = 256  # Half of a tile's float32 total fits the L2 cache beside the operands.
 # In bytes per word: the blocks of half of a strip cover one panel and its header.
-_PREFETCH_STRIDE = PANEL_STRIDE * 2 * _GRADIENT_BLOCK_HEIGHT // _GRADIENT_STRIP_HEIGHT + 2
+_PREFETCH_STRIDE = PANEL_STRIDE * 2 * _INT7_BLOCK_HEIGHT // _GRADIENT_STRIP_HEIGHT + 2
 
-_multiply_block = build_int8_microkernel(_BLOCK_HEIGHT, has_row_terms=False)
-_multiply_gradient_block = build_int8_microkernel(_GRADIENT_BLOCK_HEIGHT, has_row_terms=True)
+_multiply_block = build_int8_microkernel(_BLOCK_HEIGHT, has_pairs=False, is_left_panel=False)
+_multiply_gradient_block = build_int8_microkernel(_GRADIENT_BLOCK_HEIGHT, has_pairs=False, is_left_panel=True)
+# Only a CPU with separate adders has INT7 operands.
+_multiply_int7_block = build_int8_microkernel(
+    _INT7_BLOCK_HEIGHT, has_pairs=HAS_SEPARATE_ADDERS, is_left_panel=False
+)
+_multiply_int7_gradient_block, _multiply_last_int7_gradient_block = (
+    build_int8_microkernel(height, has_pairs=HAS_SEPARATE_ADDERS, is_left_panel=True)
+    for height in (_INT7_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)  # A panel has 12 * 5 + 4 columns.
+)
+
+
+class PassOperands(NamedTuple):
+    """One pass's operands of a product."""
+
+    inputs: Matrix
+    addend: Matrix
+    outputs: Matrix
 
 
 @compile_kernel
@@ -39,23 +66,26 @@ def _multiply_panel(
     constants: tuple[int, int],
     addend: Matrix,
     outputs: Matrix,
-    prefetches: bool,
+    prefetch: tuple[int, int],
 ) -> None:
-    """Compute 64 columns of outputs over one depth block. constants has two rows to add, or zeros."""
+    """Compute 64 columns of outputs over one depth block. constants has two rows to add, or zeros.
+
+    prefetch is the address and the size of memory that the blocks together prefetch, at an even rate.
+    """
     word_count = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH) // WORD_BYTES
     left, scales = inputs.address + depth_start, get_scale_address(inputs, 0, depth_start)
-    # The blocks together prefetch the next panel, at an even rate.
-    block_count = (inputs.row_count + _BLOCK_HEIGHT - 1) // _BLOCK_HEIGHT
-    prefetch = panel + WORDS_OFFSET + word_count * PANEL_STRIDE
-    prefetch_stride = (
-        min(VECTOR_BYTES, PANEL_STRIDE * BLOCK_WIDTH // PANEL_WIDTH // block_count + 1) if prefetches else 0
+    is_int7 = HAS_SEPARATE_ADDERS and inputs.element_type == ElementType.INT7
+    block_height = _INT7_BLOCK_HEIGHT if is_int7 else _BLOCK_HEIGHT
+    block_count = (inputs.row_count + block_height - 1) // block_height * (PANEL_WIDTH // BLOCK_WIDTH)
+    prefetch_address, prefetch_stride = (
+        prefetch[0],
+        min(VECTOR_BYTES // RUN_LENGTH, prefetch[1] // (block_count * word_count) + 1),
     )
     for offset in range(0, PANEL_STRIDE, BLOCK_WIDTH * FLOAT32_BYTES):
-        for row in range(0, inputs.row_count, _BLOCK_HEIGHT):
-            _multiply_block(
+        for row in range(0, inputs.row_count, block_height):
+            arguments = (
                 word_count,
-                (left + row * inputs.row_stride, inputs.row_stride, WORD_BYTES),
-                (scales + row * inputs.row_stride, inputs.row_stride),
+                (left + row * inputs.row_stride, scales + row * inputs.row_stride, inputs.row_stride),
                 panel + offset,
                 constants[0] + offset if constants[0] else 0,
                 constants[1] + offset if constants[1] else 0,
@@ -64,60 +94,61 @@ def _multiply_panel(
                     addend.row_stride,
                 ),
                 (outputs.address + row * outputs.row_stride + offset, outputs.row_stride),
-                (prefetch, prefetch_stride),
+                (prefetch_address, prefetch_stride),
             )
-            prefetch += word_count * prefetch_stride
+            if is_int7:
+                _multiply_int7_block(*arguments)
+            else:
+                _multiply_block(*arguments)
+            prefetch_address += word_count * prefetch_stride
 
 
 @compile_kernel
-def multiply_passes(
-    inputs: Matrix, weights: int, bias: int, outputs: Matrix, differences: Matrix, minus_outputs: Matrix
-) -> None:
-    """Set outputs = (inputs + centers) @ weights + bias, and minus_outputs = outputs + differences @ weights.
+def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: PassOperands) -> None:
+    """Set each pass's outputs to inputs @ weights + addend, and add centers @ weights + bias for plus.
 
-    bias and the last two are optional. Rows of bias and the outputs are padded to whole panels.
+    bias, difference and the addends are optional. The addend of difference may be the outputs of plus. Rows
+    of bias and the outputs are padded to whole panels.
     """
-    depth, width = inputs.column_count, outputs.column_count
-    block_count = (depth + DEPTH_BLOCK_SIZE - 1) // DEPTH_BLOCK_SIZE
-    # Both products share the last depth block's pass, while its weights and the outputs are cached.
-    for index in range(2 * block_count - 1 if differences.address else block_count):
-        depth_start = index % block_count * DEPTH_BLOCK_SIZE
-        panel = weights + get_weights_size(depth_start, width, ElementType.INT8)
+    depth, panel = plus.inputs.column_count, weights
+    pass_count = 2 if difference.inputs.address else 1
+    adds_plus_last = depth > DEPTH_BLOCK_SIZE and difference.addend.address == plus.outputs.address
+    if adds_plus_last:
+        difference = PassOperands(difference.inputs, ABSENT_MATRIX, difference.outputs)
+    for depth_start in range(0, depth, DEPTH_BLOCK_SIZE):
         panel_bytes = get_weights_size(
             min(DEPTH_BLOCK_SIZE, depth - depth_start), PANEL_WIDTH, ElementType.INT8
         )
-        has_difference = differences.address != 0 and index >= block_count - 1
-        for column in range(0, width, PANEL_WIDTH):
-            plus, minus = (
-                slice_columns(outputs, column, PANEL_WIDTH),
-                slice_columns(minus_outputs, column, PANEL_WIDTH),
+        prefetch_bytes = panel_bytes // pass_count
+        for column in range(0, plus.outputs.column_count, PANEL_WIDTH):
+            constants = (
+                panel + TERMS_OFFSET,
+                bias + column * FLOAT32_BYTES if bias and depth_start == 0 else 0,
             )
-            if index < block_count:
-                constants = panel + TERMS_OFFSET, bias + column * FLOAT32_BYTES if bias and index == 0 else 0
+            for index in range(pass_count):
+                inputs, addend, outputs = difference if index else plus
+                addend = outputs if depth_start else addend
                 _multiply_panel(
                     inputs,
                     depth_start,
                     panel,
-                    constants,
-                    plus if index else ABSENT_MATRIX,
-                    plus,
-                    not has_difference,
+                    (0, 0) if index else constants,
+                    slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend,
+                    slice_columns(outputs, column, PANEL_WIDTH),
+                    (panel + panel_bytes + index * prefetch_bytes, prefetch_bytes),
                 )
-            if has_difference:
-                _multiply_panel(
-                    differences,
-                    depth_start,
-                    panel,
-                    (0, 0),
-                    plus if index < block_count else minus,
-                    minus,
-                    True,
+            if adds_plus_last and depth_start + DEPTH_BLOCK_SIZE >= depth:
+                add_rows(
+                    slice_columns(plus.outputs, column, PANEL_WIDTH),
+                    slice_columns(difference.outputs, column, PANEL_WIDTH),
                 )
             panel += panel_bytes
 
 
 @compile_kernel
-def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initialized: bool) -> None:
+def accumulate_gradient(
+    operands: npt.NDArray[np.int64], element_type: ElementType, total: Matrix, is_initialized: bool
+) -> None:
     """Like `products.accumulate_gradient`, for results of `quantization.pack_columns`."""
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
@@ -132,19 +163,20 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
                 right_block = right_panel + column % PANEL_WIDTH * WORD_BYTES
                 # The first blocks of a column prefetch the next right panel, and the others a left panel.
                 is_last = column + PANEL_WIDTH >= strip.column_count
-                prefetch = following[1] if is_last else right_panel + panel_bytes
-                for row in range(0, strip.row_count, _GRADIENT_BLOCK_HEIGHT):
+                prefetch, prefetch_stride = (
+                    following[1] if is_last else right_panel + panel_bytes,
+                    _PREFETCH_STRIDE,
+                )
+                row = 0
+                while row < strip.row_count:
                     if row == _GRADIENT_STRIP_HEIGHT // 2:
                         prefetch = next_left + column // PANEL_WIDTH * panel_bytes // 2
-                    prefetch_stride = (
-                        _PREFETCH_STRIDE if row < _GRADIENT_STRIP_HEIGHT // 2 else _PREFETCH_STRIDE // 2
-                    )
+                        prefetch_stride = _PREFETCH_STRIDE // 2
                     left_block = left + row // PANEL_WIDTH * panel_bytes + row % PANEL_WIDTH * WORD_BYTES
                     address = strip.address + row * strip.row_stride + column * FLOAT32_BYTES
-                    _multiply_gradient_block(
+                    arguments = (
                         word_count,
-                        (left_block + WORDS_OFFSET, WORD_BYTES, PANEL_STRIDE),
-                        (left_block, FLOAT32_BYTES),
+                        (left_block + WORDS_OFFSET, left_block, WORD_BYTES),
                         right_block,
                         right_block + TERMS_OFFSET,
                         0,
@@ -152,4 +184,13 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
                         (address, strip.row_stride),
                         (prefetch, prefetch_stride),
                     )
+                    if not HAS_SEPARATE_ADDERS or element_type == ElementType.INT8:
+                        _multiply_gradient_block(*arguments)
+                        row += _GRADIENT_BLOCK_HEIGHT
+                    elif row % PANEL_WIDTH < PANEL_WIDTH - _GRADIENT_BLOCK_HEIGHT:
+                        _multiply_int7_gradient_block(*arguments)
+                        row += _INT7_BLOCK_HEIGHT
+                    else:
+                        _multiply_last_int7_gradient_block(*arguments)
+                        row += _GRADIENT_BLOCK_HEIGHT
                     prefetch += word_count * prefetch_stride

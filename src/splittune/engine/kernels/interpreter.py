@@ -17,14 +17,14 @@ from splittune.engine.kernels import (
     uploads,
 )
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.elements import ElementType, cast_element_type
+from splittune.engine.kernels.elements import cast_element_type, has_byte_codes
 from splittune.engine.kernels.layouts import get_row_capacity
-from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, add_rows, clear_matrix, copy_matrix
+from splittune.engine.kernels.matrices import Matrix, add_rows, clear_matrix, copy_matrix
 
 # The columns of a token's results. The projection is dot(gradient of the summed losses, plus - minus).
 # IS_CORRECT is 1 if no logit of the plus pass exceeds that of the label, and otherwise 0.
 PLUS_LOSS, MINUS_LOSS, PROJECTION, IS_CORRECT, RESULT_COUNT = range(5)
-MAX_OPERAND_COUNT = 6
+MAX_OPERAND_COUNT = 8
 OPERAND_DTYPE = np.dtype(
     [
         (name, np.int64)
@@ -37,8 +37,9 @@ class Opcode(IntEnum):
     """Each comment lists the operands; brackets mark optional ones."""
 
     # These work on one note at a time.
-    LOAD = auto()  # plus or midpoint, [minus]
+    LOAD = auto()  # plus or midpoint, [minus - plus]
     ADD = auto()  # source, totals
+    SUM = auto()  # two terms, their sum
     ROUND = auto()  # source, [centers], source minus centers in the type of a product
     SAMPLE = auto()  # source, its copy in Region.SAMPLES
     ROW_NORMS = auto()  # source, the norm of each row
@@ -54,7 +55,9 @@ class Opcode(IntEnum):
     MINUS_LOSS = auto()  # logits
     PROJECT_DIFFERENCE = auto()  # gradients at the cut
     # These work on the whole microbatch.
-    MULTIPLY = auto()  # inputs, packed weights, [bias], outputs, [minus - plus inputs], [minus outputs]
+    MULTIPLY = (
+        auto()
+    )  # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference]
     PACK_INPUTS = auto()  # source, packed
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
     CLIP = auto()  # gradients, [row weights], clipped gradients (may be the first)
@@ -139,11 +142,13 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         uploads.load_uploads(microbatch.upload_addresses[tokens], first, second)
     elif opcode == Opcode.ADD:
         add_rows(first, second)
+    elif opcode == Opcode.SUM:
+        rowwise.combine_rows(first, second, 1.0, third)
     elif opcode == Opcode.ROUND:
-        if third.element_type == ElementType.INT8:
+        if has_byte_codes(third.element_type):
             quantization.quantize_rows(first, second, third, True, workspace)
         else:
-            rowwise.subtract_rows(first, second, third)
+            rowwise.combine_rows(first, second, -1.0, third)
     elif opcode == Opcode.SAMPLE:
         if code.samples_address[0]:
             copy_matrix(first, second)
@@ -176,19 +181,28 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             first, microbatch.upload_addresses[tokens], microbatch.results[tokens, PROJECTION]
         )
     elif opcode == Opcode.MULTIPLY:
-        sixth = _resolve_operand(code.operands[index, 5], rows)
-        if first.element_type == ElementType.INT8:
-            int8_products.multiply_passes(first, second.address, third.address, fourth, fifth, sixth)
+        operands, plus = code.operands[index], int8_products.PassOperands(third, fourth, fifth)
+        difference = int8_products.PassOperands(
+            _resolve_operand(operands[5], rows),
+            _resolve_operand(operands[6], rows),
+            _resolve_operand(operands[7], rows),
+        )
+        if has_byte_codes(third.element_type):
+            int8_products.multiply_passes(first.address, second.address, plus, difference)
         else:
-            products.multiply_packed(first, second.address, third.address, ABSENT_MATRIX, fourth)
-            if fifth.address:
-                products.multiply_packed(fifth, second.address, 0, fourth, sixth)
+            products.multiply_packed(third, first.address, second.address, fourth, fifth)
+            if difference.inputs.address:
+                products.multiply_packed(
+                    difference.inputs, first.address, 0, difference.addend, difference.outputs
+                )
     elif opcode == Opcode.CLIP:
         clip_index = code.clip_indexes[index]
         max_size, sizes = code.max_gradient_sizes[clip_index], microbatch.gradient_sizes[:, clip_index]
         clipping.clip_gradients(first, second, third, microbatch.segment_lengths, max_size, sizes)
-    elif second.element_type == ElementType.INT8:
-        quantization.pack_columns(first, second.address, opcode == Opcode.PACK_GRADIENTS, third)
+    elif has_byte_codes(second.element_type):
+        quantization.pack_columns(
+            first, second.address, second.element_type, opcode == Opcode.PACK_GRADIENTS, third
+        )
     else:
         products.pack_panels(first, second.address, second.element_type, True)
         if third.address:

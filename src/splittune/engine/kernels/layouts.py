@@ -6,7 +6,7 @@ DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. Se
 """
 
 from splittune.engine.kernels.compilation import compile_inline
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size, has_byte_codes
 from splittune.engine.kernels.matrices import Matrix, round_up
 from splittune.engine.kernels.vectors import LANE_COUNT, VECTOR_BYTES
 
@@ -16,6 +16,7 @@ WORD_BYTES = 4
 PANEL_STRIDE = PANEL_WIDTH * WORD_BYTES
 # The rows of an int8 panel: float32 scales, int32 initial totals, float32 terms, and then the words.
 OFFSETS_OFFSET, TERMS_OFFSET, WORDS_OFFSET = PANEL_STRIDE, 2 * PANEL_STRIDE, 3 * PANEL_STRIDE
+_ROW_HEADER_BYTES = 2 * FLOAT32_BYTES  # For each depth block of an int8 row: a scale and an initial total.
 
 
 @compile_inline
@@ -27,7 +28,7 @@ def get_row_capacity(row_count: int) -> int:
 def get_row_stride(column_count: int, element_type: ElementType) -> int:
     """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
     block_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE
-    scale_bytes = (block_count if element_type == ElementType.INT8 else 1) * FLOAT32_BYTES
+    scale_bytes = (block_count if has_byte_codes(element_type) else 1) * _ROW_HEADER_BYTES
     value_bytes = round_up(column_count, PANEL_WIDTH) * get_element_size(element_type)
     return value_bytes + round_up(scale_bytes, VECTOR_BYTES)
 
@@ -36,7 +37,7 @@ def get_row_stride(column_count: int, element_type: ElementType) -> int:
 def get_scale_address(matrix: Matrix, row: int, column: int) -> int:
     """Return the address of the scale of a value in an int8 row."""
     scales_address = matrix.address + row * matrix.row_stride + round_up(matrix.column_count, PANEL_WIDTH)
-    return scales_address + column // DEPTH_BLOCK_SIZE * FLOAT32_BYTES
+    return scales_address + column // DEPTH_BLOCK_SIZE * _ROW_HEADER_BYTES
 
 
 @compile_inline
@@ -48,7 +49,7 @@ def count_words(depth: int, element_type: ElementType) -> int:
 def get_packed_size(row_count: int, column_count: int, element_type: ElementType) -> int:
     """Return the size in bytes of a packed matrix."""
     panel_bytes = count_words(row_count, element_type) * PANEL_STRIDE + (
-        WORDS_OFFSET if element_type == ElementType.INT8 else 0
+        WORDS_OFFSET if has_byte_codes(element_type) else 0
     )
     return round_up(column_count, PANEL_WIDTH) // PANEL_WIDTH * panel_bytes
 
@@ -57,7 +58,7 @@ def get_packed_size(row_count: int, column_count: int, element_type: ElementType
 def get_weights_size(depth: int, column_count: int, element_type: ElementType) -> int:
     """Return the size in bytes of packed weights. In int8, the depth is padded to whole groups."""
     block_count, remainder = divmod(
-        round_up(depth, PANEL_WIDTH if element_type == ElementType.INT8 else 1), DEPTH_BLOCK_SIZE
+        round_up(depth, PANEL_WIDTH if has_byte_codes(element_type) else 1), DEPTH_BLOCK_SIZE
     )
     size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, element_type)
     return size_bytes + (get_packed_size(remainder, column_count, element_type) if remainder else 0)

@@ -132,9 +132,18 @@ def load_wide_converted(matrix: Matrix, row: int, column: int) -> Vector:
 
 
 @compile_inline
-def prefetch_values(matrix: Matrix, row: int, column: int, value_count: int) -> None:
+def prefetch_wide(matrix: Matrix, row: int, column: int) -> None:
+    """Prefetch what `load_wide` reads."""
+    address = matrix.address + row * matrix.row_stride + column * FLOAT32_BYTES
+    for offset in range(0, WIDE_LANE_COUNT * FLOAT32_BYTES, VECTOR_BYTES):
+        memory.prefetch_line(address + offset)
+
+
+@compile_inline
+def prefetch_wide_converted(matrix: Matrix, row: int, column: int) -> None:
+    """Prefetch what `load_wide_converted` reads from a bfloat16 matrix, or half of that in float32."""
     address = get_address(matrix, row, column)
-    for offset in range(0, value_count * get_element_size(matrix.element_type), VECTOR_BYTES):
+    for offset in range(0, WIDE_LANE_COUNT * FLOAT32_BYTES // 2, VECTOR_BYTES):
         memory.prefetch_line(address + offset)
 
 
@@ -167,8 +176,8 @@ def add_rows(source: Matrix, totals: Matrix) -> None:
     """Add source to float32 totals. If the row_stride of totals is 0, it receives the column sums."""
     for row in range(source.row_count):
         for column in range(0, source.column_count, WIDE_LANE_COUNT):
-            prefetch_values(source, row + 2, column, WIDE_LANE_COUNT)
-            prefetch_values(totals, row + 2, column, WIDE_LANE_COUNT)
+            prefetch_wide(source, row + 2, column)
+            prefetch_wide(totals, row + 2, column)
             total = load_wide(totals, row, column) + load_wide_converted(source, row, column)
             store_vector(totals, row, column, total)
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, has_byte_codes
 from splittune.engine.kernels.interpreter import Region
 from splittune.engine.kernels.layouts import PANEL_WIDTH, get_row_capacity, get_weights_size
 from splittune.engine.kernels.matrices import Arena
@@ -65,7 +65,7 @@ class PackedWeights:
         widths = {
             name: self.shapes[name][1]
             for name in names
-            if types.get_element_type(name, Product.FORWARD) == ElementType.INT8
+            if has_byte_codes(types.get_element_type(name, Product.FORWARD))
         }
         *starts, center_count = itertools.accumulate(widths.values(), initial=0)
         self._center_starts = dict(zip(widths, starts, strict=True))

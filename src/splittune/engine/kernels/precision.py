@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import Literal
 
-from splittune.engine.kernels.compilation import HAS_AVX2, HAS_NATIVE_BFLOAT16
+from splittune.engine.kernels.compilation import HAS_AVX2, HAS_NATIVE_BFLOAT16, HAS_SEPARATE_ADDERS
 from splittune.engine.kernels.elements import ElementType
 
 Precision = Literal["auto", "float32", "bfloat16", "int8"]
@@ -19,12 +19,15 @@ class Product(StrEnum):
 
 LAYER_KINDS = ("attention_input", "attention_output", "mlp_input", "mlp_output", "head")
 _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
+_GRADIENT_PRODUCTS = frozenset(pair for pair in _INT8_PRODUCTS if pair[1] is not Product.FORWARD)
+_FORWARD_MLP_PRODUCTS = frozenset({("mlp_input", Product.FORWARD), ("mlp_output", Product.FORWARD)})
 
 
 @dataclass(frozen=True)
 class ProductTypes:
     float_type: ElementType  # Of Muon's products, and of those that are not in int8_products.
     int8_products: frozenset[tuple[str, Product]] = frozenset()  # By layer kind.
+    int7_products: frozenset[tuple[str, Product]] = frozenset()  # Those of int8_products with 7-bit codes.
 
     @property
     def name(self) -> Precision:
@@ -35,8 +38,10 @@ class ProductTypes:
         return "bfloat16" if self.float_type == ElementType.BFLOAT16 else "float32"
 
     def get_element_type(self, matrix_name: str, product: Product) -> ElementType:
-        is_int8 = (matrix_name.split(".")[-2], product) in self.int8_products
-        return ElementType.INT8 if is_int8 else self.float_type
+        key = matrix_name.split(".")[-2], product
+        if key not in self.int8_products:
+            return self.float_type
+        return ElementType.INT7 if key in self.int7_products else ElementType.INT8
 
 
 def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -> ProductTypes:
@@ -44,7 +49,12 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
     if precision in ("float32", "bfloat16"):
         return ProductTypes(ElementType.FLOAT32 if precision == "float32" else ElementType.BFLOAT16)
     float_type = ElementType.BFLOAT16 if HAS_NATIVE_BFLOAT16 else ElementType.FLOAT32
-    if precision == "auto" and HAS_AVX2 and has_gated_mlp:
-        # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
-        return ProductTypes(float_type, _INT8_PRODUCTS - {("mlp_output", Product.FORWARD)})
-    return ProductTypes(float_type, _INT8_PRODUCTS if precision == "int8" or HAS_AVX2 else frozenset())
+    if precision == "int8":
+        return ProductTypes(float_type, _INT8_PRODUCTS)
+    if not HAS_AVX2:
+        return ProductTypes(float_type)
+    # Scalars are least sensitive to these products, so they have 7 bits where that is faster (journal/0280).
+    int7_products = _GRADIENT_PRODUCTS if has_gated_mlp else _GRADIENT_PRODUCTS | _FORWARD_MLP_PRODUCTS
+    # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
+    int8_products = _INT8_PRODUCTS - {("mlp_output", Product.FORWARD)} if has_gated_mlp else _INT8_PRODUCTS
+    return ProductTypes(float_type, int8_products, int7_products if HAS_SEPARATE_ADDERS else frozenset())

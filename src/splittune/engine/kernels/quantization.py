@@ -1,12 +1,12 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call"
 """Rounds the operands of int8 products, and defines their layouts (journal/0130).
 
-A word holds four codes within +-MAX_CODE. The left operand of a product adds MAX_CODE to each, because the
-instructions multiply unsigned by signed bytes.
+A word holds four codes within +-MAX_CODE. Those of INT7 are within +-MAX_INT7_CODE. See `int8_microkernel`
+for the left operand's offsets and the initial totals.
 
-An int8 row holds its words, padded to whole groups of 64 values, and then one float32 scale for each
-DEPTH_BLOCK_SIZE values. Each group is rotated by a Hadamard matrix, which spreads an outlier over the group.
-Weights get the same rotation, so it cancels in a product.
+An int8 row holds its words, padded to whole groups of 64 values, and then a float32 scale and an int32
+initial total for each DEPTH_BLOCK_SIZE values. Each group is rotated by a Hadamard matrix, which spreads an
+outlier over the group. Weights get the same rotation, so it cancels in a product.
 
 An int8 panel has 64 columns: three header rows, and then rows of words along the summed dimension.
 """
@@ -15,11 +15,18 @@ from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils
-from numba.core.types import UniTuple, boolean
+from numba.core.types import UniTuple
 
 from splittune.engine.kernels import memory
-from splittune.engine.kernels.compilation import compile_inline, compile_kernel, define_intrinsic
+from splittune.engine.kernels.compilation import (
+    HAS_AVX512,
+    HAS_SEPARATE_ADDERS,
+    compile_inline,
+    compile_kernel,
+    define_intrinsic,
+)
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.int8_microkernel import MAX_CODE, MAX_INT7_CODE, RUN_LENGTH, add_byte_products
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
     OFFSETS_OFFSET,
@@ -28,6 +35,7 @@ from splittune.engine.kernels.layouts import (
     TERMS_OFFSET,
     WORD_BYTES,
     WORDS_OFFSET,
+    count_words,
     get_packed_size,
     get_scale_address,
 )
@@ -39,7 +47,6 @@ from splittune.engine.kernels.matrices import (
     store_vector,
     transpose_matrix,
 )
-from splittune.engine.kernels.microkernel import MAX_CODE, add_byte_products
 from splittune.engine.kernels.vectors import (
     FLOATS,
     INTEGERS,
@@ -48,6 +55,7 @@ from splittune.engine.kernels.vectors import (
     VECTOR_BYTES,
     Vector,
     broadcast_scalar,
+    emit_call,
     emit_reduction,
     emit_shuffle,
     multiply_add,
@@ -59,12 +67,10 @@ from splittune.engine.kernels.vectors import (
 _GROUP_SIZE = 4 * LANE_COUNT
 _GROUP = UniTuple(VECTOR, 4)
 _BYTES = ir.VectorType(ir.IntType(8), VECTOR_BYTES)
-_ROUNDING_OFFSET_BITS = 0x4B400000
 _ROUNDING_OFFSET = 1.5 * 2**23  # A float32 sum with it has the rounded value in its low bits.
 _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
-# These signs have a flat spectrum, so the rotation does not concentrate a constant in one value.
-_SIGNS = [(-1.0) ** (index & index >> 3 & 7).bit_count() for index in range(_GROUP_SIZE)]
-_PREFETCH_BYTES = PANEL_STRIDE
+# The signs within the rotation's first two stages keep it from concentrating a constant in one value.
+_SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] for mask in (0b0110, 0b1011)]
 _STRIP_HEIGHT = 4
 _STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
 ROW_WORKSPACE_BYTES = _STRIP_HEIGHT * _STAGING_STRIDE
@@ -76,21 +82,36 @@ def _unpack_group(builder: Any, group: Any) -> list[Vector]:
     return [builder.extract_value(group, index) for index in range(4)]
 
 
-@define_intrinsic(_GROUP(_GROUP))
-def _rotate_group(builder: Any, group: Any) -> Any:
-    """Multiply 64 values by a fixed orthogonal matrix times 8."""
-    values = [
-        builder.fmul(value, FLOATS(_SIGNS[index * LANE_COUNT :][:LANE_COUNT]))
-        for index, value in enumerate(_unpack_group(builder, group))
-    ]
-    for _ in range(2):
-        values = [combine(*values[i : i + 2]) for combine in (builder.fadd, builder.fsub) for i in (0, 2)]
+def _emit_rotations(builder: Any, groups: list[Any]) -> list[Any]:
+    """Emit the rotations with interleaved instructions, which hides the latency of each."""
+    vectors = [_unpack_group(builder, group) for group in groups]
+    for signs in _SIGNS:
+        factors = FLOATS(signs), FLOATS([-sign for sign in signs])
+        vectors = [
+            [
+                multiply_add(builder, values[index + 1], factor, values[index])
+                for factor in factors
+                for index in (0, 2)
+            ]
+            for values in vectors
+        ]
     for distance in (1, 2, 4, 8):
-        for index, value in enumerate(values):
-            swapped = emit_shuffle(builder, value, value, (lane ^ distance for lane in range(LANE_COUNT)))
-            signs = FLOATS([-1.0 if lane & distance else 1.0 for lane in range(LANE_COUNT)])
-            values[index] = multiply_add(builder, value, signs, swapped)
-    return cgutils.pack_array(builder, values)
+        lanes = [lane ^ distance for lane in range(LANE_COUNT)]
+        signs = FLOATS([-1.0 if lane & distance else 1.0 for lane in range(LANE_COUNT)])
+        vectors = [
+            [
+                multiply_add(builder, value, signs, emit_shuffle(builder, value, value, lanes))
+                for value in values
+            ]
+            for values in vectors
+        ]
+    return [cgutils.pack_array(builder, values) for values in vectors]
+
+
+@define_intrinsic(UniTuple(_GROUP, 2)(_GROUP, _GROUP))
+def _rotate_groups(builder: Any, first: Any, second: Any) -> Any:
+    """Multiply the 64 values of each group by a fixed orthogonal matrix times 8."""
+    return cgutils.pack_array(builder, _emit_rotations(builder, [first, second]))
 
 
 def _emit_bitwise_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
@@ -114,27 +135,83 @@ def _spread_magnitude(builder: Any, magnitudes: Vector) -> Vector:
     return emit_reduction(builder, magnitudes, _emit_bitwise_maximum)
 
 
-@define_intrinsic(VECTOR(_GROUP, VECTOR, boolean))
-def _encode_words(builder: Any, group: Any, factor: Vector, is_left: Any) -> Vector:
-    """Round the values times factor, and return the four codes of each lane as a word."""
-    words = INTEGERS(-_ROUNDING_OFFSET_BITS - (_ROUNDING_OFFSET_BITS << 8 & 0xFFFFFFFF))
-    for index, value in enumerate(_unpack_group(builder, group)):
-        rounded = multiply_add(builder, value, factor, FLOATS(_ROUNDING_OFFSET + MAX_CODE))
-        words = builder.add(words, builder.shl(builder.bitcast(rounded, INTEGERS), INTEGERS(8 * index)))
-    offset = builder.select(is_left, _BYTES(0), _BYTES(MAX_CODE))
-    return builder.bitcast(builder.sub(builder.bitcast(words, _BYTES), offset), FLOATS)
+@define_intrinsic(VECTOR(_GROUP, VECTOR, VECTOR))
+def _encode_words(builder: Any, group: Any, factor: Vector, offsets: Vector) -> Vector:
+    """Round the values times factor, and return the four codes of each lane as a word.
+
+    A lane of offsets is _ROUNDING_OFFSET plus the offset of that word's codes.
+    """
+    words = INTEGERS(0)
+    for value in _unpack_group(builder, group):
+        rounded = builder.bitcast(multiply_add(builder, value, factor, offsets), INTEGERS)
+        words = emit_call(builder, "llvm.fshr.v16i32", INTEGERS, rounded, words, INTEGERS(8))
+    return builder.bitcast(words, FLOATS)
 
 
 @define_intrinsic(VECTOR(VECTOR, VECTOR))
-def _add_codes(builder: Any, totals: Vector, words: Vector) -> Vector:
-    """Add the signed codes of each word to the int32 total of its lane."""
-    return add_byte_products(builder, builder.bitcast(_BYTES(1), FLOATS), words, totals)
+def _replace_second_words(builder: Any, value: Vector, replacement: Vector) -> Vector:
+    """Return value, with replacement in the lane of each run's second word."""
+    lanes = (lane + LANE_COUNT * (lane % RUN_LENGTH == 1) for lane in range(LANE_COUNT))
+    return emit_shuffle(builder, value, replacement, lanes)
+
+
+_add_products = define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))(add_byte_products)
 
 
 @define_intrinsic(VECTOR(VECTOR))
-def _compute_offsets(builder: Any, code_totals: Vector) -> Vector:
-    """Return the int32 values that cancel the left operand's offset."""
-    return builder.bitcast(builder.mul(builder.bitcast(code_totals, INTEGERS), INTEGERS(-MAX_CODE)), FLOATS)
+def _add_offset(builder: Any, words: Vector) -> Vector:
+    return builder.bitcast(builder.add(builder.bitcast(words, _BYTES), _BYTES(MAX_CODE)), FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _negate_totals(builder: Any, totals: Vector) -> Vector:
+    return builder.bitcast(builder.neg(builder.bitcast(totals, INTEGERS)), FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _add_pair_products(builder: Any, words: Vector, totals: Vector) -> Vector:
+    """Add the products of each run's first two words to the int32 total in that run's first lane."""
+    swapped = emit_shuffle(builder, words, words, (lane ^ 1 for lane in range(LANE_COUNT)))
+    return add_byte_products(builder, words, swapped, totals)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _sum_runs(builder: Any, totals: Vector) -> Vector:
+    """Return the sum of the int32 totals in the runs' first lanes, in the first lane."""
+    totals = builder.bitcast(totals, INTEGERS)
+    for distance in (2 * RUN_LENGTH, RUN_LENGTH):
+        totals = builder.add(
+            totals, emit_shuffle(builder, totals, totals, (lane ^ distance for lane in range(LANE_COUNT)))
+        )
+    return builder.bitcast(totals, FLOATS)
+
+
+@compile_inline
+def _get_max_code(element_type: ElementType) -> int:
+    return MAX_INT7_CODE if element_type == ElementType.INT7 else MAX_CODE
+
+
+@compile_inline
+def _extend_totals(
+    totals: Vector, previous: Vector, words: Vector, run_position: int, is_left: bool
+) -> Vector:
+    """Add the terms of a panel's words that do not depend on the other operand. See `_get_run_position`."""
+    if run_position == 1:
+        return (
+            _add_products(previous, words, totals)
+            if is_left
+            else _add_products(_add_offset(words), previous, totals)
+        )
+    if run_position == 0 or is_left:
+        return totals
+    return _add_products(_add_offset(broadcast_scalar(0.0)), words, totals)
+
+
+@compile_inline
+def _get_run_position(word_index: int, word_count: int, element_type: ElementType) -> int:
+    """Return 0 or 1 for the words of a pair, and a larger value for any other word."""
+    is_in_run = element_type == ElementType.INT7 and word_index < word_count & -RUN_LENGTH
+    return word_index & RUN_LENGTH - 1 if is_in_run else RUN_LENGTH
 
 
 @compile_inline
@@ -148,9 +225,14 @@ def _load_strided(address: int, stride: int) -> Group:
 
 
 @compile_inline
+def _load_full_group(matrix: Matrix, row: int, column: int) -> Group:
+    return _load_strided(matrix.address + row * matrix.row_stride + column * FLOAT32_BYTES, VECTOR_BYTES)
+
+
+@compile_inline
 def _load_group(matrix: Matrix, row: int, column: int) -> Group:
     if column + _GROUP_SIZE <= matrix.column_count:
-        return _load_strided(matrix.address + row * matrix.row_stride + column * FLOAT32_BYTES, VECTOR_BYTES)
+        return _load_full_group(matrix, row, column)
     return (
         load_vector(matrix, row, column),
         load_vector(matrix, row, column + LANE_COUNT),
@@ -164,45 +246,80 @@ def _subtract_groups(left: Group, right: Group) -> Group:
     return left[0] - right[0], left[1] - right[1], left[2] - right[2], left[3] - right[3]
 
 
+@compile_inline
+def _store_group(address: int, group: Group) -> None:
+    memory.store_full_vector(address, group[0])
+    memory.store_full_vector(address + VECTOR_BYTES, group[1])
+    memory.store_full_vector(address + 2 * VECTOR_BYTES, group[2])
+    memory.store_full_vector(address + 3 * VECTOR_BYTES, group[3])
+
+
+@compile_inline
+def _store_scale(magnitudes: Vector, target: Matrix, row: int, start: int, staging: int) -> None:
+    magnitude, max_code = _spread_magnitude(magnitudes), _get_max_code(target.element_type)
+    memory.store_full_vector(staging, max_code / magnitude)
+    memory.store_float32(get_scale_address(target, row, start), 1, magnitude * (1 / (8 * max_code)))
+
+
+@compile_inline
+def _rotate_rows(source: Matrix, centers: Matrix, target: Matrix, row: int, start: int, staging: int) -> None:
+    """Stage the depth block of row, and with AVX-512 that of the next row, and store their scales."""
+    next_row = min(row + 1, source.row_count - 1) if HAS_AVX512 else row
+    magnitudes = next_magnitudes = broadcast_scalar(_MIN_MAGNITUDE)
+    for column in range(start, min(start + DEPTH_BLOCK_SIZE, source.column_count), _GROUP_SIZE):
+        if centers.address and column + _GROUP_SIZE <= source.column_count:  # Subtracts straight from memory.
+            group = _subtract_groups(
+                _load_full_group(source, row, column), _load_full_group(centers, row, column)
+            )
+            next_group = _subtract_groups(
+                _load_full_group(source, next_row, column), _load_full_group(centers, next_row, column)
+            )
+        else:
+            group, next_group = _load_group(source, row, column), _load_group(source, next_row, column)
+            if centers.address:
+                group = _subtract_groups(group, _load_group(centers, row, column))
+                next_group = _subtract_groups(next_group, _load_group(centers, next_row, column))
+        group, next_group = _rotate_groups(group, next_group)
+        address = staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES
+        magnitudes = _raise_magnitudes(magnitudes, group)
+        _store_group(address, group)
+        memory.prefetch_line(target.address + row * target.row_stride + column)
+        if HAS_AVX512:
+            next_magnitudes = _raise_magnitudes(next_magnitudes, next_group)
+            _store_group(address + _STAGING_STRIDE, next_group)
+            memory.prefetch_line(target.address + next_row * target.row_stride + column)
+    _store_scale(magnitudes, target, row, start, staging)
+    if HAS_AVX512:
+        _store_scale(next_magnitudes, target, next_row, start, staging + _STAGING_STRIDE)
+
+
 @compile_kernel
 def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
     """Set the int8 rows of target to source minus the optional centers, using ROW_WORKSPACE_BYTES."""
+    offsets = broadcast_scalar(_ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
+    if target.element_type == ElementType.INT7:
+        offsets = _replace_second_words(offsets, _ROUNDING_OFFSET)
     # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
     for first_row in range(0, source.row_count, _STRIP_HEIGHT):
-        height = min(_STRIP_HEIGHT, source.row_count - first_row)
+        stop_row = min(first_row + _STRIP_HEIGHT, source.row_count)
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
-            size = min(DEPTH_BLOCK_SIZE, source.column_count - start)
-            for row in range(first_row, first_row + height):
-                staging, magnitudes = (
-                    workspace + (row - first_row) * _STAGING_STRIDE,
-                    broadcast_scalar(_MIN_MAGNITUDE),
+            for row in range(first_row, stop_row, 2 if HAS_AVX512 else 1):
+                _rotate_rows(
+                    source, centers, target, row, start, workspace + (row - first_row) * _STAGING_STRIDE
                 )
-                for offset in range(0, size, _GROUP_SIZE):
-                    group = _load_group(source, row, start + offset)
-                    if centers.address:
-                        group = _subtract_groups(group, _load_group(centers, row, start + offset))
-                    group = _rotate_group(group)
-                    magnitudes = _raise_magnitudes(magnitudes, group)
-                    address = staging + VECTOR_BYTES + offset * FLOAT32_BYTES
-                    memory.store_full_vector(address, group[0])
-                    memory.store_full_vector(address + VECTOR_BYTES, group[1])
-                    memory.store_full_vector(address + 2 * VECTOR_BYTES, group[2])
-                    memory.store_full_vector(address + 3 * VECTOR_BYTES, group[3])
-                    memory.prefetch_line(target.address + row * target.row_stride + start + offset)
-                magnitude = _spread_magnitude(magnitudes)
-                memory.store_full_vector(staging, MAX_CODE / magnitude)
-                memory.store_float32(
-                    get_scale_address(target, row, start), 1, magnitude * (1 / (8 * MAX_CODE))
-                )
-            for row in range(first_row, first_row + height):
+            for row in range(first_row, stop_row):
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
-                factor, address = (
-                    memory.load_full_vector(staging),
-                    target.address + row * target.row_stride + start,
-                )
-                for offset in range(0, size, _GROUP_SIZE):
-                    group = _load_strided(staging + VECTOR_BYTES + offset * FLOAT32_BYTES, VECTOR_BYTES)
-                    memory.store_full_vector(address + offset, _encode_words(group, factor, is_left))
+                factor, totals = memory.load_full_vector(staging), broadcast_scalar(0.0)
+                address = target.address + row * target.row_stride + start
+                for column in range(0, min(DEPTH_BLOCK_SIZE, source.column_count - start), _GROUP_SIZE):
+                    group = _load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
+                    words = _encode_words(group, factor, offsets)
+                    memory.store_full_vector(address + column, words)
+                    if HAS_SEPARATE_ADDERS:
+                        totals = _add_pair_products(words, totals)
+                if HAS_SEPARATE_ADDERS:
+                    total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
+                    memory.store_float32(total_address, 1, _negate_totals(_sum_runs(totals)))
 
 
 _ROW_STRIDE = DEPTH_BLOCK_SIZE + VECTOR_BYTES
@@ -210,11 +327,13 @@ WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * _ROW_STRIDE + WORDS_OFFSET + PANEL_WIDTH 
 
 
 @compile_kernel
-def pack_weight_panel(columns: Matrix, centers: Matrix, address: int, workspace: int) -> None:
+def pack_weight_panel(
+    columns: Matrix, centers: Matrix, address: int, element_type: ElementType, workspace: int
+) -> None:
     """Write one panel, given its transpose. Its terms are centers @ weights, or 0 if centers is absent."""
     depth, panel = columns.column_count, workspace + PANEL_WIDTH * _ROW_STRIDE
     word_count = round_up(depth, _GROUP_SIZE) // WORD_BYTES
-    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, ElementType.INT8)
+    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, element_type)
     quantize_rows(columns, ABSENT_MATRIX, rows, False, panel)
     for index in range(PANEL_WIDTH):
         scale, products = 0.0, broadcast_scalar(0.0)
@@ -231,12 +350,16 @@ def pack_weight_panel(columns: Matrix, centers: Matrix, address: int, workspace:
         Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
     )
     for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
-        totals = broadcast_scalar(0.0)
+        totals = words = broadcast_scalar(0.0)
         for index in range(word_count):
-            totals = _add_codes(
-                totals, memory.load_full_vector(panel + WORDS_OFFSET + index * PANEL_STRIDE + offset)
+            previous, words = (
+                words,
+                memory.load_full_vector(panel + WORDS_OFFSET + index * PANEL_STRIDE + offset),
             )
-        memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _compute_offsets(totals))
+            totals = _extend_totals(
+                totals, previous, words, _get_run_position(index, word_count, element_type), False
+            )
+        memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
     for offset in range(0, WORDS_OFFSET + word_count * PANEL_STRIDE, VECTOR_BYTES):
         memory.store_nontemporal(address + offset, memory.load_full_vector(panel + offset))
 
@@ -251,31 +374,50 @@ def _extend_statistics(
 
 @compile_inline
 def _pack_vector_column(
-    source: Matrix, offset: int, statistics: tuple[Vector, Vector, Vector], panel: int, is_left: bool
+    source: Matrix,
+    offset: int,
+    statistics: tuple[Vector, Vector, Vector],
+    panel: int,
+    element_type: ElementType,
+    is_left: bool,
 ) -> None:
-    """Write 16 columns of a panel, given their byte offset in the rows of source."""
+    """Write 16 columns of a panel, given their byte offset in source, and prefetch the next panel's."""
     total, minimum, maximum = statistics
     mean, row_count, stride = total * (1 / source.row_count), source.row_count, source.row_stride
     magnitude = select_maximum(select_maximum(maximum - mean, mean - minimum), _MIN_MAGNITUDE)
-    factor, means, code_totals = MAX_CODE / magnitude, (mean, mean, mean, mean), broadcast_scalar(0.0)
-    for row in range(0, row_count, 4):
-        group = _load_strided(source.address + row * stride + offset, stride)
+    max_code, word_count = _get_max_code(element_type), count_words(row_count, ElementType.INT8)
+    factor, means = max_code / magnitude, (mean, mean, mean, mean)
+    totals = words = broadcast_scalar(0.0)
+    no_offsets = broadcast_scalar(_ROUNDING_OFFSET)
+    offsets = no_offsets + (MAX_CODE if is_left else 0)
+    for index in range(word_count):
+        row = WORD_BYTES * index
+        address = source.address + row * stride + offset
+        group = _load_strided(address, stride)
+        for next_row in range(WORD_BYTES):
+            memory.prefetch_line(address + next_row * stride + PANEL_STRIDE)
         if row + 4 > row_count:
             second, third = (
                 group[1] if row + 1 < row_count else mean,
                 group[2] if row + 2 < row_count else mean,
             )
             group = group[0], second, third, mean
-        words = _encode_words(_subtract_groups(group, means), factor, is_left)
-        code_totals = _add_codes(code_totals, words)
-        memory.store_nontemporal(panel + WORDS_OFFSET + row // 4 * PANEL_STRIDE, words)
-    memory.store_nontemporal(panel, magnitude * (1 / MAX_CODE))
-    memory.store_nontemporal(panel + OFFSETS_OFFSET, _compute_offsets(code_totals))
+        position = _get_run_position(index, word_count, element_type)
+        previous, words = (
+            words,
+            _encode_words(_subtract_groups(group, means), factor, no_offsets if position == 1 else offsets),
+        )
+        totals = _extend_totals(totals, previous, words, position, is_left)
+        memory.store_nontemporal(panel + WORDS_OFFSET + index * PANEL_STRIDE, words)
+    memory.store_nontemporal(panel, magnitude * (1 / max_code))
+    memory.store_nontemporal(panel + OFFSETS_OFFSET, _negate_totals(totals))
     memory.store_nontemporal(panel + TERMS_OFFSET, total if is_left else mean)
 
 
 @compile_kernel
-def pack_columns(source: Matrix, address: int, is_left: bool, totals: Matrix) -> None:
+def pack_columns(
+    source: Matrix, address: int, element_type: ElementType, is_left: bool, totals: Matrix
+) -> None:
     """Write source as the panels of a weight gradient's operand, and add its column sums to optional totals.
 
     Each column is centered on its mean and has its own scale. Its term is its sum if is_left, and otherwise
@@ -287,16 +429,18 @@ def pack_columns(source: Matrix, address: int, is_left: bool, totals: Matrix) ->
         first, second = (zero, group[0], group[0]), (zero, group[1], group[1])
         third, fourth = (zero, group[2], group[2]), (zero, group[3], group[3])
         for row in range(source.row_count):
-            row_address = source.address + row * source.row_stride + offset
-            group = _load_strided(row_address, VECTOR_BYTES)
-            for line in range(0, PANEL_STRIDE, VECTOR_BYTES):
-                memory.prefetch_line(row_address + _PREFETCH_BYTES + line)
+            group = _load_strided(source.address + row * source.row_stride + offset, VECTOR_BYTES)
             first, second = _extend_statistics(first, group[0]), _extend_statistics(second, group[1])
             third, fourth = _extend_statistics(third, group[2]), _extend_statistics(fourth, group[3])
         panel = address + get_packed_size(source.row_count, column, ElementType.INT8)
         for index, statistics in enumerate((first, second, third, fourth)):
             _pack_vector_column(
-                source, offset + index * VECTOR_BYTES, statistics, panel + index * VECTOR_BYTES, is_left
+                source,
+                offset + index * VECTOR_BYTES,
+                statistics,
+                panel + index * VECTOR_BYTES,
+                element_type,
+                is_left,
             )
             if totals.address:
                 start = column + index * LANE_COUNT

@@ -8,11 +8,13 @@ import numpy.typing as npt
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.matrices import (
+    ABSENT_MATRIX,
     Matrix,
     get_address,
     load_wide,
     load_wide_converted,
-    prefetch_values,
+    prefetch_wide,
+    prefetch_wide_converted,
     slice_columns,
     store_converted,
     store_vector,
@@ -22,6 +24,7 @@ from splittune.engine.kernels.vectors import (
     Vector,
     broadcast_wide,
     compute_exponential,
+    compute_magnitude,
     keep_lanes,
     multiply_add,
     reduce_maximum,
@@ -38,31 +41,43 @@ ACTIVATION_CODES = {
     ActivationKind.RELU: _RELU,
     ActivationKind.SILU: _SILU,
 }
+# The upper tail of the normal distribution is this polynomial to the power of -16, within 1.5e-7: Abramowitz
+# and Stegun, formula 26.2.19. The coefficients are in descending order.
+_TAIL_SERIES = tuple(
+    2 ** (1 / 16) * coefficient
+    for coefficient in (5.383e-6, 4.88906e-5, 3.80036e-5, 3.2776263e-3, 2.11410061e-2, 4.9867347e-2, 1.0)
+)
+_TAIL_DERIVATIVE_SERIES = tuple((-16 * np.polyder(_TAIL_SERIES)).tolist())
+_MAX_TAIL_ARGUMENT = 9.0  # Keeps products of the tail normal.
 
 
 @compile_kernel
-def subtract_rows(source: Matrix, centers: Matrix, target: Matrix) -> None:
-    """Set target, in float32 or bfloat16, to source minus the optional centers."""
+def combine_rows(source: Matrix, terms: Matrix, sign: float, target: Matrix) -> None:
+    """Set target, in float32 or bfloat16, to source plus sign times the optional terms."""
     for row in range(source.row_count):
         for column in range(0, source.column_count, WIDE_LANE_COUNT):
+            prefetch_wide(source, row + 2, column)
             value = load_wide(source, row, column)
-            store_converted(
-                target, row, column, value - load_wide(centers, row, column) if centers.address else value
-            )
+            if terms.address:
+                value = multiply_add(load_wide(terms, row, column), sign, value)
+            store_converted(target, row, column, value)
 
 
 @compile_inline
-def _compute_statistics(inputs: Matrix, row: int, is_centered: bool, epsilon: float) -> tuple[float, float]:
+def _compute_statistics(
+    inputs: Matrix, row: int, is_centered: bool, epsilon: float
+) -> tuple[np.float32, np.float32]:
     """Return a row's mean (0 unless is_centered) and the reciprocal of its deviation from that mean."""
     total, squares = broadcast_wide(0.0), broadcast_wide(0.0)
     if is_centered:
         for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
             total += load_wide(inputs, row, column)
-    mean = reduce_sum(total) / inputs.column_count
+    fraction = np.float32(1 / inputs.column_count)
+    mean = reduce_sum(total) * fraction
     for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
         centered = keep_lanes(load_wide(inputs, row, column) - mean, inputs.column_count - column, 0.0)
         squares = multiply_add(centered, centered, squares)
-    return mean, 1 / math.sqrt(reduce_sum(squares) / inputs.column_count + epsilon)
+    return mean, np.float32(1) / math.sqrt(reduce_sum(squares) * fraction + np.float32(epsilon))
 
 
 @compile_kernel
@@ -72,7 +87,8 @@ def apply_norm(inputs: Matrix, weight: Matrix, bias: Matrix, outputs: Matrix, ep
         mean, scale = _compute_statistics(inputs, row, bias.address != 0, epsilon)
         for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
             value = (load_wide(inputs, row, column) - mean) * scale * load_wide(weight, row, column)
-            prefetch_values(outputs, row + 2, column, WIDE_LANE_COUNT)
+            prefetch_wide(inputs, row + 2, column)
+            prefetch_wide(outputs, row + 2, column)
             if bias.address:
                 value += load_wide(bias, row, column)
             store_vector(outputs, row, column, value)
@@ -96,7 +112,7 @@ def backpropagate_norm(
         total, projection = broadcast_wide(0.0), broadcast_wide(0.0)
         for column in range(0, inputs.column_count, WIDE_LANE_COUNT):
             normalized = (load_wide(inputs, row, column) - mean) * scale
-            prefetch_values(inputs, row + 2, column, WIDE_LANE_COUNT)
+            prefetch_wide(inputs, row + 2, column)
             gradient = load_wide(gradients, row, column)
             earlier = (
                 broadcast_wide(0.0) if weight_gradient.row_stride else load_wide(weight_gradient, row, column)
@@ -116,18 +132,26 @@ def backpropagate_norm(
 
 
 @compile_inline
+def _evaluate_series(coefficients: tuple[float, ...], value: Vector) -> Vector:
+    result = broadcast_wide(coefficients[0])
+    for coefficient in coefficients[1:]:
+        result = multiply_add(result, value, coefficient)
+    return result
+
+
+@compile_inline
 def _evaluate_activation(code: int, value: Vector) -> tuple[Vector, Vector]:
     """Return the activation of value and its derivative. Each activation is value * gate(value)."""
     if code == _GELU:
-        # The normal distribution function, within 7.5e-8: Abramowitz and Stegun, formula 26.2.17.
-        density = compute_exponential(value * value * -0.5) * (1 / math.sqrt(2 * math.pi))
-        variable = 1.0 / multiply_add(select_maximum(value, 0.0 - value), 0.2316419, 1.0)
-        series = multiply_add(variable, 1.330274429, -1.821255978)
-        for coefficient in (1.781477937, -0.356563782, 0.319381530):
-            series = multiply_add(series, variable, coefficient)
-        tail = series * variable * density
-        gate, gate_derivative = select_less(value, 0.0, tail, 1.0 - tail), density
-    elif code == _RELU:
+        magnitude = compute_magnitude(value)
+        magnitude = select_less(_MAX_TAIL_ARGUMENT, magnitude, _MAX_TAIL_ARGUMENT, magnitude)
+        tail = reciprocal = 1.0 / _evaluate_series(_TAIL_SERIES, magnitude)
+        for _ in range(4):
+            tail = tail * tail
+        series = _evaluate_series(_TAIL_DERIVATIVE_SERIES, magnitude) * magnitude
+        slope = multiply_add(series, reciprocal, 1.0) * tail  # The derivative at -magnitude.
+        return select_maximum(value, 0.0) - magnitude * tail, select_less(value, 0.0, slope, 1.0 - slope)
+    if code == _RELU:
         gate, gate_derivative = select_less(0.0, value, 1.0, 0.0), broadcast_wide(0.0)
     else:
         linear = 1.0 if code == _SILU else math.sqrt(8 / math.pi)
@@ -137,15 +161,14 @@ def _evaluate_activation(code: int, value: Vector) -> tuple[Vector, Vector]:
     return value * gate, multiply_add(value, gate_derivative, gate)
 
 
-@compile_kernel
-def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
-    """Apply the activation, gated if inputs is wider than outputs. derivatives, like inputs, is optional."""
+@compile_inline
+def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
     width = outputs.column_count
     is_gated = inputs.column_count > width
     first_derivatives = slice_columns(derivatives, 0, width)
     for row in range(outputs.row_count):
         for column in range(0, width, WIDE_LANE_COUNT):
-            prefetch_values(inputs, row + 1, column, WIDE_LANE_COUNT)
+            prefetch_wide(inputs, row + 1, column)
             value, derivative = _evaluate_activation(code, load_wide(inputs, row, column))
             if is_gated:
                 if derivatives.address:
@@ -154,8 +177,17 @@ def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code:
                 value, derivative = value * factor, derivative * factor
             store_vector(outputs, row, column, value)
             if derivatives.address:
-                prefetch_values(derivatives, row + 1, column, WIDE_LANE_COUNT)
+                prefetch_wide_converted(derivatives, row + 1, column)
                 store_converted(first_derivatives, row, column, derivative)
+
+
+@compile_kernel
+def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
+    """Apply the activation, gated if inputs is wider than outputs. derivatives, like inputs, is optional."""
+    if derivatives.address:
+        _activate_rows(inputs, outputs, derivatives, code)
+    else:  # The constant removes the derivative's instructions.
+        _activate_rows(inputs, outputs, ABSENT_MATRIX, code)
 
 
 @compile_kernel
@@ -168,7 +200,8 @@ def backpropagate_activation(derivatives: Matrix, output_gradients: Matrix, inpu
         )
         for row in range(targets.row_count):
             for column in range(0, width, WIDE_LANE_COUNT):
-                prefetch_values(factors, row + 1, column, WIDE_LANE_COUNT)
+                prefetch_wide_converted(factors, row + 2, column)
+                prefetch_wide(output_gradients, row + 1, column)
                 product = load_wide(output_gradients, row, column) * load_wide_converted(factors, row, column)
                 store_vector(targets, row, column, product)
 
@@ -181,21 +214,22 @@ def compute_losses(
     losses: npt.NDArray[np.float64],
     is_correct: npt.NDArray[np.float64],
 ) -> None:
-    """Set each token's cross-entropy and overwrite logits: if is_plus, with their gradients."""
+    """Set each token's cross-entropy and, if is_plus, overwrite logits with their gradients."""
     width = logits.column_count
     for row in range(logits.row_count):
         label = labels[row]
         label_logit = memory.load_scalar(get_address(logits, row, label))
         maxima, totals = broadcast_wide(label_logit), broadcast_wide(0.0)
         for column in range(0, width, WIDE_LANE_COUNT):
-            prefetch_values(logits, row + 1, column, WIDE_LANE_COUNT)
             maxima = select_maximum(
                 maxima, keep_lanes(load_wide(logits, row, column), width - column, label_logit)
             )
         maximum = reduce_maximum(maxima)
         for column in range(0, width, WIDE_LANE_COUNT):
             exponential = compute_exponential(load_wide(logits, row, column) - maximum)
-            store_vector(logits, row, column, exponential)
+            prefetch_wide(logits, row + 1, column)
+            if is_plus:
+                store_vector(logits, row, column, exponential)
             totals += keep_lanes(exponential, width - column, 0.0)
         total = np.float64(reduce_sum(totals))
         losses[row] = math.log(total) + maximum - label_logit

@@ -16,7 +16,7 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import attention, int8_products, products, quantization
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type, has_byte_codes
 from splittune.engine.kernels.encodings import encode_rows
 from splittune.engine.kernels.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size, get_row_capacity
@@ -151,10 +151,7 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
     return max(
         ACCUMULATOR_BYTES,
         REPACKING_SCRATCH_BYTES,
-        buffer_bytes
-        + max(
-            attention.get_workspace_size(max_note_length, code.head_size), quantization.ROW_WORKSPACE_BYTES
-        ),
+        buffer_bytes + max(attention.get_workspace_size(max_note_length), quantization.ROW_WORKSPACE_BYTES),
     )
 
 
@@ -170,11 +167,14 @@ def _add_to_counter(counters: Int64Array, index: int, term: int) -> int:
 
 
 @compile_inline
-def _claim_task(tiles: npt.NDArray[np.void], inputs: Inputs, chunk: Chunk, progress: Progress) -> int:
+def _claim_task(
+    tiles: npt.NDArray[np.void], inputs: Inputs, chunk: Chunk, progress: Progress, start: int
+) -> int:
+    """Claim the first ready task from the index start of `Progress.task_order` on."""
     result, first_gradient_task = _NO_TASK_LEFT, len(progress.claim_counts) - len(tiles)
     microbatch_count = len(chunk.token_starts) - 1
     has_shared_memory = _load_counter(chunk.oldest_lease_number, 0) == chunk.lease_number
-    for task in progress.task_order:
+    for task in progress.task_order[start:]:
         if _load_counter(progress.claim_counts, task):
             continue
         if task < len(tiles):
@@ -232,8 +232,8 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix) -> None:
         operands[index, 0] = left + get_packed_size(token_count, tile["row"], element_type)
         operands[index, 1] = right + get_packed_size(token_count, tile["column"], element_type)
         operands[index, 2] = token_count
-    if element_type == ElementType.INT8:
-        int8_products.accumulate_gradient(operands, total, not chunk.is_first)
+    if has_byte_codes(element_type):
+        int8_products.accumulate_gradient(operands, element_type, total, not chunk.is_first)
     else:
         products.accumulate_gradient(operands, element_type, total, not chunk.is_first)
 
@@ -275,11 +275,16 @@ def run_tasks(
     first_backward_stage = len(progress.stage_completion_counts)
     for tile in tiles:
         first_backward_stage = min(first_backward_stage, tile["last_stage"])
+    order_start = 0  # All earlier tasks are claimed.
     while True:
         start_time, event_count = read_nanoseconds(), read_event_count(inputs.events)
         if _load_counter(progress.stop_flag, 0):
             return
-        task = _claim_task(tiles, inputs, chunk, progress)
+        while order_start < len(progress.task_order) and _load_counter(
+            progress.claim_counts, progress.task_order[order_start]
+        ):
+            order_start += 1
+        task = _claim_task(tiles, inputs, chunk, progress, order_start)
         if task == _NO_TASK_LEFT:
             return
         if task == _NO_READY_TASK:

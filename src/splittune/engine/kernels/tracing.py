@@ -1,5 +1,6 @@
 """Derives the kernels' forward and backward instructions from the definition in `model.definition`."""
 
+import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -18,6 +19,7 @@ from splittune.model.definition import run_back
 # stage starts only when all weights that it reads have arrived.
 _FORWARD_STAGE_WEIGHT_COUNT = 3_000_000
 _BACKWARD_STAGE_WEIGHT_COUNT = 3_000_000
+_PRODUCT_ADDENDS = slice(3, None, 3)  # Among the operands of Opcode.MULTIPLY.
 
 
 @dataclass(frozen=True)
@@ -30,10 +32,14 @@ class GradientOperands:
 
 
 class _Value:
-    """An activation of the plus pass, then of the minus pass if there is one, and the former's gradients."""
+    """An activation of the plus pass, then of the minus pass if there is one, and the former's gradients.
+
+    The residual stream holds minus - plus instead of the minus pass, so that a product can add to it.
+    """
 
     def __init__(self, *passes: Operand) -> None:
         self.passes, self.plus, self.gradients = passes, passes[0], ABSENT
+        self.product: Instruction | None = None  # The one that computes it.
 
 
 class Trace:
@@ -111,9 +117,9 @@ class Trace:
             Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_type)
         )
         outputs, bias = _Value(*(Operand(output_width) for _ in factors)), weights.get_vector(f"{name}.bias")
-        self._emit_instruction(
-            Opcode.MULTIPLY, factors[0], matrix, bias, outputs.plus, *factors[1:], *outputs.passes[1:]
-        )
+        passes = zip(factors, (ABSENT, outputs.plus), outputs.passes, strict=False)
+        self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *itertools.chain(*passes))
+        outputs.product = self._stages[-1][-1]
         self._stage_weight_count += input_width * output_width
         input_norms, has_gated_mlp = ABSENT, self.architecture.has_gated_mlp
         if has_gated_mlp and name.endswith("mlp_output"):
@@ -125,7 +131,7 @@ class Trace:
             # Clipping changes the gradients in place, so a product that reads them directly comes first.
             is_product_first, term = factor is outputs.gradients, Operand(input_width)
             if is_product_first:
-                self._emit_instruction(Opcode.MULTIPLY, factor, matrix, ABSENT, term)
+                self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, term)
             gradients = outputs.gradients
             if name.endswith(("head", "attention_input")) or (has_gated_mlp and ".mlp_" in name):
                 gradients = self._emit_clipping(gradients, input_norms, is_propagated=False)
@@ -135,7 +141,7 @@ class Trace:
             )
             self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
             if not is_product_first:
-                self._emit_instruction(Opcode.MULTIPLY, factor, matrix, ABSENT, term)
+                self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, term)
             self._add_gradient(inputs, term)
             self.gradient_operands[weight_name] = GradientOperands(
                 packed, packed_inputs, len(self._stages) - 1
@@ -148,12 +154,11 @@ class Trace:
     def apply_norm(self, name: str, inputs: _Value) -> _Value:
         self._limit_stage(_FORWARD_STAGE_WEIGHT_COUNT)
         weight, bias = self._weights.get_vector(f"{name}.weight"), self._weights.get_vector(f"{name}.bias")
-        outputs = _Value(
-            *(
-                self._emit_instruction(Opcode.NORM, operand, weight, bias, Operand(operand.width))
-                for operand in inputs.passes
-            )
-        )
+        outputs = _Value(*(Operand(weight.width) for _ in inputs.passes))
+        self._emit_instruction(Opcode.NORM, inputs.plus, weight, bias, outputs.plus)
+        for difference, minus in zip(inputs.passes[1:], outputs.passes[1:], strict=True):
+            self._emit_instruction(Opcode.SUM, difference, inputs.plus, minus)
+            self._emit_instruction(Opcode.NORM, minus, weight, bias, minus)
 
         def emit_backward() -> None:
             if name == "final_norm":
@@ -232,8 +237,8 @@ class Trace:
         return outputs
 
     def add_residual(self, hidden: _Value, branch: _Value) -> _Value:
-        for operands in zip(hidden.passes, branch.passes, strict=True):
-            self._emit_instruction(Opcode.ADD, *operands)
+        assert branch.product is not None, "a branch ends with a linear layer"
+        branch.product.operands[_PRODUCT_ADDENDS] = hidden.passes
         # hidden takes over the gradient's buffer, so the product's backward step must read it first.
         self._backward_steps.insert(-1, lambda: self._add_gradient(hidden, branch.gradients))
         self._backward_steps.append(lambda: self._limit_stage(_BACKWARD_STAGE_WEIGHT_COUNT))

@@ -26,23 +26,23 @@ def _load_scaled(address: int, column: int, width: int) -> Vector:
 
 @compile_inline
 def _load_passes(uploads: Uploads, row: int, column: int, width: int) -> tuple[Vector, Vector]:
+    """Return the values of the plus pass and of minus - plus."""
     plus_address, minus_address = uploads[row, PLUS_ADDRESS], uploads[row, MINUS_ADDRESS]
     if uploads[row, IS_INT8]:
-        plus = _load_scaled(plus_address, column, width)
-        return plus, plus + _load_scaled(minus_address, column, width)
+        return _load_scaled(plus_address, column, width), _load_scaled(minus_address, column, width)
     plus = memory.load_float16(plus_address + column * _FLOAT16_BYTES, width - column)
-    return plus, memory.load_float16(minus_address + column * _FLOAT16_BYTES, width - column)
+    return plus, memory.load_float16(minus_address + column * _FLOAT16_BYTES, width - column) - plus
 
 
 @compile_kernel
-def load_uploads(uploads: Uploads, plus: Matrix, minus: Matrix) -> None:
-    """Decode both passes. If minus is absent, set plus to their midpoint."""
+def load_uploads(uploads: Uploads, plus: Matrix, differences: Matrix) -> None:
+    """Decode the plus pass and minus - plus. If differences is absent, set plus to the midpoint."""
     for row in range(plus.row_count):
         for column in range(0, plus.column_count, LANE_COUNT):
-            plus_value, minus_value = _load_passes(uploads, row, column, plus.column_count)
-            if minus.address:
-                store_vector(minus, row, column, minus_value)
-            store_vector(plus, row, column, plus_value if minus.address else (plus_value + minus_value) * 0.5)
+            value, difference = _load_passes(uploads, row, column, plus.column_count)
+            if differences.address:
+                store_vector(differences, row, column, difference)
+            store_vector(plus, row, column, value if differences.address else value + difference * 0.5)
 
 
 @compile_kernel
@@ -51,6 +51,6 @@ def project_difference(gradients: Matrix, uploads: Uploads, results: npt.NDArray
     for row in range(gradients.row_count):
         total = broadcast_scalar(0.0)
         for column in range(0, gradients.column_count, LANE_COUNT):
-            plus, minus = _load_passes(uploads, row, column, gradients.column_count)
-            total = multiply_add(load_vector(gradients, row, column), plus - minus, total)
-        results[row] = reduce_sum(total)
+            _, difference = _load_passes(uploads, row, column, gradients.column_count)
+            total = multiply_add(load_vector(gradients, row, column), difference, total)
+        results[row] = -reduce_sum(total)

@@ -141,6 +141,11 @@ def select_less(builder: Any, left: Vector, right: Vector, if_less: Vector, othe
     return builder.select(builder.fcmp_ordered("<", left, right), if_less, otherwise)
 
 
+@define_vector_intrinsic(VECTOR(VECTOR))
+def compute_magnitude(builder: Any, value: Vector) -> Vector:
+    return emit_call(builder, f"llvm.fabs.v{value.type.count}f32", value.type, value)
+
+
 @define_vector_intrinsic(VECTOR(VECTOR, VECTOR))
 def select_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
     """Return the larger value of each lane, or left if either is NaN."""
@@ -156,7 +161,14 @@ def emit_lane_mask(builder: Any, lane_count: Any, total_count: int) -> Any:
 @define_vector_intrinsic(VECTOR(VECTOR, types.int64, VECTOR))
 def keep_lanes(builder: Any, value: Vector, lane_count: Any, fill: Vector) -> Vector:
     """Return value in the first lane_count lanes, and fill in the others."""
-    return builder.select(emit_lane_mask(builder, lane_count, value.type.count), value, fill)
+    result = cgutils.alloca_once_value(builder, value)
+    with builder.if_then(
+        builder.icmp_signed("<", lane_count, lane_count.type(value.type.count)), likely=False
+    ):
+        builder.store(
+            builder.select(emit_lane_mask(builder, lane_count, value.type.count), value, fill), result
+        )
+    return builder.load(result)
 
 
 def emit_reduction(builder: Any, value: Vector, combine: Callable[[Any, Vector, Vector], Vector]) -> Vector:

@@ -2,7 +2,7 @@
 
 from splittune.engine.kernels import memory, quantization
 from splittune.engine.kernels.compilation import compile_kernel
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, has_byte_codes
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_STRIDE, PANEL_WIDTH, get_weights_size
 from splittune.engine.kernels.matrices import Matrix, copy_matrix, slice_columns, slice_rows, transpose_matrix
 from splittune.engine.kernels.products import pack_panels
@@ -45,12 +45,14 @@ def pack_weights(
             if is_transposed
             else slice_columns(weights, start, PANEL_WIDTH)
         )
-        if is_transposed != (element_type == ElementType.INT8):  # Quantization reads the depth along rows.
+        if is_transposed != has_byte_codes(element_type):  # Quantization reads the depth along rows.
             strip = _transpose_strip(strip, workspace)
         panel = address + get_weights_size(depth, start, element_type)
-        if element_type == ElementType.INT8:
+        if has_byte_codes(element_type):
             centers = Matrix(centers_address, 0, 1, depth, ElementType.FLOAT32)
-            quantization.pack_weight_panel(strip, centers, panel, workspace + 2 * _STAGING_BYTES)
+            quantization.pack_weight_panel(
+                strip, centers, panel, element_type, workspace + 2 * _STAGING_BYTES
+            )
         else:
             pack_panels(strip, panel, element_type, True)
     memory.fence_stores()
