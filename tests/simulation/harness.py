@@ -279,25 +279,51 @@ class Simulation:
             self.errors.append(AssertionError(f"{event} precedes the commit of {version=}"))
 
     def check_record_change(self):
-        """Check, at the moment of each compare-and-swap, that every holder has synced the committed log."""
+        """Check, at the moment of each compare-and-swap, that enough disks have synced the committed log."""
         record = self.record
         self.committed_version = max(self.committed_version, record.version)
         self.fault_counts["swaps with a demotion"] += any(p.demotion for p in self.processes.values())
         self.peak_member_count = max(self.peak_member_count, len(record.members))
         if self.peak_member_count >= 5 and len(record.members) < 3:
             self.errors.append(AssertionError(f"a large pool formed an epoch of {len(record.members)}"))
-        entries = [LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.snapshot_version)]
-        entries += [
-            LogEntry(EntryKind.ROUND, record.commit_epoch, v)
-            for v in range(record.snapshot_version, record.version + 1)
-        ]
-        for name in sorted({holder.member_id for holder in record.holders} - self.damaged_names):
-            disk = self.disks[name]
-            for entry in entries:
-                if entry.file_name not in disk.synced_files or entry.file_name not in disk.files:
-                    self.errors.append(
-                        AssertionError(f"committed {entry.file_name} is not durable on {name}")
+        if record.holders and not record.lacks_copies:
+            self.check_copies(record)
+
+    def check_copies(self, record):
+        """Check that each tile's snapshot, and each later update, is durable on 3 disks in 2 zones."""
+        entries = {name: self._list_durable_entries(name, record.commit_epoch) for name in self.disks}
+        last_snapshots = {
+            name: max((e.version for e in entries[name] if e.kind is EntryKind.SNAPSHOT), default=0)
+            for name in self.disks
+        }
+        for ranks in record.get_placement(SimulatedTrainer.tile_sizes).holder_sets:
+            holders = [record.holders[rank] for rank in sorted(ranks)]
+            for version in range(record.snapshot_version - 1, record.version + 1):
+                entry = LogEntry(EntryKind.ROUND, record.commit_epoch, version)
+                is_snapshot = version < record.snapshot_version
+                zones = [
+                    holder.zone
+                    for holder in holders
+                    if holder.member_id in self.damaged_names
+                    or (
+                        last_snapshots[holder.member_id] > version
+                        if is_snapshot
+                        else entry in entries[holder.member_id]
                     )
+                ]
+                zone_count = min(2, len({holder.zone for holder in holders}))
+                if len(zones) < min(3, len(holders)) or len(set(zones)) < zone_count:
+                    piece = "the snapshot" if is_snapshot else entry.file_name
+                    self.errors.append(AssertionError(f"{piece} of {holders} is durable only in {zones=}"))
+
+    def _list_durable_entries(self, name, epoch):
+        disk = self.disks[name]
+        fields = (file_name.split("-") for file_name in disk.synced_files.keys() & disk.files.keys())
+        return {
+            LogEntry(EntryKind(kind), epoch, int(numbers[1]))
+            for kind, *numbers in fields
+            if kind in ("round", "snapshot") and int(numbers[0]) == epoch
+        }
 
     async def check_promises(self):
         """Check progress, stop the clients, and compare every member with a reference."""

@@ -120,6 +120,14 @@ def slow_down_disk(simulation):
     set_temporarily(simulation, disk, "latency_seconds", 8.0, 0.01)
 
 
+def throttle_disks(simulation):
+    """Make disks slower than the rounds, but not than any timeout, so that their logs get holes."""
+    for name in draw_servers(simulation):
+        disk = simulation.disks[name]
+        disk.latency_seconds = simulation.rng.choice([0.1, 0.5, 1.5])
+        simulation.schedule_action(3 + draw_duration(simulation), setattr, disk, "latency_seconds", 0.01)
+
+
 def slow_down_computation(simulation):
     for name in draw_servers(simulation):
         step_seconds = simulation.rng.choice([0.05, 0.3, 1.0])
@@ -191,6 +199,7 @@ def run_schedule(seed):
         rng = simulation.rng
         await asyncio.sleep(rng.random() * 4)
         faults = rng.choices(FAULTS, k=rng.randint(2, 7)) + rng.choices(SLOWDOWNS, k=rng.randint(0, 2))
+        faults += [throttle_disks] * rng.randint(0, 2)
         rng.shuffle(faults)
         for fault in faults:
             simulation.fault_counts[fault.__name__] += 1

@@ -8,7 +8,7 @@ import pytest
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
-from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from tests.simulation.harness import Simulation
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
 
@@ -89,7 +89,11 @@ def test_shrunk_pool_acks_with_two_copies_until_it_grows_again():
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize(
     ("server_count", "lost_names", "is_replaced"),
-    [(5, ["s0", "s1", "s2"], True), (6, ["s0", "s2", "s4"], False), (6, ["s1", "s3", "s5"], True)],
+    [
+        (6, ["s0", "s1", "s2", "s3"], True),
+        (8, ["s0", "s2", "s4", "s6"], False),
+        (8, ["s1", "s3", "s5", "s7"], True),
+    ],
 )
 def test_pool_restores_the_copies_of_tiles_without_a_holder(server_count, lost_names, is_replaced, seed):
     simulation = Simulation(seed, server_count=server_count)
@@ -102,7 +106,7 @@ def test_pool_restores_the_copies_of_tiles_without_a_holder(server_count, lost_n
         await simulation.wait_until(lambda: get_copy_counts(simulation) == {0}, 1)
         version = simulation.record.version
         survivor = simulation.processes[min(set(simulation.names) - set(lost_names))].member
-        if server_count == 5:  # The two survivors cannot commit.
+        if server_count == 6:  # The two survivors cannot commit.
             async with survivor.hold_state() as state:
                 assert state.header.version == version
         for name in lost_names if is_replaced else ():
@@ -162,30 +166,50 @@ def test_copy_count_includes_restarted_holders_only_if_their_disks_have_the_roun
         simulation.replace_disk("s1")
         simulation.start_server("s0")
         simulation.start_server("s1")
-        await asyncio.sleep(5)
+        await simulation.wait_until(
+            lambda: simulation.processes["s1"].replica_version == simulation.record.version
+        )
         assert get_copy_counts(simulation) == {1}
+        await asyncio.sleep(5)  # The second server writes the version that it has copied.
+        assert get_copy_counts(simulation) == {2}
         simulation.start_server("s2")
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_survivors_lose_power_before_the_pool_has_enough_members(seed):
-    simulation = Simulation(seed, server_count=5)
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("event", ["wait", "wait without the store", "stop", "lose the store"])
+def test_survivors_write_the_only_copy_before_they_lose_power(event, seed):
+    simulation = Simulation(seed, server_count=6)
+    survivors = ["s4", "s5"]
 
+    @run_after_warm_up(simulation)
     async def lose_disks_then_power():
-        await simulation.wait_for_full_pool()
-        await simulation.wait_for_acks(4)
-        for name in ("s0", "s1", "s2"):
+        if event == "wait without the store":
+            simulation.cut_links.update((name, "metadata") for name in simulation.names)
+            await asyncio.sleep(6)
+        else:
+            await simulation.processes["s0"].member.execute_command(SetPaused(True))
+            await asyncio.sleep(0.5)
+        values = dict(simulation.metadata_values)
+        for name in ("s0", "s1", "s2", "s3"):
             simulation.replace_disk(name)
-        await asyncio.sleep(2)
+        if event.startswith("wait"):
+            await asyncio.sleep(1.5)
+        else:
+            for name in survivors if event == "stop" else ():
+                simulation.processes[name].member.leave()
+            if event == "lose the store":
+                simulation.metadata_values.clear()
+            await asyncio.wait([simulation.processes[name].task for name in survivors])
+            simulation.errors = [e for e in simulation.errors if not isinstance(e, PoolMismatchError)]
+        simulation.metadata_values.update(values)
+        simulation.cut_links.clear()
         restart_pool(simulation)
-        await simulation.check_promises()
-
-    simulation.run(lose_disks_then_power)
-    assert not [name for disk in simulation.disks.values() for name in disk.files if name.startswith("spill")]
+        await simulation.wait_for_full_pool()
+        await simulation.processes["s0"].member.execute_command(SetPaused(False))
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_planned_stop_spills_no_tile(seed, caplog):
+def test_planned_stop_of_one_member_writes_no_version_from_memory(seed, caplog):
     simulation = Simulation(seed, server_count=4)
 
     @run_after_warm_up(simulation)
@@ -197,24 +221,16 @@ def test_planned_stop_spills_no_tile(seed, caplog):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("is_pause", [False, True])
-def test_paused_or_joining_server_spills_no_tile(is_pause, seed, caplog):
+def test_paused_server_writes_no_version_from_memory(seed, caplog):
     simulation = Simulation(seed, server_count=7)
 
     @run_after_warm_up(simulation)
     async def disturb_server():
         await simulation.processes["s0"].member.execute_command(SetPaused(True))
-        if is_pause:
-            simulation.processes["s6"].is_paused = True
-            await asyncio.sleep(1.5)
-            simulation.processes["s6"].resume()
-        else:
-            simulation.kill_process("s6")
-            await simulation.wait_until(lambda: len(simulation.record.holders) == 6)
-            simulation.cut_links.update((name, "s6") for name in simulation.names[1:])
-            simulation.start_server("s6")
+        simulation.processes["s6"].is_paused = True
+        await asyncio.sleep(1.5)
+        simulation.processes["s6"].resume()
         await asyncio.sleep(5)
-        simulation.cut_links.clear()
         await simulation.processes["s0"].member.execute_command(SetPaused(False))
 
     assert "from memory" not in caplog.text

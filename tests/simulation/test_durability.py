@@ -167,7 +167,7 @@ def test_round_that_lacks_copies_is_neither_acked_nor_read():
 
 
 def test_proof_on_one_disk_stops_every_server_if_all_holders_of_a_tile_are_absent():
-    simulation = Simulation(23, server_count=6)
+    simulation = Simulation(23, server_count=8)
 
     async def restore_store():
         await simulation.wait_for_full_pool()
@@ -177,7 +177,7 @@ def test_proof_on_one_disk_stops_every_server_if_all_holders_of_a_tile_are_absen
         for rank in place_tiles([1], [member.zone for member in record.members])[0]:
             simulation.start_server(record.members[rank].member_id)
         await asyncio.sleep(40)
-        assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 3
+        assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 4
         assert simulation.record == record
         simulation.errors.clear()
 
@@ -253,7 +253,7 @@ def test_logs_keep_the_acked_version_until_its_successor_has_all_copies():
     @run_after_warm_up(simulation)
     async def interrupt_roll_forward():
         record = await stop_the_only_holder_of_a_rolled_forward_round(simulation)
-        file_name = LogEntry(EntryKind.SNAPSHOT, record.epoch, record.version).file_name
+        file_name = LogEntry(EntryKind.SNAPSHOT, record.epoch, record.snapshot_version).file_name
         assert all(file_name in simulation.disks[name].files for name in ("s1", "s2"))
         simulation.start_server("s0")
         await simulation.wait_for_acks()

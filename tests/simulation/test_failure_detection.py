@@ -105,7 +105,7 @@ def test_first_epoch_after_an_upgrade_excludes_released_servers():
         restart_pool(simulation)
         simulation.metadata_values[POOL_KEY] = encode_record(replace(simulation.record, format_version=1))
         await simulation.wait_for_acks()
-        assert simulation.record.format_version == 2
+        assert simulation.record.format_version == 3
 
 
 def test_server_refuses_to_join_running_released_servers():

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from splittune.protocol.control import SetPaused, SetRevoked
 from splittune.replication.cluster.history import StepHistory
 from splittune.replication.cluster.peers import Peers
+from splittune.replication.formats import placement
 from splittune.replication.formats.peer_messages import RoundMessage
 from splittune.replication.formats.pool_record import LEDGER_PART, POOL_KEY, PoolRecord, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
@@ -21,6 +22,7 @@ from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.plan import StepSelection
 from splittune.replication.rounds.runner import EpochRunner
+from splittune.replication.state import log_writer
 from splittune.replication.state.replica import Replica
 from splittune.replication.state.session_table import SessionTable
 from tests.simulation.harness import Simulation
@@ -83,10 +85,34 @@ def vote_before_round_is_durable(monkeypatch):
 
 def skip_snapshot_after_regrouping(monkeypatch):
     def run_commit(original, commit, result):
-        commit._has_snapshot = commit._channel.version % 4 == 1
+        commit._is_first = commit._record.version == 0
         return original(commit, result)
 
     wrap_method(monkeypatch, RoundCommit, "run", run_commit)
+
+
+def vote_before_snapshot_is_durable(monkeypatch):
+    skip_sync(monkeypatch, "snapshot")
+
+
+def commit_with_two_copies(monkeypatch):
+    monkeypatch.setattr(placement, "COPY_COUNT", 2)
+
+
+def commit_within_one_zone(monkeypatch):
+    monkeypatch.setattr(placement, "can_lose_any_zone", lambda *_: True)
+
+
+def move_watermark_without_a_quorum(monkeypatch):
+    async def collect_votes(original, commit, manifest_hash):
+        own_version = commit._context.committed_log.get_last_snapshot_version(commit._record.epoch)
+        return max(own_version, await original(commit, manifest_hash))
+
+    wrap_method(monkeypatch, RoundCommit, "_collect_votes", collect_votes)
+
+
+def ignore_versions_of_snapshot_parts(monkeypatch):
+    monkeypatch.setattr(log_writer, "get_snapshot_blob_name", lambda name, _: name)
 
 
 def keep_staged_weights_after_abort(monkeypatch):
@@ -152,6 +178,11 @@ def read_without_the_metadata_store(monkeypatch):
         truncate_before_history_is_durable,
         vote_before_round_is_durable,
         skip_snapshot_after_regrouping,
+        vote_before_snapshot_is_durable,
+        commit_with_two_copies,
+        commit_within_one_zone,
+        move_watermark_without_a_quorum,
+        ignore_versions_of_snapshot_parts,
         keep_staged_weights_after_abort,
         admit_devices_of_open_rounds,
         keep_computation_on_uncommitted_weights,

@@ -66,7 +66,9 @@ def test_stale_servers_do_not_continue_from_a_store_that_another_server_proved_o
         reports = await build_reports(simulation, [])
         manifest = select_last_round(reports, SimulatedTrainer.tile_sizes)
         store = build_store(simulation.metadata_values[POOL_KEY])
-        record = await recover_record(store, reports, manifest, simulation.record.base_digest)
+        record = await recover_record(
+            store, reports, manifest, simulation.record.base_digest, SimulatedTrainer.tile_sizes
+        )
         simulation.metadata_values[POOL_KEY] = encode_record(record)
         register_adopted_round(simulation, record, original)
         await start_servers(simulation, simulation.names)

@@ -133,23 +133,24 @@ def test_one_remaining_disk_restores_the_pool():
 # With a logged but uncommitted round, the servers first wait 20 s for votes on it.
 @pytest.mark.parametrize(("point", "timeout_seconds"), [("after swap", 15), ("before swap", 35)])
 def test_pool_names_the_members_that_hold_unreachable_data(point, timeout_seconds):
-    simulation = Simulation(6, server_count=6)
+    simulation = Simulation(6, server_count=8)
 
     @run_after_warm_up(simulation)
-    async def restart_without_one_triple():
+    async def restart_without_one_group():
         simulation.crash_triggers[point] = lambda _: simulation.cut_power(simulation.names)
         await simulation.wait_until(lambda: not simulation.crash_triggers)
         version = simulation.record.version
-        for name in ("s1", "s3", "s5"):
+        for name in ("s1", "s3", "s5", "s7"):
             simulation.start_server(name)
         await asyncio.sleep(timeout_seconds)
         member = simulation.processes["s1"].member
         assert not member.is_serving
-        assert "one of [s0, s2, s4]" in member.get_status().detail
+        assert "one of [s0, s2, s4, s6]" in member.get_status().detail
         assert simulation.record.version == version
         with pytest.raises(PoolUnavailableError):
             await member.wait_until_current()
         simulation.start_server("s2")
+        simulation.start_server("s4")
 
 
 def test_member_with_corrupted_weights_copies_the_state_again():
@@ -277,4 +278,5 @@ def test_log_stays_bounded():
     async def run_many_rounds():
         await simulation.wait_until(lambda: simulation.record.version > 100)
 
-    assert max(len(disk.files) for disk in simulation.disks.values()) <= 9
+    # The interval's 4 rounds and 3 more until the watermark moves, 2 snapshots, and 3 other files.
+    assert max(len(disk.files) for disk in simulation.disks.values()) <= 12

@@ -57,7 +57,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     async def store_record() -> PoolRecord:
         async with open_metadata_store(metadata_settings) as metadata:
-            return await recover_record(metadata, reports, manifest, base_digest)
+            return await recover_record(metadata, reports, manifest, base_digest, tile_sizes)
 
     record = asyncio.run(store_record())
     text = f"Recovered version {record.version} ({record.step_count:,} steps). Start the servers."

@@ -4,7 +4,7 @@ import asyncio
 import errno
 import logging
 import random
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
@@ -18,6 +18,7 @@ from splittune.replication.cluster.history import StepHistory
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.replication.formats.history_files import HistoryFiles
+from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.formats.spilled_tiles import SpilledTiles
@@ -30,20 +31,22 @@ from splittune.replication.interface import (
     PoolUnavailableError,
     StepSource,
 )
-from splittune.replication.membership.copies import count_tile_copies, shrink_pool
+from splittune.replication.membership.copies import count_copies, shrink_pool
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
+from splittune.replication.recovery.rescue import VersionRescue
 from splittune.replication.recovery.roll_forward import roll_record_forward
-from splittune.replication.recovery.spill import spill_tiles_forever
 from splittune.replication.recovery.startup import check_member_id_unused, fence_restored_store, open_pool
 from splittune.replication.recovery.state_export import HeldState, hold_state
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.log_writer import LogWriter
 from splittune.replication.state.replica import Replica
 
+_WRITE_TIMEOUT_FACTOR = 4  # Of the lag timeout. Commits do not wait for a slow disk, but its reads hang too.
 _logger = logging.getLogger(__name__)
 
 
@@ -71,6 +74,9 @@ class Member:
         self._history_files = HistoryFiles(disk)
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
         self.history = StepHistory(self._history_files, self.ledger, peers, info)
+        replica = Replica(trainer, self.ledger, signal)
+        committed_log = CommittedLog(log, len(replica.part_versions))
+        write_timeout_seconds = _WRITE_TIMEOUT_FACTOR * settings.lag_timeout_seconds
         self._context = MemberContext(
             settings=settings,
             info=info,
@@ -79,16 +85,20 @@ class Member:
             activity=activity,
             view=view,
             peers=peers,
-            replica=Replica(trainer, self.ledger, signal),
+            replica=replica,
             log=log,
+            committed_log=committed_log,
+            log_writer=LogWriter(
+                log, committed_log, replica, self.history.flush_records, write_timeout_seconds
+            ),
             spilled_tiles=SpilledTiles(disk),
             history=self.history,
         )
         self._metadata = metadata
-        self._committed_log = CommittedLog(self._context.log)
-        self._transfer = StateTransfer(self._context, self._committed_log)
+        self._rescue = VersionRescue(self._context, self._count_copies)
+        self._transfer = StateTransfer(self._context)
         self._runner = EpochRunner(self._context, self._transfer)
-        self._lifecycle = Lifecycle(self._context, self._runner, self._transfer, self._committed_log, rng)
+        self._lifecycle = Lifecycle(self._context, self._runner, self._transfer, rng)
         self._supervisor = Supervisor(self._context, self._runner, self._transfer, self._lifecycle)
         self.history_repair = self._supervisor.history_repair
 
@@ -101,12 +111,15 @@ class Member:
         """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
         try:
             await run_until_first(self._run_tasks(), self._wait_until_released())
-            if not self._is_holder():
+            if self._is_holder():
+                await self._rescue.secure_version()
+            else:
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
         except PoolMismatchError:
             with suppress(MetadataUnavailableError, OSError):
                 await fence_restored_store(self._context.info.member_id, self._metadata, self._context.log)
+            await self._rescue.secure_version()
             raise
         finally:
             self._lifecycle.stop()
@@ -147,7 +160,7 @@ class Member:
             members=list(record.members),
             coordinator_rank=runner.coordinator_rank if runner.logged_epoch == record.epoch else 0,
             registered_members=context.view.get_registered_members(),
-            copy_count=min(self._count_tile_copies()),
+            copy_count=self._count_copies(context.peers.get_heartbeats()),
             has_full_history=self._lifecycle.state.is_caught_up and self.history_repair.gaps == (),
             aborted_round_count=runner.aborted_round_count,
         )
@@ -243,7 +256,8 @@ class Member:
             self.history_repair.repair_forever(),
             self._flush_history_forever(),
             self._truncate_log_forever(),
-            spill_tiles_forever(self._context, self._count_tile_copies),
+            self._context.log_writer.write_forever(),
+            self._rescue.watch_copies_forever(),
             self._lifecycle.follow_pool(self._supervisor.update_availability),
         )
 
@@ -288,21 +302,22 @@ class Member:
             # A round that lacks copies may be lost with one disk, and its parent is acked.
             if not record.lacks_copies and truncated_at != (record.epoch, record.snapshot_version):
                 truncated_at = (record.epoch, record.snapshot_version)
-                await self._committed_log.delete_obsolete_entries(record)
+                await self._context.committed_log.delete_obsolete_entries(record)
+                with suppress(OSError):
+                    await self._context.spilled_tiles.delete_tiles_before(record.version)
             await self._wait_for_record_change(record, None)
 
     async def _wait_for_record_change(self, record: PoolRecord, timeout_seconds: float | None) -> None:
         context = self._context
         await context.signal.wait_until(lambda: context.view.record is not record, timeout_seconds)
 
-    def _count_tile_copies(self) -> list[int]:
+    def _count_copies(self, peer_heartbeats: Mapping[str, Heartbeat]) -> int:
         context = self._context
-        own_heartbeat = self._supervisor.build_heartbeat()
-        heartbeats = context.peers.get_heartbeats() | {context.info.member_id: own_heartbeat}
-        return count_tile_copies(context.view.record, heartbeats, context.replica.trainer.tile_sizes)
+        heartbeats = {**peer_heartbeats, context.info.member_id: self._supervisor.build_heartbeat()}
+        return count_copies(context.view.record, heartbeats, context.replica.trainer.tile_sizes)
 
     def _has_all_copies(self) -> bool:
-        """Return whether the ledger's version is known to have been synced by all members of an epoch."""
+        """Return whether the ledger's version is known to have been synced by a quorum."""
         record = self._context.view.record
         return self.ledger.version + (record.lacks_copies is True) <= record.version
 

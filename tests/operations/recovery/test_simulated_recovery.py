@@ -15,7 +15,6 @@ from splittune.operations.recovery.commit_record import (
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import SetPaused
 from splittune.replication.formats.pool_record import POOL_KEY, encode_record
-from splittune.replication.formats.round_log import EntryKind, LogEntry
 from tests.simulation import schedules
 from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.ports import TILE_COUNT, SimulatedDisk, SimulatedTrainer
@@ -23,11 +22,14 @@ from tests.simulation.test_durability import stop_the_only_holder_of_a_rolled_fo
 from tests.simulation.test_scenarios import run_after_warm_up
 
 SCHEDULE_COUNT = int(os.environ.get("RECOVERY_SCHEDULE_COUNT", "40"))
+TILE_SIZES = SimulatedTrainer.tile_sizes
 FAULTS = [
     schedules.partition_servers,
     schedules.cut_random_links,
     schedules.lose_messages,
     schedules.fill_disk,
+    schedules.slow_down_disk,
+    schedules.throttle_disks,
 ]
 CRASH_POINTS = ["write round", "sync round", "sync snapshot", "before swap", "after swap", "write history"]
 
@@ -51,7 +53,6 @@ def register_adopted_round(simulation, record, original):
     """Tell the simulation's checks if the recovered record commits a round that original did not."""
     if record.version > original.version:
         simulation.committed_version = record.version
-        simulation.round_members[record.version] = original.members
         simulation.damaged_names.update(simulation.names)  # Not every member has logged the round.
 
 
@@ -76,13 +77,12 @@ def test_recovery_keeps_every_committed_round(seed):
             simulation.replace_disk(name)
 
         reports = await build_reports(simulation, lost_names)
-        manifest = select_last_round(reports, SimulatedTrainer.tile_sizes, lost_names)
+        manifest = select_last_round(reports, TILE_SIZES, lost_names)
         assert original.manifest_hash in (manifest.compute_hash(), manifest.parent_hash)
-        record = await recover_record(build_store(None), reports, manifest, original.base_digest)
+        record = await recover_record(build_store(None), reports, manifest, original.base_digest, TILE_SIZES)
         simulation.metadata_values[POOL_KEY] = encode_record(record)
-        file_name = LogEntry(EntryKind.ROUND, manifest.epoch, manifest.version).file_name
-        holder_names = {holder.member_id for holder in manifest.holders}.difference(lost_names)
-        assert record.lacks_copies or all(file_name in simulation.disks[name].files for name in holder_names)
+        if not record.lacks_copies:
+            simulation.check_copies(record)
         assert not record.lacks_copies or record.version > original.version
         register_adopted_round(simulation, record, original)
         for name in simulation.names:
@@ -102,11 +102,13 @@ def test_recovery_drops_a_rolled_forward_round_whose_only_copy_is_lost(snapshot_
         simulation.cut_power(simulation.names)
         simulation.replace_disk("s0")
         reports = await build_reports(simulation, ["s0"])
-        manifest = select_last_round(reports, SimulatedTrainer.tile_sizes, ["s0"])
+        manifest = select_last_round(reports, TILE_SIZES, ["s0"])
         assert manifest.compute_hash() == acked.manifest_hash
 
         def recover_from(stored):
-            return recover_record(build_store(encode_record(stored)), reports, manifest, acked.base_digest)
+            return recover_record(
+                build_store(encode_record(stored)), reports, manifest, acked.base_digest, TILE_SIZES
+            )
 
         with pytest.raises(InsufficientEvidenceError, match="old or incomplete"):
             await recover_from(msgspec.structs.replace(simulation.record, lacks_copies=msgspec.UNSET))
@@ -130,9 +132,9 @@ def test_recovery_uses_tiles_that_survivors_wrote_from_memory():
         original = simulation.record
 
         reports = await build_reports(simulation, lost_names)
-        manifest = select_last_round(reports, SimulatedTrainer.tile_sizes, lost_names, allows_loss=True)
+        manifest = select_last_round(reports, TILE_SIZES, lost_names, allows_loss=True)
         assert manifest.compute_hash() == original.manifest_hash
-        record = await recover_record(build_store(None), reports, manifest, original.base_digest)
+        record = await recover_record(build_store(None), reports, manifest, original.base_digest, TILE_SIZES)
         simulation.metadata_values[POOL_KEY] = encode_record(record)
         for name in simulation.names:
             simulation.start_server(name)

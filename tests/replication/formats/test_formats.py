@@ -87,10 +87,11 @@ def test_every_flipped_bit_and_torn_tail_is_detected(disk):
 
 def test_later_format_version_is_refused(disk, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(blob_file, "FORMAT_VERSION", 2)
+        encode_header = blob_file._encode_header
+        patch.setattr(blob_file, "_encode_header", lambda _, index: encode_header(3, index))
         asyncio.run(write_blob_file(disk, "file", BLOBS))
 
-    with pytest.raises(UnsupportedFormatError, match="format_version=2"):
+    with pytest.raises(UnsupportedFormatError, match="format_version=3"):
         asyncio.run(BlobFile.open(disk, "file"))
 
 

@@ -1,18 +1,19 @@
 """Reconstructs the pool's commit record from the logs of its stopped servers, losing no acked step.
 
-A round commits only after all of its members have logged it, and starts only after its parent has
+A round commits only after a quorum of its members has logged it, and starts only after its parent has
 committed. So the last committed round is the latest logged one, or that round's parent. Committing a
 round that was never acked is harmless: its devices get their acks when they retry. The latest round is
 therefore adopted whenever its data is complete.
 """
 
+import functools
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.operations.recovery.log_report import LogReport
-from splittune.replication.formats.placement import place_tiles
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     POOL_KEY,
@@ -34,7 +35,11 @@ class InsufficientEvidenceError(SplittuneError):
 
 
 async def recover_record(
-    metadata: MetadataStore, reports: Sequence[LogReport], manifest: Manifest, base_digest: bytes
+    metadata: MetadataStore,
+    reports: Sequence[LogReport],
+    manifest: Manifest,
+    base_digest: bytes,
+    tile_sizes: Sequence[int],
 ) -> PoolRecord:
     """Store and return a record that commits manifest, the result of `select_last_round`."""
     pool_id = reports[0].pool_id
@@ -59,11 +64,14 @@ async def recover_record(
             )
     record = PoolRecord(
         pool_id=pool_id, job_id=reports[0].job_id, base_digest=base_digest, epoch=epoch + _EPOCH_MARGIN
-    ).commit_round(manifest)
-    if any(
-        record.has_holder(report.member_id) and all(item.manifest != manifest for item in report.entries)
-        for report in reports
-    ):
+    )
+    manifests = _count_manifests(reports)
+    manifests_by_hash = {candidate.compute_hash(): candidate for candidate in manifests}
+    chain = [manifest]
+    while chain[-1].version > manifest.snapshot_version and chain[-1].parent_hash in manifests_by_hash:
+        chain.append(manifests_by_hash[chain[-1].parent_hash])
+    record = functools.reduce(PoolRecord.commit_round, reversed(chain), record)
+    if not _may_have_quorum(manifest, reports, tile_sizes, counts_damaged=False):
         record = msgspec.structs.replace(record, lacks_copies=True)
     if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
         raise SplittuneError("the pool record changed during the recovery; stop every server first")
@@ -88,11 +96,11 @@ def select_last_round(
             f"the lost members {sorted(lost_member_ids)} could have committed rounds without the others; "
             "pass --allow-possible-loss to recover the last round that the others know"
         )
-    items = [item for report in reports for item in report.entries]
-    manifests = {item.manifest.compute_hash(): item.manifest for item in items if item.manifest}
+    counts = _count_manifests(reports)
+    manifests = {manifest.compute_hash(): manifest for manifest in counts}
     if not manifests:
         raise InsufficientEvidenceError("no report contains an intact round")
-    latest = max(manifests.values(), key=_get_round_entry)
+    latest = max(counts, key=lambda manifest: (_get_round_entry(manifest), counts[manifest]))
     known_ids = {*(report.member_id for report in reports), *lost_member_ids}
     parent = manifests.get(latest.parent_hash)
     holders = (*latest.holders, *(parent.holders if parent else ()))
@@ -122,17 +130,35 @@ def select_last_round(
     return selected
 
 
+def _count_manifests(reports: Sequence[LogReport]) -> Counter[Manifest]:
+    return Counter(item.manifest for report in reports for item in report.entries if item.manifest)
+
+
+def _may_have_quorum(
+    manifest: Manifest, reports: Sequence[LogReport], tile_sizes: Sequence[int], *, counts_damaged: bool
+) -> bool:
+    """Return whether the members that logged manifest form a quorum with those that have no report."""
+    entry, accepted = _get_round_entry(manifest), (manifest, None) if counts_damaged else (manifest,)
+    lacking_ids = {
+        report.member_id
+        for report in reports
+        if not any(item.entry == entry and item.manifest in accepted for item in report.entries)
+    }
+    ranks = [rank for rank, holder in enumerate(manifest.holders) if holder.member_id not in lacking_ids]
+    return manifest.get_placement(tile_sizes).is_quorum(ranks)
+
+
 def _must_discard(manifest: Manifest, reports: Sequence[LogReport], tile_sizes: Sequence[int]) -> bool:
-    """Return whether the round cannot be replayed and the reports prove that it did not commit."""
-    entry = _get_round_entry(manifest)
-    items = {report.member_id: item for report in reports for item in report.entries if item.entry == entry}
-    if any(item.manifest not in (None, manifest) for item in items.values()):
+    """Return whether the round cannot be replayed or is disputed, and the reports prove it uncommitted."""
+    entry, reporter_ids = _get_round_entry(manifest), {report.member_id for report in reports}
+    missing_blobs = _find_missing_blobs(manifest, reports, tile_sizes)
+    holder_id_sets = [holder_ids for missing_entry, _, holder_ids in missing_blobs if missing_entry == entry]
+    # Each blob of a committed round is intact on at least one of its holders.
+    if any(holder_ids <= reporter_ids for holder_ids in holder_id_sets):
         return True
-    reporter_ids = {report.member_id for report in reports} & {h.member_id for h in manifest.holders}
-    # A committed round has a file on every member, and each blob is intact on at least one of its holders.
-    return any(
-        missing_entry == entry and (reporter_ids - items.keys() or holder_ids <= reporter_ids)
-        for missing_entry, _, holder_ids in _find_missing_blobs(manifest, reports, tile_sizes)
+    is_disputed = sum(_get_round_entry(other) == entry for other in _count_manifests(reports)) > 1
+    return (is_disputed or bool(holder_id_sets)) and not _may_have_quorum(
+        manifest, reports, tile_sizes, counts_damaged=True
     )
 
 
@@ -156,21 +182,25 @@ def _find_missing_blobs(
     manifest: Manifest, reports: Sequence[LogReport], tile_sizes: Sequence[int]
 ) -> Iterator[tuple[LogEntry, str, set[str]]]:
     """Yield (entry, blob name, its holders) for each blob that manifest needs and no report has."""
-    intact_names: dict[LogEntry, set[str]] = {}
-    spilled_names: set[str] = set()  # These tiles need no log entry.
-    for report in reports:
-        for item in report.entries:
-            if item.manifest == manifest:
-                spilled_names |= item.spilled_blob_names
-            # A server does not replay a round whose manifest it cannot read.
-            if item.manifest or item.entry.kind is EntryKind.SNAPSHOT:
-                intact_names.setdefault(item.entry, set()).update(item.blob_names)
-    placement = place_tiles(tile_sizes, [holder.zone for holder in manifest.holders])
-    part_ranks = {get_part_blob_name(index): ranks for index, ranks in enumerate(placement)}
-    part_ranks[get_part_blob_name(LEDGER_PART)] = tuple(range(len(manifest.holders)))
-    required_blobs = {LogEntry(EntryKind.SNAPSHOT, manifest.epoch, manifest.snapshot_version): part_ranks}
-    for version in range(manifest.snapshot_version, manifest.version + 1):
-        required_blobs[LogEntry(EntryKind.ROUND, manifest.epoch, version)] = part_ranks
-    for entry, ranks_by_name in required_blobs.items():
-        for name in sorted(ranks_by_name.keys() - intact_names.get(entry, set()) - spilled_names):
-            yield entry, name, {manifest.holders[rank].member_id for rank in ranks_by_name[name]}
+    round_names: dict[int, set[str]] = {}  # By version.
+    base_versions: dict[str, int] = {}  # Of each part's latest intact state.
+    for item in (item for report in reports for item in report.entries if item.entry.epoch == manifest.epoch):
+        if item.manifest == manifest:
+            base_versions |= dict.fromkeys(item.spilled_blob_names, manifest.version)
+        if item.entry.kind is EntryKind.SNAPSHOT and item.entry.version >= manifest.snapshot_version:
+            for name in item.blob_names:
+                if (version := item.part_versions.get(name, item.entry.version - 1)) <= manifest.version:
+                    base_versions[name] = max(version, base_versions.get(name, 0))
+        # A server does not replay a round whose manifest it cannot read.
+        elif item.manifest and (item.entry.version != manifest.version or item.manifest == manifest):
+            round_names.setdefault(item.entry.version, set()).update(item.blob_names)
+    all_ranks = tuple(range(len(manifest.holders)))
+    tile_holders = manifest.get_placement(tile_sizes).tile_holders
+    for part, ranks in enumerate([all_ranks, *tile_holders], LEDGER_PART):
+        name, holder_ids = get_part_blob_name(part), {manifest.holders[rank].member_id for rank in ranks}
+        if name not in base_versions:
+            yield LogEntry(EntryKind.SNAPSHOT, manifest.epoch, manifest.snapshot_version), name, holder_ids
+        first_version = base_versions.get(name, manifest.snapshot_version - 1) + 1
+        for version in range(first_version, manifest.version + 1):
+            if name not in round_names.get(version, ()):
+                yield LogEntry(EntryKind.ROUND, manifest.epoch, version), name, holder_ids

@@ -14,7 +14,7 @@ from splittune.replication.formats.pool_record import (
     Manifest,
     get_part_blob_name,
 )
-from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
 from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.ports import Disk
 from splittune.replication.state.ledger import Ledger
@@ -25,10 +25,11 @@ class EntryReport(msgspec.Struct, frozen=True):
     manifest: Manifest | None  # None for a snapshot, and for a torn or damaged manifest.
     blob_names: frozenset[str]  # Of the intact parts.
     spilled_blob_names: frozenset[str] = frozenset()  # Of the tiles whose state after this round is intact.
+    part_versions: dict[str, int] = {}  # Of a snapshot's parts, if later than entry.version - 1.
 
 
 class LogReport(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     member_id: str
     pool_id: str
     job_id: str
@@ -51,13 +52,15 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
         file = await log.open_entry(entry)
         encoded_manifest = await file.read_blob(MANIFEST_BLOB)
         manifest = msgspec.msgpack.decode(encoded_manifest, type=Manifest) if encoded_manifest else None
-        blob_names = frozenset([name for name in names if await file.read_blob(name) is not None])
+        parts = list_snapshot_parts(file, entry)
+        blob_names = frozenset(
+            [n for n in names if n in parts and await file.read_blob(parts[n][1]) is not None]
+        )
         spilled_names = await _list_spilled_names(disk, manifest, tile_count) if manifest else frozenset()
-        entries.append(EntryReport(entry, manifest, blob_names, spilled_names))
-        if entry.kind is EntryKind.SNAPSHOT and (
-            ledger_state := await file.read_blob(get_part_blob_name(LEDGER_PART))
-        ):
-            ledger.import_state(ledger_state)
+        versions = {name: parts[name][0] for name in blob_names if parts[name][0] >= entry.version}
+        entries.append(EntryReport(entry, manifest, blob_names, spilled_names, versions))
+        if entry.kind is EntryKind.SNAPSHOT and (name := get_part_blob_name(LEDGER_PART)) in blob_names:
+            ledger.import_state(await file.read_blob(parts[name][1]) or b"")
     await _check_job_id(ledger, history)
     return LogReport(
         member_id=member_id,

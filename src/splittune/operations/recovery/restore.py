@@ -29,6 +29,7 @@ from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.history_coverage import HistoryCoverage
 from splittune.replication.formats.history_files import SEGMENT_RECORD_COUNT, HistoryFiles
+from splittune.replication.formats.placement import HOLDER_COUNT
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     MANIFEST_BLOB,
@@ -111,6 +112,7 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, m
         holders=(Holder(member_id, ""),),
         ledger_checksum=compute_checksum(ledger_update),
         tiles_checksum=compute_checksum(b"".join(map(compute_checksum, blobs.values()))),
+        holder_count=HOLDER_COUNT,
     )
     blobs |= {MANIFEST_BLOB: msgspec.msgpack.encode(manifest), get_part_blob_name(LEDGER_PART): ledger_update}
     await log.write_entry(entry, blobs)

@@ -10,6 +10,8 @@ from splittune.replication.cluster.pool_view import PoolView
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.interface import MemberInfo, MemberSettings, StepSource
+from splittune.replication.state.committed_log import CommittedLog
+from splittune.replication.state.log_writer import LogWriter
 from splittune.replication.state.replica import Replica
 
 
@@ -24,5 +26,7 @@ class MemberContext:
     peers: Peers
     replica: Replica
     log: RoundLog
+    committed_log: CommittedLog
+    log_writer: LogWriter
     spilled_tiles: SpilledTiles
     history: StepHistory

@@ -3,11 +3,14 @@
 Layout: magic, format version (uint32), index size (uint32), checksum of those fields and the index,
 the index (a MessagePack map from name to offset, size and checksum), then the blobs. A damaged blob
 reads as missing and leaves the others readable.
+
+In format version 2, which is written as a stream, the index follows the blobs, and the header's index only
+locates it.
 """
 
 import asyncio
 import struct
-from collections.abc import Mapping
+from collections.abc import AsyncIterable, Collection, Mapping, Sequence
 
 import msgspec
 import xxhash
@@ -16,12 +19,15 @@ from splittune.common.buffers import Buffer
 from splittune.common.errors import SplittuneError
 from splittune.replication.ports import Disk
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _MAGIC = b"SPLTBLOB"
 _PREFIX = struct.Struct("<8sII")
 _HEADER_SIZE_BYTES = _PREFIX.size + 16
 _MAX_INDEX_SIZE_BYTES = 1 << 26
-_BLOBS_PER_YIELD = 64
+_INDEX_LOCATION = struct.Struct("<QQ16s")
+_MAX_INLINE_CHECKSUM_BYTES = 16 << 20  # About 1 ms, which is less than a thread waits for the GIL.
+_WRITE_SIZE_BYTES = 4 << 20
+_SYNC_INTERVAL_BYTES = 64 << 20  # More unwritten pages would delay the syncs of other files.
 _Index = dict[str, tuple[int, int, bytes]]
 
 
@@ -34,20 +40,59 @@ def compute_checksum(data: Buffer) -> bytes:
     return xxhash.xxh3_128_digest(data)
 
 
+async def compute_checksums(buffers: Sequence[Buffer]) -> list[bytes]:
+    """Return each buffer's checksum, without occupying the event loop for long."""
+
+    def compute_all() -> list[bytes]:
+        return list(map(compute_checksum, buffers))
+
+    is_small = sum(map(len, buffers)) <= _MAX_INLINE_CHECKSUM_BYTES
+    return compute_all() if is_small else await asyncio.to_thread(compute_all)
+
+
 async def write_blob_file(disk: Disk, name: str, blobs: Mapping[str, Buffer]) -> None:
     """Write blobs and return once they are durable."""
     index: _Index = {}
-    offset = 0
-    for blob_name, blob in blobs.items():
-        index[blob_name] = (offset, len(blob), compute_checksum(blob))
-        offset += len(blob)
-        if len(index) % _BLOBS_PER_YIELD == 0:
-            await asyncio.sleep(0)  # Hashing gigabytes at once would delay heartbeats.
-    encoded_index = msgspec.msgpack.encode(index)
-    prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, len(encoded_index))
-    header = prefix + compute_checksum(prefix + encoded_index) + encoded_index
-    await disk.write(name, 0, [header, *blobs.values()])
+    await _extend_index(index, 0, blobs)
+    await disk.write(name, 0, [_encode_header(1, msgspec.msgpack.encode(index)), *blobs.values()])
     await sync_blob_file(disk, name)
+
+
+async def stream_blob_file(disk: Disk, name: str, blobs: AsyncIterable[tuple[str, Buffer]]) -> None:
+    """Like write_blob_file, with only a few megabytes of (blob name, blob) pairs in memory at a time."""
+    index: _Index = {}
+    batch: dict[str, Buffer] = {}
+    offset = synced_offset = batch_bytes = 0
+    data_offset = _HEADER_SIZE_BYTES + _INDEX_LOCATION.size
+    await disk.write(name, 0, [bytes(data_offset)])  # Invalidates any earlier content.
+    async for blob_name, blob in blobs:
+        batch[blob_name], batch_bytes = blob, batch_bytes + len(blob)
+        if batch_bytes >= _WRITE_SIZE_BYTES:
+            await disk.write(name, data_offset + offset, list(batch.values()))
+            offset, batch, batch_bytes = await _extend_index(index, offset, batch), {}, 0
+            if offset - synced_offset >= _SYNC_INTERVAL_BYTES:
+                await sync_blob_file(disk, name)
+                synced_offset = offset
+    index_offset = await _extend_index(index, offset, batch)
+    encoded_index = msgspec.msgpack.encode(index)
+    await disk.write(name, data_offset + offset, [*batch.values(), encoded_index])
+    location = _INDEX_LOCATION.pack(index_offset, len(encoded_index), compute_checksum(encoded_index))
+    await disk.write(name, 0, [_encode_header(2, location)])
+    await sync_blob_file(disk, name)
+
+
+async def _extend_index(index: _Index, offset: int, blobs: Mapping[str, Buffer]) -> int:
+    """Add blobs, which start at offset, and return the offset after them."""
+    checksums = await compute_checksums(list(blobs.values()))
+    for (blob_name, blob), checksum in zip(blobs.items(), checksums, strict=True):
+        index[blob_name] = (offset, len(blob), checksum)
+        offset += len(blob)
+    return offset
+
+
+def _encode_header(format_version: int, index: bytes) -> bytes:
+    prefix = _PREFIX.pack(_MAGIC, format_version, len(index))
+    return prefix + compute_checksum(prefix + index) + index
 
 
 async def sync_blob_file(disk: Disk, name: str) -> None:
@@ -78,12 +123,22 @@ class BlobFile:
         encoded_index = await disk.read(name, _HEADER_SIZE_BYTES, min(index_size, _MAX_INDEX_SIZE_BYTES))
         if compute_checksum(header[: _PREFIX.size] + encoded_index) != header[_PREFIX.size :]:
             return empty_file
-        if format_version != FORMAT_VERSION:
+        if format_version not in range(1, FORMAT_VERSION + 1):
             raise UnsupportedFormatError(
-                f"{name} has format_version={format_version}; this release reads {FORMAT_VERSION}"
+                f"{name} has format_version={format_version}; this release reads 1 to {FORMAT_VERSION}"
             )
-        index = msgspec.msgpack.decode(encoded_index, type=_Index)
-        return cls(disk, name, index, _HEADER_SIZE_BYTES + index_size)
+        data_offset = _HEADER_SIZE_BYTES + index_size
+        if format_version == 2:
+            offset, size_bytes, checksum = _INDEX_LOCATION.unpack(encoded_index)
+            encoded_index = await disk.read(name, data_offset + offset, size_bytes)
+            if compute_checksum(encoded_index) != checksum:
+                return empty_file
+        return cls(disk, name, msgspec.msgpack.decode(encoded_index, type=_Index), data_offset)
+
+    @property
+    def blob_names(self) -> Collection[str]:
+        """Those in the index, including damaged ones."""
+        return self._index.keys()
 
     async def verify_blobs(self) -> bool:
         """Return whether every blob of the index is intact."""

@@ -7,6 +7,7 @@ import msgspec
 from splittune.engine.interface import RoundProgress
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.control import Command
+from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.interface import MemberInfo
 
 
@@ -22,10 +23,11 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     busy_seconds: float = 0.0  # Age of the oldest running disk, model or commit operation.
     waiting_seconds: float | None = None  # Time without progress in the open round; None between rounds.
     missing_data: str = ""  # Describes committed data that the sender needs and cannot reach.
-    logged_epoch: int = 0  # The last epoch, from 1, whose committed rounds are on the sender's disk.
+    logged_epoch: int = 0  # The last epoch, from 1, in which the sender's process has logged a round.
     load_report: bytes = b""
     must_copy_history: bool = False  # See `HistoryRepair.must_copy`.
     has_pinned_checkpoint: bool = False
+    log_coverage: LogCoverage = LogCoverage()
 
 
 class Topic(IntEnum):
@@ -95,6 +97,13 @@ class PartDelta(msgspec.Struct, frozen=True, array_like=True):
     updates: list[memoryview]
 
 
+class FetchOptimizerState(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    """Asks for the states of some other tiles, by tile index. See `stored_optimizer_state`."""
+
+    version: int
+    known_tile_indexes: list[int]
+
+
 class FetchHistory(msgspec.Struct, frozen=True, array_like=True, tag=2):
     first_step_number: int
     count: int
@@ -112,7 +121,7 @@ class FetchHistoryInventory(msgspec.Struct, frozen=True, array_like=True, tag=11
 
 
 HistoryQuery = FetchHistory | FetchDeviceHistory | FetchHistoryInventory
-Query = FetchPart | HistoryQuery
+Query = FetchPart | FetchOptimizerState | HistoryQuery
 
 
 class Request(msgspec.Struct, frozen=True, array_like=True, tag=2):

@@ -1,19 +1,54 @@
-"""Which member reduces each tile, and which members store it."""
+"""Which members store each tile, and which of them must have a log entry for it to count as durable."""
 
-from collections.abc import Iterable, Sequence
+import functools
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
 
-COPY_COUNT = 3
+COPY_COUNT = 3  # A commit needs this many durable copies.
+HOLDER_COUNT = COPY_COUNT + 1  # So a commit never waits for the slowest holder.
 
 
-def place_tiles(tile_sizes: Sequence[int], zones: Sequence[str]) -> list[tuple[int, ...]]:
-    """Return the ranks that hold each tile, owner first. zones holds each rank's zone."""
-    holders_by_owner = [_select_holders(rank, zones) for rank in range(len(zones))]
+@dataclass(frozen=True)
+class Placement:
+    """Members are identified by their ranks. Every member also stores the ledger."""
+
+    zones: tuple[str, ...]  # By rank.
+    tile_holders: tuple[tuple[int, ...], ...]  # By tile index.
+    holder_sets: tuple[frozenset[int], ...]  # The distinct elements of tile_holders.
+    held_tiles: tuple[tuple[int, ...], ...]  # By rank.
+
+    def is_quorum(self, ranks: Collection[int]) -> bool:
+        """Return whether ranks include COPY_COUNT holders of every tile, in 2 zones if its holders are."""
+        return all(
+            len(copies := holders.intersection(ranks)) >= min(COPY_COUNT, len(holders))
+            and can_lose_any_zone((self.zones[r] for r in copies), (self.zones[r] for r in holders))
+            for holders in self.holder_sets
+        )
+
+
+@functools.lru_cache(maxsize=8)
+def build_placement(tile_sizes: tuple[int, ...], zones: tuple[str, ...], holder_count: int) -> Placement:
+    """The result is a stored format: it says where a log's tiles are."""
+    tile_holders = tuple(place_tiles(tile_sizes, zones, holder_count))
+    held_tiles: list[list[int]] = [[] for _ in zones]
+    for index, holders in enumerate(tile_holders):
+        for rank in holders:
+            held_tiles[rank].append(index)
+    holder_sets = tuple(dict.fromkeys(map(frozenset, tile_holders)))
+    return Placement(zones, tile_holders, holder_sets, tuple(map(tuple, held_tiles)))
+
+
+def place_tiles(
+    tile_sizes: Sequence[int], zones: Sequence[str], holder_count: int = HOLDER_COUNT
+) -> list[tuple[int, ...]]:
+    """Return the ranks that hold each tile. zones holds each rank's zone."""
+    holders_by_first = [_select_holders(rank, zones, holder_count) for rank in range(len(zones))]
     loads = [0] * len(zones)
     placement = []
     for size in tile_sizes:
-        owner = loads.index(min(loads))
-        loads[owner] += size
-        placement.append(holders_by_owner[owner])
+        first = loads.index(min(loads))
+        loads[first] += size
+        placement.append(holders_by_first[first])
     return placement
 
 
@@ -22,19 +57,19 @@ def can_lose_any_zone(holder_zones: Iterable[str], server_zones: Iterable[str]) 
     return len(set(holder_zones)) >= min(2, len(set(server_zones)))
 
 
-def _select_holders(owner: int, zones: Sequence[str]) -> tuple[int, ...]:
-    # Disjoint groups minimize the number of three-member failures that lose data. Striding through
+def _select_holders(first: int, zones: Sequence[str], holder_count: int) -> tuple[int, ...]:
+    # Disjoint groups minimize the number of failures that lose data or delay a commit. Striding through
     # the ranks in zone order spreads each group over the zones.
     ranks = sorted(range(len(zones)), key=lambda rank: zones[rank])
-    group_count = max(1, len(ranks) // COPY_COUNT)
-    group = ranks[ranks.index(owner) % group_count :: group_count]
-    owner_index = group.index(owner)
-    candidates = group[owner_index + 1 :] + group[:owner_index]
-    other_zone_ranks = [rank for rank in ranks if zones[rank] != zones[owner]]
+    group_count = max(1, len(ranks) // holder_count)
+    group = ranks[ranks.index(first) % group_count :: group_count]
+    first_index = group.index(first)
+    candidates = group[first_index + 1 :] + group[:first_index]
+    other_zone_ranks = [rank for rank in ranks if zones[rank] != zones[first]]
     if other_zone_ranks and not set(other_zone_ranks) & set(group):
-        candidates.append(other_zone_ranks[owner % len(other_zone_ranks)])
-    holders = [owner]
-    while candidates and len(holders) < COPY_COUNT:
+        candidates.append(other_zone_ranks[first % len(other_zone_ranks)])
+    holders = [first]
+    while candidates and len(holders) < holder_count:
         holders.append(min(candidates, key=lambda rank: sum(zones[rank] == zones[h] for h in holders)))
         candidates.remove(holders[-1])
     return tuple(holders)

@@ -1,20 +1,21 @@
 """The pool's commit record in the metadata store, and the manifest that identifies a round."""
 
 import hashlib
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
-from splittune.replication.formats.placement import COPY_COUNT
-from splittune.replication.formats.round_log import LogEntry
+from splittune.replication.formats.placement import COPY_COUNT, Placement, build_placement
+from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PoolMismatchError
 
-# Version 1 has the same fields. Servers of release 0.1.0 read no other, so they cannot join or fence a pool.
-FORMAT_VERSION = 2
+# A server refuses a later version, so it cannot join or fence a pool that has been upgraded.
+FORMAT_VERSION = 3
 POOL_KEY = "pool/record"
 REGISTRY_PREFIX = "pool/members/"
 PROBE_PREFIX = "pool/probes/"  # A change of a member's key asks it to publish its registration.
-VOTE_PREFIX = "pool/votes/1/"  # See `roll_forward`. Includes the format version of a vote.
+VOTE_PREFIX = "pool/votes/2/"  # See `roll_forward`. Includes the format version of a vote.
 MEMBER_KEY_PREFIXES = REGISTRY_PREFIX, PROBE_PREFIX, VOTE_PREFIX  # Each is followed by a member id.
 
 # The replicated state is split into parts: the tiles, numbered from 0, and the ledger.
@@ -23,6 +24,7 @@ MANIFEST_BLOB = "manifest"
 
 # From this size on, a pool survives two failures and still has COPY_COUNT members (journal/0112).
 _LARGE_POOL_MEMBER_COUNT = 5
+_ROUND_CHECKSUM_BYTES = 4
 
 
 def get_part_blob_name(part: int) -> str:
@@ -53,9 +55,14 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     tiles_checksum: bytes  # Covers every tile's update.
     # Release 0.1.0 wrote no such field. UNSET is not encoded, so its manifests keep their hashes.
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
+    # Of each tile. Releases 0.1.0 and 0.2.0 had COPY_COUNT, and wrote no such field.
+    holder_count: int | msgspec.UnsetType = msgspec.UNSET
 
     def compute_hash(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
+
+    def get_placement(self, tile_sizes: Sequence[int]) -> Placement:
+        return _get_placement(self, tile_sizes)
 
 
 class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -83,11 +90,36 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     lacks_copies: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     # A server whose log proves that this record is outdated. No server uses the record any longer.
     fenced_by: str | msgspec.UnsetType = msgspec.UNSET
+    holder_count: int | msgspec.UnsetType = msgspec.UNSET  # See `Manifest`.
+    # A quorum has a snapshot of this version or a later one, so the next commit moves the watermark there.
+    durable_snapshot_version: int | msgspec.UnsetType = msgspec.UNSET
+    # A prefix of the manifest hash of each round up to version. A log with holes cannot follow the chain.
+    round_checksums: bytes | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def position(self) -> tuple[int, int]:
         """Increases with every change."""
         return self.epoch, self.version
+
+    @property
+    def has_separate_optimizer_state(self) -> bool:
+        """Whether release 0.1.0 or 0.2.0 wrote the last committed round."""
+        return self.version > 0 and self.holder_count is msgspec.UNSET
+
+    def get_placement(self, tile_sizes: Sequence[int]) -> Placement:
+        """Return the placement of the committed rounds. Needs at least one."""
+        return _get_placement(self, tile_sizes)
+
+    def get_next_watermark(self) -> int:
+        return self.durable_snapshot_version or self.snapshot_version
+
+    def matches_round(self, version: int, manifest_hash: bytes) -> bool:
+        """Return False if this record shows that the committed round of version has another manifest."""
+        if version == self.version:
+            return manifest_hash == self.manifest_hash
+        checksums = self.round_checksums or b""
+        offset = len(checksums) - (self.version - version + 1) * _ROUND_CHECKSUM_BYTES
+        return offset < 0 or manifest_hash.startswith(checksums[offset : offset + _ROUND_CHECKSUM_BYTES])
 
     def check_not_fenced(self) -> None:
         if self.fenced_by is not msgspec.UNSET:
@@ -106,22 +138,33 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.peak_member_count
 
     def get_min_member_count(self, settings: MemberSettings) -> int:
-        """Return the smallest size of the next epoch. All members of an epoch sync each of its rounds."""
+        """Return the smallest size of the next epoch."""
         is_large = self.get_peak_member_count() >= _LARGE_POOL_MEMBER_COUNT
         return max(settings.min_member_count, COPY_COUNT if is_large else 0)
 
     def commit_round(self, manifest: Manifest) -> "PoolRecord":
+        manifest_hash = manifest.compute_hash()
+        checksums = (self.round_checksums or b"") + manifest_hash[:_ROUND_CHECKSUM_BYTES]
+        round_count = manifest.version - manifest.snapshot_version + 1
         return msgspec.structs.replace(
             self,
+            format_version=FORMAT_VERSION,
             version=manifest.version,
-            manifest_hash=manifest.compute_hash(),
+            manifest_hash=manifest_hash,
             step_count=manifest.step_count,
             commit_epoch=manifest.epoch,
             snapshot_version=manifest.snapshot_version,
             holders=manifest.holders,
             peak_member_count=manifest.peak_member_count,
             lacks_copies=msgspec.UNSET,
+            holder_count=manifest.holder_count,
+            durable_snapshot_version=max(self.get_next_watermark(), manifest.snapshot_version),
+            round_checksums=checksums[-round_count * _ROUND_CHECKSUM_BYTES :],
         )
+
+    def add_snapshot(self, version: int) -> "PoolRecord":
+        """Record that a quorum of the holders has a snapshot of version or a later one."""
+        return msgspec.structs.replace(self, durable_snapshot_version=max(self.get_next_watermark(), version))
 
     def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":
         peak_count = max(self.get_peak_member_count(), len(members))
@@ -137,12 +180,19 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Raise the epoch too, so that members of one epoch agree on peak_member_count."""
         return msgspec.structs.replace(self, epoch=self.epoch + 1, peak_member_count=member_count)
 
+    def is_entry_needed(self, entry: LogEntry) -> bool:
+        """Return whether entry holds committed data at or above the watermark."""
+        last_version = self.version + (entry.kind is EntryKind.SNAPSHOT)
+        return entry.epoch == self.commit_epoch and self.snapshot_version <= entry.version <= last_version
+
     def is_entry_obsolete(self, entry: LogEntry) -> bool:
         """Return whether entry is below the watermark or belongs to an aborted round."""
-        is_needed = (
-            entry.epoch == self.commit_epoch and self.snapshot_version <= entry.version <= self.version
-        )
-        return not is_needed and (entry.epoch, entry.version) <= self.position
+        return not self.is_entry_needed(entry) and (entry.epoch, entry.version) <= self.position
+
+
+def _get_placement(source: Manifest | PoolRecord, tile_sizes: Sequence[int]) -> Placement:
+    zones = tuple(holder.zone for holder in source.holders)
+    return build_placement(tuple(tile_sizes), zones, source.holder_count or COPY_COUNT)
 
 
 def encode_record(record: PoolRecord) -> bytes:

@@ -1,16 +1,21 @@
 """A member's round log: one blob file for each round attempt, and one for each snapshot.
 
 A version is attempted at most once in an epoch, so (epoch, version) identifies a round. The snapshot
-with the same pair holds the state from which that round started.
+with the same pair holds each of its parts at the version from which that round started, or at a later one.
 """
 
 import re
-from collections.abc import Mapping
+from collections.abc import AsyncIterable, Mapping
 from enum import StrEnum
 from typing import NamedTuple
 
 from splittune.common.buffers import Buffer
-from splittune.replication.formats.blob_file import BlobFile, sync_blob_file, write_blob_file
+from splittune.replication.formats.blob_file import (
+    BlobFile,
+    stream_blob_file,
+    sync_blob_file,
+    write_blob_file,
+)
 from splittune.replication.ports import Disk
 
 _IDENTITY_NAME = "identity"
@@ -21,7 +26,7 @@ _PROBE_SIZE_BYTES = 1 << 16
 class EntryKind(StrEnum):
     ROUND = "round"
     SNAPSHOT = "snapshot"
-    OPTIMIZER = "optimizer"  # The states after a committed round, written at a planned stop.
+    OPTIMIZER = "optimizer"  # Release 0.2.0 wrote the optimizer state here at a planned stop.
 
 
 class LogEntry(NamedTuple):
@@ -34,6 +39,16 @@ class LogEntry(NamedTuple):
         return f"{self.kind}-{self.epoch:08d}-{self.version:012d}"
 
 
+def get_snapshot_blob_name(part_name: str, version: int) -> str:
+    return f"{part_name}@{version}"
+
+
+def list_snapshot_parts(file: BlobFile, entry: LogEntry) -> dict[str, tuple[int, str]]:
+    """Return each part's version and blob name, by part name. A name without a version is of the earliest."""
+    names = (blob_name.partition("@") for blob_name in file.blob_names)
+    return {name[0]: (int(name[2] or entry.version - 1), "".join(name)) for name in names}
+
+
 class RoundLog:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
@@ -41,6 +56,10 @@ class RoundLog:
     async def write_entry(self, entry: LogEntry, blobs: Mapping[str, Buffer]) -> None:
         """Return once the entry is durable."""
         await write_blob_file(self._disk, entry.file_name, blobs)
+
+    async def stream_entry(self, entry: LogEntry, blobs: AsyncIterable[tuple[str, Buffer]]) -> None:
+        """Like write_entry, for (blob name, blob) pairs that need not fit in memory."""
+        await stream_blob_file(self._disk, entry.file_name, blobs)
 
     async def sync_entry(self, entry: LogEntry) -> None:
         await sync_blob_file(self._disk, entry.file_name)

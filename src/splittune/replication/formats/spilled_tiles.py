@@ -1,9 +1,8 @@
-"""Committed weights that a member wrote from memory, because no reachable disk held them."""
+"""Reads the tiles that release 0.2.0 wrote from memory, because no reachable disk held them."""
 
 import re
 
-from splittune.common.buffers import Buffer
-from splittune.replication.formats.blob_file import BlobFile, write_blob_file
+from splittune.replication.formats.blob_file import BlobFile
 from splittune.replication.ports import Disk
 
 
@@ -12,10 +11,6 @@ class SpilledTiles:
 
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-
-    async def write_tile(self, version: int, manifest_hash: bytes, tile_index: int, weights: Buffer) -> None:
-        """Return once the tile is durable. A repeated call writes the same bytes, so it cannot tear them."""
-        await write_blob_file(self._disk, _get_file_name(version, tile_index), {manifest_hash.hex(): weights})
 
     async def read_tile(self, version: int, manifest_hash: bytes, tile_index: int) -> bytes | None:
         file = await BlobFile.open(self._disk, _get_file_name(version, tile_index))

@@ -6,30 +6,50 @@ from collections.abc import Mapping, Sequence
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.context import MemberContext
+from splittune.replication.formats.log_coverage import get_all_pieces
 from splittune.replication.formats.peer_messages import Heartbeat
-from splittune.replication.formats.placement import COPY_COUNT, place_tiles
+from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import PoolUnavailableError
 
 _logger = logging.getLogger(__name__)
 
 
-def count_tile_copies(
-    record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_sizes: Sequence[int]
-) -> list[int]:
-    """Return, for each tile, the number of its holders in heartbeats that have it on disk."""
-    # These processes synced the round, which their last heartbeat may not say yet.
-    writers = set(record.members) if record.commit_epoch == record.epoch else set()
-    # A later logged_epoch means that record is outdated, and that a commit has restored the copies.
-    has_copy_by_rank = [
-        (heartbeat := heartbeats.get(holder.member_id)) is not None
-        and (heartbeat.logged_epoch >= record.commit_epoch or heartbeat.info in writers)
-        for holder in record.holders
-    ]
-    if all(has_copy_by_rank):
-        return [min(COPY_COUNT, len(record.holders))] * len(tile_sizes)
-    placement = place_tiles(tile_sizes, [holder.zone for holder in record.holders])
-    return [sum(has_copy_by_rank[rank] for rank in ranks) for ranks in placement]
+def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_sizes: Sequence[int]) -> int:
+    """Return how many disks in heartbeats have the scarcest piece of record's version, up to COPY_COUNT.
+
+    A piece is one tile's snapshot, or its update in one round. The result is a lower bound.
+    """
+    max_count = min(COPY_COUNT, len(record.holders))
+    # The processes that ran the epoch. Each piece was committed on max_count of its holders among them.
+    members = set(record.members) if record.commit_epoch == record.epoch else set()
+    writer_ranks = {
+        rank
+        for rank, holder in enumerate(record.holders)
+        if (heartbeat := heartbeats.get(holder.member_id))
+        and (heartbeat.logged_epoch == record.commit_epoch or heartbeat.info in members)
+        and not record.lacks_copies
+    }
+    coverages = {member_id: heartbeat.log_coverage for member_id, heartbeat in heartbeats.items()}
+    # A later epoch means that record is outdated, and that a commit has restored the copies.
+    if len(writer_ranks) == len(record.holders) or any(
+        c.epoch > record.commit_epoch for c in coverages.values()
+    ):
+        return max_count
+
+    def count_set_copies(ranks: frozenset[int]) -> int:
+        holder_ids = {record.holders[rank].member_id for rank in ranks}
+        versions = record.snapshot_version, record.version
+        pieces_by_count = [get_all_pieces(*versions)] + [0] * max_count  # Those with at least so many copies.
+        for member_id, coverage in coverages.items():
+            if coverage.epoch == record.commit_epoch:
+                pieces = coverage.get_pieces(*versions, is_holder=member_id in holder_ids)
+                for count in range(max_count, 0, -1):
+                    pieces_by_count[count] |= pieces_by_count[count - 1] & pieces
+        # A heartbeat may precede its sender's last write.
+        return max(pieces_by_count.count(pieces_by_count[0]) - 1, max_count - len(ranks - writer_ranks))
+
+    return min(map(count_set_copies, record.get_placement(tile_sizes).holder_sets))
 
 
 async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSize:

@@ -8,14 +8,13 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from enum import Enum, auto
 
-from splittune.common.concurrency import cancel_tasks, get_time
+from splittune.common.concurrency import cancel_tasks, get_time, run_all
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.rounds.commit import RoundAbortedError, StateDigestError
 from splittune.replication.rounds.runner import EpochRunner, MemberLagError
-from splittune.replication.state.committed_log import CommittedLog
 
 _MAX_JOIN_BACKOFF_SECONDS = 60.0
 _logger = logging.getLogger(__name__)
@@ -46,14 +45,12 @@ class Lifecycle:
         context: MemberContext,
         runner: EpochRunner,
         transfer: StateTransfer,
-        committed_log: CommittedLog,
         rng: random.Random,
     ) -> None:
         self._state = LifecycleState()
         self._context = context
         self._runner = runner
         self._transfer = transfer
-        self._committed_log = committed_log
         self._rng = rng
         self._join_backoff_seconds = 0.0
 
@@ -74,12 +71,6 @@ class Lifecycle:
             record = context.view.record
             context.peers.discard_mailboxes_before(record.epoch, 0)
             await runner.resolve_rounds(record)
-            if (
-                runner.logged_epoch != record.commit_epoch
-                and record.has_holder(context.info.member_id)
-                and await self._committed_log.has_committed_rounds(record)
-            ):
-                runner.logged_epoch = record.commit_epoch
             if context.info not in record.members or self._state.failed_epoch == record.epoch:
                 await self._catch_up(record)
             elif self._state.is_caught_up and not self._state.disk_error:
@@ -103,7 +94,7 @@ class Lifecycle:
         context = self._context
         member_ids = ", ".join(member.member_id for member in record.members)
         _logger.info("epoch %d starts at version %d with %s", record.epoch, record.version, member_ids)
-        task = asyncio.create_task(self._runner.run_epoch(record))
+        task = asyncio.create_task(self._run_rounds(record))
         task.add_done_callback(lambda _: context.signal.notify())
         try:
             await context.signal.wait_until(lambda: task.done() or context.view.record.epoch > record.epoch)
@@ -127,6 +118,10 @@ class Lifecycle:
                 self._set_state(replace(self._state, disk_error=f"the disk failed: {error}"))
         finally:
             await cancel_tasks([task])
+
+    async def _run_rounds(self, record: PoolRecord) -> None:
+        await self._transfer.unify_optimizer_state(record)
+        await run_all([self._runner.run_epoch(record), self._transfer.release_optimizer_state(record)])
 
     def _record_eviction(self) -> None:
         """Delay the next request to join, exponentially longer after each recent eviction."""

@@ -12,6 +12,7 @@ from splittune.common.concurrency import get_time
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.cluster.history_repair import HistoryRepair
 from splittune.replication.cluster.pool_view import Connectivity
+from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
 from splittune.replication.membership.lifecycle import Lifecycle
@@ -147,6 +148,9 @@ class Supervisor:
             logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
             must_copy_history=self.history_repair.must_copy,
             has_pinned_checkpoint=self.has_pinned_checkpoint(),
+            log_coverage=LogCoverage()
+            if state.disk_error
+            else context.committed_log.get_coverage(context.view.record),
         )
 
     def _is_eligible(self) -> bool:

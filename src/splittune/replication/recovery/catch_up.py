@@ -6,6 +6,7 @@ One procedure serves a new member, a member that missed rounds, and a whole pool
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -16,14 +17,14 @@ from splittune.replication.formats.peer_messages import (
     FetchDeviceHistory,
     FetchHistory,
     FetchHistoryInventory,
+    FetchOptimizerState,
     FetchPart,
     PartDelta,
     Query,
 )
-from splittune.replication.formats.placement import place_tiles
 from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
 from splittune.replication.interface import MemberInfo
-from splittune.replication.state.committed_log import CommittedLog
+from splittune.replication.recovery.stored_optimizer_state import StoredOptimizerState
 
 RETRY_INTERVAL_SECONDS = 0.2
 _CONCURRENT_FETCH_COUNT = 8
@@ -31,35 +32,65 @@ _logger = logging.getLogger(__name__)
 
 
 class StateTransfer:
-    def __init__(self, context: MemberContext, committed_log: CommittedLog) -> None:
+    def __init__(self, context: MemberContext) -> None:
         self.missing_data = ""  # Names the members needed, while committed data is unreachable.
         self._context = context
-        self._committed_log = committed_log
+        self._optimizer_state = StoredOptimizerState(context)
 
     async def catch_up(self, record: PoolRecord) -> bool:
         """Try once to bring every part to record.version or later, and return whether all are.
 
         Raises PoolMismatchError if this disk holds steps that are not the pool's.
         """
-        replica = self._context.replica
+        context, replica = self._context, self._context.replica
         if not record.version:
-            self._context.history.is_verified.set()
+            context.history.is_verified.set()
+        if not record.has_separate_optimizer_state:
+            self._optimizer_state.discard_states()
+        await context.committed_log.load_entries(record)
+
+        async def advance_part(part: int, source: MemberInfo) -> bool:
+            has_advanced = False
+            while not replica.has_part(part, record.version):
+                query = FetchPart(part, replica.part_versions[part], record.version)
+                if (answer := await self._query_member(source, query)) is None:
+                    break
+                await replica.apply_delta(part, msgspec.msgpack.decode(answer, type=PartDelta))
+                has_advanced = True
+            return has_advanced
 
         async def fetch_part(part: int, holder_ids: list[str]) -> bool:
             # The ledger's records go into the history, where they would hide a difference.
             if part == LEDGER_PART and not await self._verify_history(record):
                 return False
-            for source in self._order_sources(part, holder_ids, record.version):
-                while not replica.has_part(part, record.version):
-                    query = FetchPart(part, replica.part_versions[part], record.version)
-                    answer = await self._query_member(source, query)
-                    if answer is None:
-                        break
-                    await replica.apply_delta(part, msgspec.msgpack.decode(answer, type=PartDelta))
+            sources = self._order_sources(part, holder_ids, record.version)
+            # One disk may have the round that is missing from another.
+            while any([await advance_part(part, source) for source in sources]):
+                pass
             return replica.has_part(part, record.version)
 
         parts = [part for part in replica.part_versions if not replica.has_part(part, record.version)]
-        return await self._fetch_all(record, parts, fetch_part)
+        if not await self._fetch_all(record, parts, fetch_part):
+            return False
+        if record.has_separate_optimizer_state and context.info not in record.members:
+            peers = [heartbeat.info for heartbeat in context.peers.get_heartbeats().values()]
+            with suppress(OSError):  # The next epoch's start reports it.
+                await self._optimizer_state.adopt_states(record, peers)
+        return True
+
+    async def unify_optimizer_state(self, record: PoolRecord) -> None:
+        """If an earlier release committed record, return once its members have the same optimizer state."""
+        while record.has_separate_optimizer_state and not (
+            await self.catch_up(record) and await self._optimizer_state.adopt_states(record, record.members)
+        ):
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    async def release_optimizer_state(self, record: PoolRecord) -> None:
+        """Free what `unify_optimizer_state` has collected, once this member has applied the next round."""
+        if record.has_separate_optimizer_state:
+            replica = self._context.replica
+            await self._context.signal.wait_until(lambda: (replica.version or 0) > record.version)
+            self._optimizer_state.discard_states()
 
     async def answer_query(self, query: Query) -> Buffer | None:
         """Return the committed data that query asks for, if this member has any of it."""
@@ -67,10 +98,12 @@ class StateTransfer:
         match query:
             case FetchHistory() | FetchDeviceHistory() | FetchHistoryInventory():
                 return await context.history.answer_query(query)
+            case FetchOptimizerState():
+                return await self._optimizer_state.answer_query(query)
             case FetchPart(part, held_version, target_version):
                 delta = None
                 if not context.replica.has_part(part, target_version):
-                    delta = await self._committed_log.read_delta(context.view.record, part, held_version)
+                    delta = await context.committed_log.read_delta(context.view.record, part, held_version)
                     delta = delta or await self._read_spilled_tile(part, held_version)
                 delta = delta or await context.replica.read_delta(part, held_version)
                 return None if delta is None else msgspec.msgpack.encode(delta)
@@ -84,7 +117,7 @@ class StateTransfer:
         try:
             is_verified = (
                 context.info in record.members
-                or await self._committed_log.has_last_manifest(record)
+                or context.committed_log.has_last_manifest(record)
                 or await context.history.compare_last_records(accepts_absence=context.view.is_settled)
             )
         except OSError as error:
@@ -96,7 +129,7 @@ class StateTransfer:
 
     async def _read_spilled_tile(self, part: int, held_version: int | None) -> PartDelta | None:
         record = self._context.view.record
-        if part == LEDGER_PART or (held_version is not None and held_version >= record.version):
+        if part == LEDGER_PART or not record.has_separate_optimizer_state or held_version == record.version:
             return None
         weights = await self._context.spilled_tiles.read_tile(record.version, record.manifest_hash, part)
         return None if weights is None else PartDelta(record.version, memoryview(weights), [])
@@ -107,8 +140,8 @@ class StateTransfer:
         missing_holder_ids: set[tuple[str, ...]] = set()
         if parts:
             member_ids = [holder.member_id for holder in record.holders]
-            zones = [holder.zone for holder in record.holders]
-            placement = place_tiles(self._context.replica.trainer.tile_sizes, zones) if zones else []
+            tile_sizes = self._context.replica.trainer.tile_sizes
+            placement = record.get_placement(tile_sizes).tile_holders if member_ids else ()
             remaining_parts = iter(parts)
 
             async def run_worker() -> None:

@@ -2,7 +2,7 @@
 
 The disks cannot tell a crash just before a commit from a store that was restored to just before it. In
 the second case the round's steps were acked. Committing the round is correct in both if every tile is on
-a disk with the same manifest. Unless all members hold it, the record says `lacks_copies`, and nothing of
+a disk with the same manifest. Unless a quorum holds it, the record says `lacks_copies`, and nothing of
 the round is acked or read before the next commit (journal/0114).
 """
 
@@ -16,7 +16,6 @@ import msgspec
 from splittune.common.concurrency import get_time
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS
 from splittune.replication.formats.history_files import HistoryFiles
-from splittune.replication.formats.placement import place_tiles
 from splittune.replication.formats.pool_record import (
     MANIFEST_BLOB,
     POOL_KEY,
@@ -30,14 +29,17 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.ports import MetadataStore
+from splittune.replication.recovery.startup import is_entry_ahead
 
 _VOTE_TIMEOUT_SECONDS = 20.0  # Restarts with each new vote.
 _logger = logging.getLogger(__name__)
 
 
 class _Vote(msgspec.Struct, frozen=True):
-    manifest_hash: bytes  # Of a round that is intact and durable on the voter's disk.
-    is_store_behind: bool  # The voter's disk proves a commit that the store lacks.
+    record_hash: bytes  # Of the record that the voter read.
+    manifest: Manifest | None  # Of the next round, if that is intact and durable on the voter's disk.
+    is_disk_lost: bool = False  # So the voter may have logged the round.
+    is_store_behind: bool = False  # The voter's disk proves a commit that the store lacks.
 
 
 async def roll_record_forward(
@@ -47,7 +49,7 @@ async def roll_record_forward(
     history_files: HistoryFiles,
     tile_sizes: Sequence[int],
 ) -> None:
-    """Return once the record commits this disk's open round, or the round may be aborted.
+    """Return once the record commits the open round of this server's last epoch, or that may be aborted.
 
     Call it before this server registers. Raises PoolMismatchError if the round cannot be committed and
     one of its members proves that the store lost a commit.
@@ -57,21 +59,26 @@ async def roll_record_forward(
     record = decode_record(value)
     record.check_not_fenced()
     pool_id = await log.read_pool_id()
-    if pool_id is None and any(member.member_id == member_id for member in record.members):
-        # Without this vote, its registration would look like proof that the round was never complete.
-        vote = _Vote(_hash_empty_disk(record), is_store_behind=False)
-        await metadata.put(VOTE_PREFIX + member_id, msgspec.json.encode(vote))
-    if record.pool_id != pool_id or not (manifest := await _sync_open_round(record, log)):
+    if pool_id not in (None, record.pool_id) or all(m.member_id != member_id for m in record.members):
         return
-    has_later_entry = any(
-        entry.epoch > manifest.epoch or entry.version > manifest.version for entry in await log.list_entries()
-    )
+    entries = await log.list_entries()
+    has_later_entry = any(entry.version > record.version + 1 for entry in entries)
     has_later_step = await history_files.get_last_step_number() > record.step_count
-    vote = _Vote(manifest.compute_hash(), is_store_behind=has_later_entry or has_later_step)
+    manifest = await _sync_open_round(record, log)
+    vote = _Vote(hashlib.sha256(value).digest(), manifest, pool_id is None, has_later_entry or has_later_step)
     await metadata.put(VOTE_PREFIX + member_id, msgspec.json.encode(vote))
-    if not has_later_entry:  # Otherwise the store may lack several commits, and `open_pool` refuses it.
+    # A server whose disk was too slow for the round must not abort it while others wait to commit it.
+    votes = filter(None, (_decode_vote(v, value) for v in (await metadata.get_prefix(VOTE_PREFIX)).values()))
+    manifest = manifest or next((other.manifest for other in votes if other.manifest), None)
+    # Otherwise the store may lack several commits, and `open_pool` refuses it.
+    if manifest and not any(is_entry_ahead(entry, record) for entry in entries):
         _logger.info("waiting for the other members of the uncommitted version %d", manifest.version)
         await _collect_votes(metadata, value, manifest, tile_sizes)
+
+
+def _decode_vote(value: bytes | None, encoded_record: bytes) -> _Vote | None:
+    vote = msgspec.json.decode(value, type=_Vote) if value else None
+    return vote if vote and vote.record_hash == hashlib.sha256(encoded_record).digest() else None
 
 
 async def _sync_open_round(record: PoolRecord, log: RoundLog) -> Manifest | None:
@@ -91,38 +98,43 @@ async def _sync_open_round(record: PoolRecord, log: RoundLog) -> Manifest | None
 async def _collect_votes(
     metadata: MetadataStore, encoded_record: bytes, manifest: Manifest, tile_sizes: Sequence[int]
 ) -> None:
-    """Commit manifest, unless the record changes, a member's disk lacks it or no voter holds some tile."""
-    record = decode_record(encoded_record)
+    """Commit manifest, unless the record changes, no quorum can have logged it or no voter has some tile."""
+    record, placement = decode_record(encoded_record), manifest.get_placement(tile_sizes)
     member_ids = [holder.member_id for holder in manifest.holders]
-    manifest_hash = manifest.compute_hash()
-    votes: dict[str, _Vote] = {}
+    votes: dict[int, _Vote] = {}  # By rank.
     registrations: dict[str, bytes | None] = {}
-    has_abstention = False
+    possible_ranks = set(range(len(member_ids)))  # Those that may have logged the round.
     deadline = get_time() + _VOTE_TIMEOUT_SECONDS
     while True:
-        for member_id in [member_id for member_id in member_ids if member_id not in votes]:
+        for rank, member_id in enumerate(member_ids):
+            if rank in votes:
+                continue
             # Read in this order, a registration is never newer than the vote or the record.
             registration = await metadata.get(REGISTRY_PREFIX + member_id)
-            value = await metadata.get(VOTE_PREFIX + member_id)
-            vote = msgspec.json.decode(value, type=_Vote) if value else None
-            if vote and vote.manifest_hash in (manifest_hash, _hash_empty_disk(record)):
-                votes[member_id] = vote
-                deadline = get_time() + _VOTE_TIMEOUT_SECONDS
+            if vote := _decode_vote(await metadata.get(VOTE_PREFIX + member_id), encoded_record):
+                votes[rank], deadline = vote, get_time() + _VOTE_TIMEOUT_SECONDS
+                if vote.manifest != manifest and not vote.is_disk_lost:
+                    possible_ranks.discard(rank)
             elif registrations.setdefault(member_id, registration) != registration:
-                has_abstention = True  # It lacks the round, or never stopped and would know its commit.
+                possible_ranks.discard(rank)  # It never stopped, and would know of a commit.
         if await metadata.get(POOL_KEY) != encoded_record:
             return
-        if len(votes) == len(member_ids) or has_abstention or get_time() >= deadline:
+        ranks = {rank for rank, vote in votes.items() if vote.manifest == manifest}
+        is_store_behind = any(vote.is_store_behind for vote in votes.values())
+        may_be_acked = is_store_behind or placement.is_quorum(possible_ranks)
+        if (
+            placement.is_quorum(ranks)
+            or not may_be_acked
+            or possible_ranks <= votes.keys()
+            or get_time() >= deadline
+        ):
             break
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    missing_ids = [key for key in member_ids if key not in votes or votes[key].manifest_hash != manifest_hash]
-    placement = place_tiles(tile_sizes, [holder.zone for holder in manifest.holders])
-    has_all_tiles = all(any(member_ids[rank] not in missing_ids for rank in ranks) for ranks in placement)
-    is_store_behind = any(vote.is_store_behind for vote in votes.values())
-    if has_all_tiles and (is_store_behind or not has_abstention):
+    missing_ids = [member_id for rank, member_id in enumerate(member_ids) if rank not in ranks]
+    if may_be_acked and all(holders & ranks for holders in placement.holder_sets):
         record = record.commit_round(manifest)
-        if missing_ids:
+        if not placement.is_quorum(ranks):
             record = msgspec.structs.replace(record, lacks_copies=True)
         if await metadata.compare_and_swap(POOL_KEY, encoded_record, encode_record(record)):
             _logger.info(
@@ -135,8 +147,3 @@ async def _collect_votes(
         )
     else:
         _logger.info("version %d is not confirmed by %s", manifest.version, ", ".join(missing_ids))
-
-
-def _hash_empty_disk(record: PoolRecord) -> bytes:
-    """Return the manifest_hash with which a member votes if it has lost its disk since record was written."""
-    return hashlib.sha256(encode_record(record)).digest()

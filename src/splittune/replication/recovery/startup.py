@@ -50,7 +50,7 @@ async def open_pool(
             f"the metadata store names another pool: pool_id={record.pool_id}, but the data directory "
             f"belongs to pool_id={disk_pool_id}"
         )
-    if last_step_number > record.step_count or any(_is_ahead(entry, record) for entry in entries):
+    if last_step_number > record.step_count or any(is_entry_ahead(entry, record) for entry in entries):
         raise PoolMismatchError(
             f"the metadata store is behind this server's log: it has epoch={record.epoch}, "
             f"version={record.version} and step_count={record.step_count}, as in an old backup"
@@ -77,13 +77,13 @@ async def fence_restored_store(member_id: str, metadata: MetadataStore, log: Rou
         record = decode_record(value)
         if record.pool_id != pool_id or record.fenced_by is not msgspec.UNSET:
             return
-        if not any(entry.epoch > record.commit_epoch and _is_ahead(entry, record) for entry in entries):
+        if not any(entry.epoch > record.commit_epoch and is_entry_ahead(entry, record) for entry in entries):
             return
         fenced_record = msgspec.structs.replace(record, fenced_by=member_id)
         await metadata.compare_and_swap(POOL_KEY, value, encode_record(fenced_record))
 
 
-def _is_ahead(entry: LogEntry, record: PoolRecord) -> bool:
+def is_entry_ahead(entry: LogEntry, record: PoolRecord) -> bool:
     # An entry for version v + 1 proves that version v was committed.
     return entry.epoch > record.epoch or entry.version > record.version + 1
 

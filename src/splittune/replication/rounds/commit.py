@@ -1,17 +1,24 @@
-"""Makes a round durable, and commits it with one compare-and-swap on the pool record."""
+"""Makes a round durable on the fastest disks, and commits it with one compare-and-swap on the pool record.
 
+Each member submits its parts of the round to its `LogWriter`, and votes once they are durable. The
+coordinator commits when the votes for its own manifest form a quorum (`Placement.is_quorum`). No member waits
+for its own disk. Snapshots run beside the rounds, and the votes report them. Only an epoch's first round
+waits for one, because a new epoch has new holders (journal/0251).
+"""
+
+import asyncio
 from collections.abc import Awaitable, Mapping
 from dataclasses import dataclass
 
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time, run_all, run_until_first
+from splittune.common.concurrency import get_time, run_until_first
 from splittune.common.errors import SplittuneError
 from splittune.replication.cluster.context import MemberContext
-from splittune.replication.formats.blob_file import compute_checksum
+from splittune.replication.formats.blob_file import compute_checksum, compute_checksums
 from splittune.replication.formats.peer_messages import Topic
-from splittune.replication.formats.placement import place_tiles
+from splittune.replication.formats.placement import HOLDER_COUNT, build_placement
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     MANIFEST_BLOB,
@@ -39,84 +46,142 @@ class RoundResult:
     updates: Mapping[int, Buffer]  # By part.
 
 
+class Vote(msgspec.Struct, frozen=True, array_like=True):
+    """The value of `Topic.DURABLE` for one disk, and of `Topic.COMMITTED` for a quorum."""
+
+    manifest_hash: bytes
+    snapshot_version: int  # Of the epoch's latest durable snapshot.
+
+
 class RoundCommit:
     """Create it once the round that parent_record commits is applied."""
 
     def __init__(self, context: MemberContext, channel: RoundChannel, parent_record: PoolRecord) -> None:
         self.manifest_hash: bytes | None = None  # Set as soon as the result is known.
-        self.durable_time: float | None = None  # When the commit stopped waiting for disks.
+        self.durable_time: float | None = None  # When this member's disk had the round, if before the commit.
         self._context = context
         self._channel = channel
         self._record = parent_record
-        zones = [member.zone for member in parent_record.members]
-        placement = place_tiles(context.replica.trainer.tile_sizes, zones)
-        self._parts = [LEDGER_PART, *(i for i, holders in enumerate(placement) if channel.rank in holders)]
-        # A new epoch has new holders, so its first commit must restore every copy.
-        self._has_snapshot = (
-            parent_record.commit_epoch != parent_record.epoch
-            or channel.version - parent_record.snapshot_version >= context.settings.snapshot_interval_versions
-        )
+        self._entry = LogEntry(EntryKind.ROUND, parent_record.epoch, channel.version)
+        self._is_first = parent_record.commit_epoch != parent_record.epoch
+        zones = tuple(member.zone for member in parent_record.members)
+        self._placement = build_placement(tuple(context.replica.trainer.tile_sizes), zones, HOLDER_COUNT)
+        self._parts = (LEDGER_PART, *self._placement.held_tiles[channel.rank])
 
     async def run(self, result: Awaitable[RoundResult]) -> PoolRecord:
-        """Return the record that commits the round. Raises RoundAbortedError or MetadataUnavailableError."""
+        """Return the record that commits the round, once this member has the result too.
 
-        async def persist_round() -> PoolRecord:
-            round_result = await result
-            manifest = self._build_manifest(round_result)
-            record = self._record.commit_round(manifest)
-            self.manifest_hash = record.manifest_hash
-            blobs: dict[str, Buffer] = {MANIFEST_BLOB: msgspec.msgpack.encode(manifest)}
-            blobs |= {get_part_blob_name(part): round_result.updates[part] for part in self._parts}
-            await self._write_entry(EntryKind.ROUND, blobs)
-            return record
+        Raises RoundAbortedError, MetadataUnavailableError, or OSError if this member's disk has failed.
+        """
+        context, channel = self._context, self._channel
+        snapshot_version = self._start_snapshot()
+        round_result = await result
+        context.log_writer.check_disk(self._entry.epoch)
+        manifest = await self._build_manifest(round_result)
+        record = self._record.commit_round(manifest)
+        self.manifest_hash = record.manifest_hash
+        blobs: dict[str, Buffer] = {MANIFEST_BLOB: msgspec.msgpack.encode(manifest)}
+        blobs |= {get_part_blob_name(part): round_result.updates[part] for part in self._parts}
+        context.log_writer.submit_round(self._entry, record.manifest_hash, blobs, is_first=self._is_first)
 
-        record, _ = await run_all([persist_round(), self._persist_parent_state()])
-        self.durable_time = get_time()
-        await self._commit_record(record)
+        outcome: asyncio.Future[Vote] = asyncio.get_running_loop().create_future()
+        if channel.rank == channel.coordinator_rank:
+            sources = [self._commit_record(record, outcome)]
+        else:
+            sources = [self._receive_outcome(outcome), self._watch_store(outcome)]
+        await run_until_first(self._send_vote(Vote(record.manifest_hash, snapshot_version)), *sources)
+        if outcome.result().manifest_hash != record.manifest_hash:
+            raise StateDigestError(f"the pool committed another manifest for version={channel.version}")
+        record = record.add_snapshot(outcome.result().snapshot_version)
+        context.view.observe_record(record)
         return record
 
-    async def _persist_parent_state(self) -> PoolRecord:
-        context = self._context
-        # The commit may move the watermark past the only other durable copy of these records.
-        await context.activity.track_operation(context.history.flush_records())
-        if self._has_snapshot:
-            blobs = {get_part_blob_name(p): await context.replica.export_part(p) for p in self._parts}
-            await self._write_entry(EntryKind.SNAPSHOT, blobs)
-        return self._record
+    def _start_snapshot(self) -> int:
+        """Start a snapshot if one is due, and return the snapshot version of this member's vote.
 
-    async def _write_entry(self, kind: EntryKind, blobs: Mapping[str, Buffer]) -> None:
-        entry = LogEntry(kind, self._record.epoch, self._channel.version)
-        await self._context.activity.track_operation(self._context.log.write_entry(entry, blobs))
+        A vote names only a snapshot whose state is no later than the one that the manifest's digest covers.
+        """
+        context, record, epoch = self._context, self._record, self._record.epoch
+        if self._is_first:
+            context.log_writer.submit_snapshot(self._entry._replace(kind=EntryKind.SNAPSHOT), self._parts)
+            return self._entry.version
+        last_version = context.committed_log.get_last_snapshot_version(epoch)
+        interval = context.settings.snapshot_interval_versions
+        # A further snapshot is useless while the last one awaits a quorum.
+        is_awaiting_quorum = last_version >= record.get_next_watermark() + interval
+        if record.version >= last_version + interval and not (
+            is_awaiting_quorum or context.log_writer.is_writing_snapshot
+        ):
+            context.log_writer.submit_snapshot(
+                LogEntry(EntryKind.SNAPSHOT, epoch, record.version), self._parts
+            )
+        return last_version
 
-    def _build_manifest(self, result: RoundResult) -> Manifest:
-        record, version = self._record, self._channel.version
-        checksums = [compute_checksum(update) for _, update in sorted(result.updates.items())]
+    async def _build_manifest(self, result: RoundResult) -> Manifest:
+        record, version = self._record, self._entry.version
+        checksums = await compute_checksums([result.updates[part] for part in sorted(result.updates)])
         return Manifest(
             parent_hash=record.manifest_hash,
             epoch=record.epoch,
             version=version,
-            snapshot_version=version if self._has_snapshot else record.snapshot_version,
+            snapshot_version=version if self._is_first else record.get_next_watermark(),
             step_count=result.step_count,
             parent_state_digest=result.parent_state_digest,
             holders=tuple(Holder(member.member_id, member.zone) for member in record.members),
             ledger_checksum=checksums[0],
             tiles_checksum=compute_checksum(b"".join(checksums[1:])),
             peak_member_count=max(record.get_peak_member_count(), len(record.members)),
+            holder_count=HOLDER_COUNT,
         )
 
-    async def _commit_record(self, record: PoolRecord) -> None:
+    async def _send_vote(self, vote: Vote) -> None:
+        """Run until cancelled. Raises OSError."""
         context, channel = self._context, self._channel
-        channel.send_message([channel.coordinator_rank], Topic.DURABLE, value=record.manifest_hash)
-        if channel.rank == channel.coordinator_rank:
-            if set(await channel.receive_values(Topic.DURABLE, channel.ranks)) != {record.manifest_hash}:
-                raise RoundAbortedError("members persisted different manifests; compare their job settings")
-            if not await context.activity.track_operation(context.view.swap_record(self._record, record)):
-                raise RoundAbortedError("the epoch ended before the commit")
-            channel.send_message(channel.ranks, Topic.COMMITTED, value=record.manifest_hash)
-        else:
-            # Polling the store reveals the commit even if the coordinator's message is lost.
-            await run_until_first(
-                channel.receive_values(Topic.COMMITTED, [channel.coordinator_rank]),
-                context.signal.wait_until(lambda: context.view.record.manifest_hash == record.manifest_hash),
-            )
-            context.view.observe_record(record)
+        await context.activity.track_operation(context.log_writer.wait_until_durable(self._entry))
+        self.durable_time = get_time()
+        channel.send_message([channel.coordinator_rank], Topic.DURABLE, value=msgspec.msgpack.encode(vote))
+        await asyncio.Future()
+
+    async def _commit_record(self, record: PoolRecord, outcome: asyncio.Future[Vote]) -> None:
+        context, channel = self._context, self._channel
+        vote = Vote(record.manifest_hash, await self._collect_votes(record.manifest_hash))
+        swap = context.view.swap_record(self._record, record.add_snapshot(vote.snapshot_version))
+        if not await context.activity.track_operation(swap):
+            raise RoundAbortedError("the epoch ended before the commit")
+        ranks = (rank for rank in channel.ranks if rank != channel.rank)
+        channel.send_message(ranks, Topic.COMMITTED, value=msgspec.msgpack.encode(vote))
+        outcome.set_result(vote)
+
+    async def _collect_votes(self, manifest_hash: bytes) -> int:
+        """Wait for a quorum, and return the latest version from which on a quorum has a snapshot."""
+        is_quorum = self._placement.is_quorum
+        versions: dict[int, int] = {}  # Of the voters' snapshots, by rank.
+        possible_ranks = set(self._channel.ranks)
+        while not is_quorum(versions):
+            message, _ = await self._channel.receive_message(Topic.DURABLE)
+            vote = msgspec.msgpack.decode(message.value, type=Vote)
+            if vote.manifest_hash == manifest_hash:
+                versions[message.sender_rank] = vote.snapshot_version
+            else:
+                possible_ranks.discard(message.sender_rank)
+                if not is_quorum(possible_ranks):
+                    raise RoundAbortedError("members logged different manifests; compare their job settings")
+        return max(
+            version
+            for version in set(versions.values())
+            if is_quorum([rank for rank in versions if versions[rank] >= version])
+        )
+
+    async def _receive_outcome(self, outcome: asyncio.Future[Vote]) -> None:
+        message, _ = await self._channel.receive_message(Topic.COMMITTED)
+        if not outcome.done():
+            outcome.set_result(msgspec.msgpack.decode(message.value, type=Vote))
+
+    async def _watch_store(self, outcome: asyncio.Future[Vote]) -> None:
+        """Polling the store reveals the commit even if the coordinator's message is lost."""
+        view, position = self._context.view, (self._entry.epoch, self._entry.version)
+        await self._context.signal.wait_until(
+            lambda: (view.record.commit_epoch, view.record.version) == position
+        )
+        if not outcome.done():
+            outcome.set_result(Vote(view.record.manifest_hash, view.record.get_next_watermark()))

@@ -1,98 +1,156 @@
-"""Reads committed rounds from a member's own log, and deletes the entries that no recovery needs."""
+"""Knows which entries a member's own log has, reads committed data from them, and deletes obsolete ones.
 
-import asyncio
+The log may have holes, because a commit does not wait for every holder.
+"""
+
 import logging
+from dataclasses import dataclass
 
 import msgspec
 
 from splittune.replication.formats.blob_file import BlobFile
+from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import PartDelta
-from splittune.replication.formats.pool_record import (
-    MANIFEST_BLOB,
-    Manifest,
-    PoolRecord,
-    get_part_blob_name,
-)
-from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.formats.pool_record import MANIFEST_BLOB, Manifest, PoolRecord, get_part_blob_name
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
 
 _MAX_DELTA_SIZE_BYTES = 4 << 20
+_MAX_REPLAYED_ROUND_COUNT = 8  # Beyond this many rounds, a tile's state is about as small as its updates.
 _logger = logging.getLogger(__name__)
 
 
+@dataclass
+class _Item:
+    manifest_hash: bytes = b""  # Of a round.
+    part_count: int = 0  # Of a snapshot.
+    file: BlobFile | None = None  # Opened by the first read.
+    snapshot_parts: dict[str, tuple[int, str]] | None = None
+
+
 class CommittedLog:
-    def __init__(self, log: RoundLog) -> None:
+    def __init__(self, log: RoundLog, part_count: int) -> None:
+        self.open_entries: set[LogEntry] = set()  # Those that `LogWriter` is writing.
         self._log = log
-        self._lock = asyncio.Lock()
-        self._chain_hash = b""
-        self._chain: dict[LogEntry, BlobFile] = {}
+        self._part_count = part_count
+        self._items: dict[LogEntry, _Item] = {}  # The durable entries, including uncommitted ones.
+        self._unread_entries: set[LogEntry] | None = None  # Of earlier processes.
+        self._selection: tuple[PoolRecord, dict[LogEntry, _Item]] | None = None
+
+    def __contains__(self, entry: LogEntry) -> bool:
+        return entry in self._items
+
+    def add_entry(self, entry: LogEntry, *, manifest_hash: bytes = b"", part_count: int = 0) -> None:
+        """Register a durable round by its manifest_hash, or a durable snapshot by its part_count."""
+        self._items[entry], self._selection = _Item(manifest_hash, part_count), None
+
+    def remove_entry(self, entry: LogEntry) -> None:
+        self._items.pop(entry, None)
+        self._selection = None
+        if self._unread_entries:
+            self._unread_entries.discard(entry)
+
+    async def load_entries(self, record: PoolRecord) -> None:
+        """Register the readable entries that earlier processes wrote and that record needs."""
+        try:
+            if self._unread_entries is None:
+                entries = await self._log.list_entries()
+                self._unread_entries = set(entries) - self._items.keys() - self.open_entries
+            entries = sorted(filter(record.is_entry_needed, self._unread_entries))
+            last_entries = {entry.kind: entry for entry in entries}
+            for entry in entries:
+                item = await self._read_item(entry, is_last=entry == last_entries[entry.kind])
+                if item and entry in self._unread_entries:
+                    self._items[entry], self._selection = item, None
+                self._unread_entries.discard(entry)
+        except OSError as error:
+            _logger.warning("cannot read the round log: %s", error)
+
+    def get_last_snapshot_version(self, epoch: int) -> int:
+        """Return the version of epoch's latest durable snapshot entry, or 0."""
+        entries = (e for e in self._items if e.kind is EntryKind.SNAPSHOT and e.epoch == epoch)
+        return max((entry.version for entry in entries), default=0)
+
+    def get_coverage(self, record: PoolRecord) -> LogCoverage:
+        rounds = snapshot_version = full_snapshot_version = 0
+        for entry, item in self._select_items(record).items():
+            if entry.kind is EntryKind.ROUND:
+                rounds |= 1 << (entry.version - record.snapshot_version)
+            else:
+                snapshot_version = max(snapshot_version, entry.version)
+                if item.part_count == self._part_count:
+                    full_snapshot_version = max(full_snapshot_version, entry.version)
+        bits = rounds.to_bytes((rounds.bit_length() + 7) // 8, "little")
+        return LogCoverage(
+            record.commit_epoch, record.snapshot_version, bits, snapshot_version, full_snapshot_version
+        )
+
+    def has_last_manifest(self, record: PoolRecord) -> bool:
+        """Return whether this disk logged the round that record commits."""
+        return LogEntry(EntryKind.ROUND, record.commit_epoch, record.version) in self._select_items(record)
 
     async def read_delta(self, record: PoolRecord, part: int, held_version: int | None) -> PartDelta | None:
         """Return intact committed data that advances part from held_version, if this disk has any."""
-        chain = await self._open_chain(record)
+        items, name = self._select_items(record), get_part_blob_name(part)
 
-        async def read_blob(kind: EntryKind, version: int) -> memoryview | None:
-            file = chain.get(LogEntry(kind, record.commit_epoch, version))
-            blob = await file.read_blob(get_part_blob_name(part)) if file else None
-            return None if blob is None else memoryview(blob)
+        async def read_updates(base_version: int) -> list[memoryview]:
+            updates: list[memoryview] = []
+            while sum(map(len, updates)) < _MAX_DELTA_SIZE_BYTES:
+                entry = LogEntry(EntryKind.ROUND, record.commit_epoch, base_version + len(updates) + 1)
+                file = await self._open_file(entry, items[entry]) if entry in items else None
+                if file is None or (update := await file.read_blob(name)) is None:
+                    break
+                updates.append(memoryview(update))
+            return updates
 
-        state = None
-        if held_version is None or held_version < record.snapshot_version - 1:
-            held_version = record.snapshot_version - 1
-            state = await read_blob(EntryKind.SNAPSHOT, record.snapshot_version)
-            if state is None:
-                return None
-        updates: list[memoryview] = []
-        while sum(map(len, updates)) < _MAX_DELTA_SIZE_BYTES:
-            update = await read_blob(EntryKind.ROUND, held_version + len(updates) + 1)
-            if update is None:
-                break
-            updates.append(update)
-        return PartDelta(held_version, state, updates) if updates or state is not None else None
+        async def read_snapshot(min_version: int) -> PartDelta | None:
+            for entry in sorted((e for e in items if e.kind is EntryKind.SNAPSHOT), reverse=True):
+                file, item = await self._open_file(entry, items[entry]), items[entry]
+                item.snapshot_parts = item.snapshot_parts or list_snapshot_parts(file, entry)
+                version, blob_name = item.snapshot_parts.get(name, (-1, ""))
+                if min_version <= version <= record.version and (state := await file.read_blob(blob_name)):
+                    return PartDelta(version, memoryview(state), await read_updates(version))
+            return None
 
-    async def has_last_manifest(self, record: PoolRecord) -> bool:
-        """Return whether this disk logged the round that record commits."""
-        file = await self._log.open_entry(LogEntry(EntryKind.ROUND, record.commit_epoch, record.version))
-        if (encoded_manifest := await file.read_blob(MANIFEST_BLOB)) is None:
-            return False
-        return msgspec.msgpack.decode(encoded_manifest, type=Manifest).compute_hash() == record.manifest_hash
-
-    async def has_committed_rounds(self, record: PoolRecord) -> bool:
-        """Return whether this disk has the snapshot and all rounds that lead to record.version."""
-        try:
-            chain, entries = await self._open_chain(record), await self._log.list_entries()
-        except OSError:
-            return False
-        return len(chain) == record.version - record.snapshot_version + 2 and chain.keys() <= set(entries)
+        if held_version is None:
+            return await read_snapshot(0)
+        if delta := await read_snapshot(held_version + _MAX_REPLAYED_ROUND_COUNT):
+            return delta
+        if updates := await read_updates(held_version):
+            return PartDelta(held_version, None, updates)
+        return await read_snapshot(held_version + 1)
 
     async def delete_obsolete_entries(self, record: PoolRecord) -> None:
         try:
             for entry in filter(record.is_entry_obsolete, await self._log.list_entries()):
-                await self._log.delete_entry(entry)
+                if entry not in self.open_entries:  # The next call deletes it.
+                    self.remove_entry(entry)
+                    await self._log.delete_entry(entry)
         except OSError as error:
             _logger.warning("cannot truncate the round log: %s", error)
 
-    async def _open_chain(self, record: PoolRecord) -> dict[LogEntry, BlobFile]:
-        """Open the entries on the hash chain that ends at record.manifest_hash."""
-        async with self._lock:
-            if self._chain_hash == record.manifest_hash:
-                return self._chain
-            chain = {}
-            expected_hash: bytes | None = record.manifest_hash
-            for version in range(record.version, record.snapshot_version - 1, -1):
-                entry = LogEntry(EntryKind.ROUND, record.commit_epoch, version)
-                file = await self._log.open_entry(entry)
-                encoded_manifest = await file.read_blob(MANIFEST_BLOB)
-                if encoded_manifest is None:
-                    # The entries before a damaged one are still identified by (epoch, version).
-                    expected_hash = None
-                    continue
-                manifest = msgspec.msgpack.decode(encoded_manifest, type=Manifest)
-                if expected_hash not in (None, manifest.compute_hash()):
-                    _logger.error("%s is not on the committed chain", entry.file_name)
-                    break
-                chain[entry], expected_hash = file, manifest.parent_hash
-            else:
-                entry = LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.snapshot_version)
-                chain[entry] = await self._log.open_entry(entry)
-            self._chain_hash, self._chain = record.manifest_hash, chain
-            return chain
+    async def _read_item(self, entry: LogEntry, *, is_last: bool) -> _Item | None:
+        file, item = await self._log.open_entry(entry), _Item()
+        if entry.kind is EntryKind.SNAPSHOT:
+            item.part_count = len(file.blob_names)
+        elif encoded_manifest := await file.read_blob(MANIFEST_BLOB):
+            item.manifest_hash = msgspec.msgpack.decode(encoded_manifest, type=Manifest).compute_hash()
+        if not (item.part_count or item.manifest_hash):
+            return None
+        if is_last:  # The previous process may have ended between its write and its sync.
+            await self._log.sync_entry(entry)
+        return item
+
+    async def _open_file(self, entry: LogEntry, item: _Item) -> BlobFile:
+        item.file = item.file or await self._log.open_entry(entry)
+        return item.file
+
+    def _select_items(self, record: PoolRecord) -> dict[LogEntry, _Item]:
+        """Return the entries that record needs, or none if a round of this disk is not the committed one."""
+        if not (self._selection and self._selection[0] is record):
+            items = {entry: item for entry, item in self._items.items() if record.is_entry_needed(entry)}
+            is_foreign = any(
+                item.manifest_hash and not record.matches_round(entry.version, item.manifest_hash)
+                for entry, item in items.items()
+            )
+            self._selection = record, {} if is_foreign else items
+        return self._selection[1]

@@ -1,0 +1,174 @@
+"""Writes a member's log in the background, so that a commit waits only for the fastest disks (journal/0251).
+
+One round and one snapshot are written at a time. A disk that falls behind skips to the latest round.
+"""
+
+import errno
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager
+from typing import NamedTuple
+
+from splittune.common.buffers import Buffer
+from splittune.common.concurrency import ChangeSignal, get_time, run_all, run_until_first
+from splittune.replication.formats.pool_record import get_part_blob_name
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, get_snapshot_blob_name
+from splittune.replication.state.committed_log import CommittedLog
+from splittune.replication.state.replica import Replica
+
+_EXPORTED_PART_COUNT = 4  # At a time. A commit waits for these copies before it changes the weights.
+
+
+class _Round(NamedTuple):
+    entry: LogEntry
+    manifest_hash: bytes
+    blobs: Mapping[str, Buffer]
+    is_first: bool
+
+
+class _Snapshot(NamedTuple):
+    entry: LogEntry
+    parts: Sequence[int]
+
+
+class _SnapshotAbandonedError(Exception):
+    pass
+
+
+class LogWriter:
+    def __init__(
+        self,
+        log: RoundLog,
+        committed_log: CommittedLog,
+        replica: Replica,
+        flush_history: Callable[[], Awaitable[None]],
+        timeout_seconds: float,
+    ) -> None:
+        """A disk counts as failed if one round's write takes longer than timeout_seconds."""
+        self._log = log
+        self._committed_log = committed_log
+        self._replica = replica
+        self._flush_history = flush_history
+        self._timeout_seconds = timeout_seconds
+        self._signal = ChangeSignal()
+        self._next_round: _Round | None = None
+        self._snapshot: _Snapshot | None = None  # The latest request, until it has ended.
+        self._write_start_time: float | None = None  # Of the round that is being written.
+        self._errors: dict[int, OSError] = {}  # The last one, by its entry's epoch.
+
+    @property
+    def is_writing_snapshot(self) -> bool:
+        return self._snapshot is not None
+
+    def submit_round(
+        self, entry: LogEntry, manifest_hash: bytes, blobs: Mapping[str, Buffer], *, is_first: bool
+    ) -> None:
+        """Write entry, unless a later one is submitted before the disk is free.
+
+        An epoch's first entry follows its snapshot, and every entry follows the history of its parent. So an
+        intact entry shows that its disk has all that a vote requires.
+        """
+        self._next_round = _Round(entry, manifest_hash, blobs, is_first)
+        self._signal.notify()
+
+    def submit_snapshot(self, entry: LogEntry, parts: Sequence[int]) -> None:
+        """Write a snapshot, and abandon any earlier one."""
+        self._snapshot = _Snapshot(entry, parts)
+        self._signal.notify()
+
+    def check_disk(self, epoch: int) -> None:
+        """Raise OSError if a write of epoch has failed, or if the disk hangs."""
+        if error := self._errors.get(epoch):
+            raise OSError(*error.args)
+        if self._write_start_time is not None and get_time() > self._write_start_time + self._timeout_seconds:
+            raise OSError(errno.EIO, f"a write has taken more than {self._timeout_seconds:g} s")
+
+    async def wait_until_durable(self, entry: LogEntry) -> None:
+        """Raises OSError."""
+        await self._signal.wait_until(lambda: entry in self._committed_log or entry.epoch in self._errors)
+        self.check_disk(entry.epoch)
+
+    async def write_forever(self) -> None:
+        await run_until_first(self._write_rounds(), self._write_snapshots())
+
+    async def write_snapshot(
+        self, entry: LogEntry, parts: Sequence[int], is_needed: Callable[[], bool]
+    ) -> bool:
+        """Stream parts from the replica while rounds continue, and return False if that was abandoned.
+
+        Each part is stored with the version at which it was copied. Raises OSError.
+        """
+
+        async def export_parts() -> AsyncIterator[tuple[str, Buffer]]:
+            replica = self._replica
+            for start in range(0, len(parts), _EXPORTED_PART_COUNT):
+                batch = parts[start : start + _EXPORTED_PART_COUNT]
+                async with replica.lock:
+                    version = replica.version
+                    if version is None or version < entry.version - 1 or not is_needed():
+                        raise _SnapshotAbandonedError
+                    states = await run_all(map(replica.export_part, batch))
+                for part, state in zip(batch, states, strict=True):
+                    yield get_snapshot_blob_name(get_part_blob_name(part), version), state
+
+        if entry in self._committed_log.open_entries:
+            return False
+        try:
+            async with self._open_entry(entry):
+                await self._log.stream_entry(entry, export_parts())
+        except _SnapshotAbandonedError:
+            return False
+        self._committed_log.add_entry(entry, part_count=len(parts))
+        return True
+
+    async def _write_snapshots(self) -> None:
+        while True:
+            await self._signal.wait_until(lambda: self._snapshot)
+            await self._write_submitted_snapshot()
+            self._signal.notify()
+
+    async def _write_submitted_snapshot(self) -> None:
+        snapshot = self._snapshot
+        assert snapshot is not None
+        try:
+            await self.write_snapshot(*snapshot, lambda: self._snapshot is snapshot)
+        except OSError as error:
+            self._errors = {snapshot.entry.epoch: error}
+        if self._snapshot is snapshot:
+            self._snapshot = None
+
+    async def _write_rounds(self) -> None:
+        while True:
+            await self._signal.wait_until(self._is_round_ready)
+            await self._write_next_round()
+            self._signal.notify()
+
+    def _is_round_ready(self) -> bool:
+        pending = self._next_round
+        return pending is not None and (
+            not pending.is_first or pending.entry._replace(kind=EntryKind.SNAPSHOT) in self._committed_log
+        )
+
+    async def _write_next_round(self) -> None:
+        pending, self._next_round, self._write_start_time = self._next_round, None, get_time()
+        assert pending is not None
+        entry = pending.entry
+        try:
+            if entry.epoch not in self._errors:
+                # The commit may move the watermark past the only other durable copy of these records.
+                await self._flush_history()
+                async with self._open_entry(entry):
+                    await self._log.write_entry(entry, pending.blobs)
+                self._committed_log.add_entry(entry, manifest_hash=pending.manifest_hash)
+        except OSError as error:
+            self._errors = {entry.epoch: error}
+        finally:
+            self._write_start_time = None
+
+    @asynccontextmanager
+    async def _open_entry(self, entry: LogEntry) -> AsyncIterator[None]:
+        self._committed_log.remove_entry(entry)
+        self._committed_log.open_entries.add(entry)
+        try:
+            yield
+        finally:
+            self._committed_log.open_entries.remove(entry)
