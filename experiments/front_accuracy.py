@@ -30,8 +30,7 @@ def measure_accuracy(job, corpus, token_count, variant, seed):
         if variant == "float32":
             training._runtime._int8_graph = None
         training.train_until(int(token_count))
-        scores = map(scorer.compute_score, (training.weights, training.get_device_weights(0)))
-        print(*sys.argv[2:], training.token_count, "base front, then device 0:", *scores)
+        print(*sys.argv[2:], training.token_count, scorer.compute_score(training.weights))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,87 @@
+"""The cases of the quality table. Each is one training run, with default training settings."""
+
+from dataclasses import dataclass
+
+from benchmarks.training_quality.corpora import SiteCorpus
+
+REFERENCE_MODEL = "EleutherAI/pythia-70m"
+_MAINTNORM, _BANKING77, _GCIDE = SiteCorpus("maintnorm"), SiteCorpus("banking77"), SiteCorpus("gcide")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Case:
+    sites: tuple[SiteCorpus, ...]
+    read_token_counts: tuple[int, ...]  # The devices' tokens at which the model is scored.
+    max_gaps: tuple[float, ...]  # In points of accuracy, for each site.
+    model: str = REFERENCE_MODEL
+    site_turn_count: int = 0  # The sites train in turn this many times each. 0 mixes them.
+    device_count: int = 64  # Of each site.
+    first_device_share: float = 0.0  # Of the notes. 0 divides them evenly.
+    uses_pool: bool = True  # If not, the production training code runs in one process, as in `compare`.
+    core_count: int = 2
+    # Device 0 uploads random labels, and must be named. The reference is then the same run without the fault.
+    has_faulty_device: bool = False
+
+
+# The longest come first, so that parallel runs end together.
+CASES = {
+    "gcide": Case(
+        sites=(_GCIDE,),
+        read_token_counts=(30_000, 300_000, 8_000_000),
+        max_gaps=(1,),
+        device_count=160,
+        core_count=5,
+    ),
+    "one-large-device": Case(
+        sites=(_MAINTNORM,),
+        read_token_counts=(300_000,),
+        max_gaps=(1.5,),
+        device_count=32,
+        first_device_share=0.9,
+        uses_pool=False,
+    ),
+    "smollm2": Case(
+        sites=(_MAINTNORM,),
+        read_token_counts=(100_000,),
+        max_gaps=(1.5,),
+        model="HuggingFaceTB/SmolLM2-135M-Instruct",
+        device_count=32,
+        uses_pool=False,
+        core_count=1,
+    ),
+    "four-turns": Case(
+        sites=(_MAINTNORM, _BANKING77), read_token_counts=(400_000,), max_gaps=(2, 2), site_turn_count=4
+    ),
+    "first-site-stops": Case(
+        sites=(_MAINTNORM, _BANKING77), read_token_counts=(400_000,), max_gaps=(4, 2), site_turn_count=1
+    ),
+    # In these two, note_fraction gives the second site the last 30% of the tokens.
+    "late-maintnorm": Case(
+        sites=(_BANKING77, SiteCorpus("maintnorm", 0.606)),
+        read_token_counts=(400_000,),
+        max_gaps=(4, 2),
+        site_turn_count=1,
+    ),
+    "late-banking77": Case(
+        sites=(_MAINTNORM, SiteCorpus("banking77", 0.303)),
+        read_token_counts=(400_000,),
+        max_gaps=(4, 2),
+        site_turn_count=1,
+    ),
+    "maintnorm": Case(sites=(_MAINTNORM,), read_token_counts=(30_000, 300_000), max_gaps=(1,)),
+    "wrong-labels": Case(
+        sites=(_BANKING77,),
+        read_token_counts=(150_000,),
+        max_gaps=(0.5,),
+        device_count=100,
+        has_faulty_device=True,
+    ),
+    "many-small-devices": Case(
+        sites=(_MAINTNORM,),
+        read_token_counts=(300_000,),
+        max_gaps=(1.5,),
+        device_count=2000,
+        uses_pool=False,
+        core_count=1,
+    ),
+}
