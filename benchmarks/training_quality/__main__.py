@@ -106,8 +106,10 @@ def format_rows(name: str, runner: CaseRunner, results: dict[str, list[Reading]]
         if case.has_faulty_device:
             control_scores = results[name + _CONTROL_SUFFIX][-1].site_scores
             references = {site: (score.accuracy, score.loss) for site, score in control_scores.items()}
+        elif runs := load_references().get(build_reference_key(case, token_count)):
+            references = select_best_scores(runs)
         else:
-            references = select_best_scores(load_references()[build_reference_key(case, token_count)])
+            return [(f"| {name} | has no reference at {token_count} tokens; use --full-settings |", False)]
         is_named = reading.named_device_ids == ([runner.faulty_device_id] if case.has_faulty_device else [])
         for site, max_gap in zip(case.sites, case.max_gaps, strict=True):
             score, (accuracy, loss) = reading.site_scores[site.name], references[site.name]

@@ -36,7 +36,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     schedule: Schedule = Schedule.OPEN_ENDED
     # A token's weight in the average grows with this power of its position in the job.
-    average_power: float = 3.0
+    average_power: float = 7.0
     # The longest time constant of the average. It bounds the average's lag at any age (journal/0271).
     average_window_tokens: int = 5_000_000
     # After this many tokens, the rate stays constant, so the job keeps adapting.
