@@ -17,7 +17,7 @@ from splittune.device import DeviceOptions, FrontRuntime
 from splittune.device.ack_log import AckRecord
 from splittune.device.note_source import NoteSource
 from splittune.device.replay.front import Front
-from splittune.device.state import JobState
+from splittune.device.state import FrontState
 from splittune.protocol.messages import Encoding
 
 _APPEND_COUNT = 5
@@ -29,8 +29,8 @@ def format_line(extension: str, index: int) -> str:
     return _LINE_TEMPLATES[extension].format(f"short pick in aisle {index % 97} bin {index} recount")
 
 
-def open_state(runtime: FrontRuntime, path: Path) -> JobState:
-    return JobState(path.with_name(f"{path.name}.state"), runtime, "device", DeviceOptions())
+def open_state(runtime: FrontRuntime, path: Path) -> FrontState:
+    return FrontState(path.with_name(f"{path.name}.state"), runtime, "device", DeviceOptions())
 
 
 def write_history(bundle_directory: Path, path: Path, ack_count: int) -> None:

@@ -23,7 +23,7 @@ from splittune.replication.state.ledger import Ledger
 from splittune.server.api.metrics import encode_metrics
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.reports import ServerReporter
-from splittune.server.monitoring.roster import Roster
+from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.status import StatusCollector
 from splittune.server.statistics import ServerStatistics
 from tests.support.rounds import ScoredStep, commit_round
@@ -125,7 +125,7 @@ async def measure_requests(site_count: int) -> None:
         reporter,
         SimpleNamespace(send_request=send_request),
         HeldoutCurve(metadata),
-        Roster(metadata),
+        ServerRegistry(metadata),
     )
     server.record_acks(60)
     for _ in range(20):

@@ -32,7 +32,7 @@ LOSSY_LINKS = replace(MEASURED_POOL, round_trip_seconds=0.04, device_seconds=(0.
 EIGHT_SERVERS = replace(LOSSY_LINKS, stall_seconds=0.11, commit_seconds=0.22)
 VARIANTS = {
     "default": nullcontext,
-    "no routing": partial(patch.object, routing.Router, "select_peer", lambda *_, **__: None),
+    "no routing": partial(patch.object, routing.UploadRouter, "select_peer", lambda *_, **__: None),
     "no correction": partial(patch.object, controller, "_CORRECTION_ROUNDS", 1e9),
     "all reserved": partial(patch.object, controller, "_RESERVED_FRACTION", 1.0),
     "no fixed cost": partial(patch.object, load, "_FIXED_COST_TOKENS", 0),

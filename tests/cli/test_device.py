@@ -47,10 +47,10 @@ def arguments(pool, tmp_path):
 
 
 @contextlib.contextmanager
-def start_device(arguments, directory):
+def start_device(arguments, directory, stderr=None):
     files = ["--notes", directory / "notes.txt", "--event-file", directory / "history" / "device.jsonl"]
     with subprocess.Popen(
-        build_command("device", *arguments, *files, "--json"), stdout=subprocess.PIPE
+        build_command("device", *arguments, *files, "--json"), stdout=subprocess.PIPE, stderr=stderr
     ) as process:
         try:
             yield process
@@ -100,15 +100,12 @@ def is_signal_handled(process, signal_number):
 
 @pytest.mark.parametrize("options", [[], ["--paused"]])
 def test_device_that_is_paused_at_its_start_takes_no_step_until_resumed(arguments, tmp_path, options):
-    with start_device([*arguments, *options], tmp_path) as process:
+    with start_device([*arguments, *options], tmp_path, stderr=subprocess.PIPE) as process:
         if not options:
             while not is_signal_handled(process, signal.SIGUSR1):
                 assert process.poll() is None
             process.send_signal(signal.SIGUSR1)
-        while not is_signal_handled(process, signal.SIGTERM) or not (tmp_path / "state").exists():
-            assert process.poll() is None
-            time.sleep(0.01)
-        time.sleep(1)
+        assert any(b"Paused; waiting" in line for line in process.stderr)
         assert [path.name for path in (tmp_path / "state").iterdir()] == ["lock"]
         process.send_signal(signal.SIGUSR2)
         wait_for_more_acks(tmp_path, process, 2)

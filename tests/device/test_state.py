@@ -4,7 +4,7 @@ from splittune.device import DeviceOptions
 from splittune.device.ack_log import AckRecord
 from splittune.device.replay.front import replay_front
 from splittune.device.runtime import FrontRuntime
-from splittune.device.state import JobState
+from splittune.device.state import FrontState
 from tests.support.jobs import copy_tiny_job
 
 
@@ -16,12 +16,12 @@ def test_front_loaded_from_snapshot_decays_toward_base_weights(tmp_path, caplog)
         AckRecord(step_number=step_number, seed=seed, scalar=scalar, segment_keys=())
         for step_number, (seed, scalar) in enumerate(steps, 1)
     ]
-    state = JobState(tmp_path / "state", runtime, "device", options)
+    state = FrontState(tmp_path / "state", runtime, "device", options)
     state.commit_records(records[:600])
     assert state.save_snapshot_if_due()
     state.commit_records(records[600:])
 
-    restarted_state = JobState(tmp_path / "state", runtime, "device", options)
+    restarted_state = FrontState(tmp_path / "state", runtime, "device", options)
 
     assert "Ignoring" not in caplog.text
     expected_digest = replay_front(job.bundle_directory, steps).compute_digest()
@@ -30,7 +30,7 @@ def test_front_loaded_from_snapshot_decays_toward_base_weights(tmp_path, caplog)
 
 def test_replay_uses_the_thread_count_of_the_runtime(tmp_path, monkeypatch):
     runtime = FrontRuntime(copy_tiny_job(tmp_path / "job").bundle_directory)
-    state, thread_counts = JobState(tmp_path / "state", runtime, "device", DeviceOptions()), set()
+    state, thread_counts = FrontState(tmp_path / "state", runtime, "device", DeviceOptions()), set()
 
     def record_thread_counts(*arguments):
         thread_counts.update(pool["num_threads"] for pool in threadpool_info() if pool["user_api"] == "blas")

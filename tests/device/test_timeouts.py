@@ -11,15 +11,22 @@ import pytest
 from splittune.common.errors import SplittuneError
 from splittune.operations.downloads import download_file
 from splittune.protocol.events import TimeoutEvent
+from splittune.protocol.http_stream import HttpStream
 from tests.device.fake_pool import drop_request, pass_request
 
 
-def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(pool, open_device):
-    pool.faults["submit"].append(lambda execute: time.sleep(4.5) or execute())
+def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(pool, open_device, monkeypatch):
+    def record_timeout(stream, deadline):
+        timeouts.append(min(stream.sock.gettimeout(), deadline - time.monotonic()))
+        return read_head(stream, deadline)
+
+    read_head, timeouts = HttpStream.read_head, []
+    monkeypatch.setattr(HttpStream, "read_head", record_timeout)
     with pool.run_server() as pool.upload_url, open_device(min_request_timeout_seconds=60) as device:
         assert device.run_step().ack == pool.acks[0]
 
     assert [url for url, name in pool.requests if name == "submit"] == [pool.upload_url]
+    assert min(timeouts) > 30  # Not the shorter timeout of the connection's handshake.
 
 
 def test_download_to_an_unwritable_path_is_not_retried(pool, tmp_path):

@@ -17,7 +17,7 @@ from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause, StepPayload
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.replication.interface import MemberInfo, RoundReport
-from splittune.server.admission.device_states import DeviceState
+from splittune.server.admission.device_states import DeviceAdmission
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.interface import RequestError
@@ -82,7 +82,7 @@ class Server:
 
     def get_state(self, device):
         if device.key not in self.states:
-            self.states[device.key] = DeviceState(device_id="", device_key=device.key, site="")
+            self.states[device.key] = DeviceAdmission(device_id="", device_key=device.key, site="")
         return self.states[device.key]
 
 

@@ -8,7 +8,7 @@ from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.operator import DeviceStatus
 from splittune.protocol.status import (
     Distribution,
-    FirstPassFigures,
+    FirstPassMetrics,
     OutlyingDevice,
     PoolStatus,
     ServerStatus,
@@ -137,7 +137,7 @@ def _format_outlier(device: OutlyingDevice) -> list[object]:
     return [device.device_id, device.site or "-", *figures]
 
 
-def _format_first_pass(figures: FirstPassFigures | None) -> str:
+def _format_first_pass(figures: FirstPassMetrics | None) -> str:
     if figures is None:
         return "no device has reported a note's first pass"
     return (

@@ -22,7 +22,7 @@ from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import JobSession, StepResult, StepStatus
-from splittune.device.state import DeviceState, JobState
+from splittune.device.state import DeviceState, FrontState
 from splittune.protocol.messages import RefusalCause, RejectionCause
 
 _FLAG_POLL_SECONDS = 0.1
@@ -135,6 +135,8 @@ class Device:
         deadline = _get_deadline(timeout_seconds)
         previous_cause = None
         while True:
+            if self._is_paused:
+                logger.info("Paused; waiting to be resumed")
             self._wait_while(lambda: self._is_paused, deadline)
             if self._is_stopped:
                 return StepResult(StepStatus.STOPPED)
@@ -292,7 +294,7 @@ class Device:
 
         def open_state() -> DeviceState:
             device_id, secret = self._credential.id, self._credential.token.encode()
-            return state or JobState(directory, runtime, device_id, self._options, self._notes, secret)
+            return state or FrontState(directory, runtime, device_id, self._options, self._notes, secret)
 
         self._session = JobSession(
             open_state, runtime, self._credential, self._client, self._recorder, self._options

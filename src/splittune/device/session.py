@@ -21,7 +21,7 @@ from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
-from splittune.device.state import ComputedStep, DeviceState, JobState
+from splittune.device.state import ComputedStep, DeviceState, FrontState
 from splittune.protocol.events import (
     AckEvent,
     DigestEvent,
@@ -74,7 +74,7 @@ class _SentStep(NamedTuple):
     segment_keys: tuple[int, ...]
 
 
-class _Upload(NamedTuple):
+class _EncodedUpload(NamedTuple):
     step: _SentStep
     ticket_version: int
     payload_hash: bytes
@@ -82,11 +82,11 @@ class _Upload(NamedTuple):
 
 
 @dataclass
-class _PendingStep:
+class _StepAttempts:
     """What the attempts of one sequence share."""
 
     grant: Grant | None = None  # From the previous ack; replaces `begin` in the first attempt.
-    upload: _Upload | None = None  # The next attempt sends it again.
+    upload: _EncodedUpload | None = None  # The next attempt sends it again.
     sent_steps: dict[bytes, _SentStep] = field(default_factory=dict)  # By payload hash; any may commit.
     sent_bytes: int = 0
     rejected_upload_count: int = 0
@@ -114,7 +114,7 @@ class JobSession:
         self._state: DeviceState | None = None
         self._ack_time: float | None = None  # Monotonic; None once the next step has started.
         self._idle_seconds = 0.0  # Between the latest ack and the start of the step after it.
-        self._pending = _PendingStep()
+        self._pending = _StepAttempts()
         self.get_state()
 
     def get_state(self) -> DeviceState:
@@ -123,7 +123,7 @@ class JobSession:
             self._state = None
         if self._state is None:
             self._state = self._open_state()
-            self._pending = _PendingStep()
+            self._pending = _StepAttempts()
             step_count = self._state.step_count
             self._recorder.record_event(
                 StartEvent, step_count, job_id=self.job_id, site=self._credential.site
@@ -191,7 +191,7 @@ class JobSession:
             raise InvalidInputError(f"text has {len(prompt_ids)} tokens; the limit is {max_input_count - 1}")
         self.restore_acks()
         state = self.get_state()
-        assert isinstance(state, JobState), "a prediction needs a front"
+        assert isinstance(state, FrontState), "a prediction needs a front"
         token_ids = list(prompt_ids)
         while len(token_ids) < min(len(prompt_ids) + max_token_count, max_input_count):
             activations = self.runtime.compute_activations(
@@ -245,7 +245,7 @@ class JobSession:
         self._client.accept_grant(grant)
         self.get_state().store_ticket(grant.ticket)
 
-    def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _Upload:
+    def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _EncodedUpload:
         payload = step.payload
         payload_hash = hash_payload(payload)
         self._recorder.record_payload(payload_hash, payload)
@@ -254,9 +254,9 @@ class JobSession:
         # A grant that expires unused would take capacity from other devices.
         requests_next_grant = self._idle_seconds < grant.lifetime_seconds
         request = SubmitRequest(ticket=grant.ticket, payload=payload, requests_next_grant=requests_next_grant)
-        return _Upload(sent_step, grant.version, payload_hash, msgspec.msgpack.encode(request))
+        return _EncodedUpload(sent_step, grant.version, payload_hash, msgspec.msgpack.encode(request))
 
-    def _submit_upload(self, upload: _Upload) -> Ack:
+    def _submit_upload(self, upload: _EncodedUpload) -> Ack:
         self._recorder.record_event(
             SubmitEvent,
             self.get_state().step_count + 1,
@@ -311,7 +311,7 @@ class JobSession:
 
         self._state = None  # An exception in the next call, KeyboardInterrupt too, can tear the front.
         state.commit_records(records)
-        self._pending = _PendingStep()
+        self._pending = _StepAttempts()
         self._state = state
 
         step_count = state.step_count

@@ -92,7 +92,7 @@ class DeviceState(ABC):
         return None
 
 
-class JobState(DeviceState):
+class FrontState(DeviceState):
     """Invariant: `front` equals the base weights replayed with the ack log, which `chain_hash` covers."""
 
     def __init__(

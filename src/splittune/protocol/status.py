@@ -23,7 +23,7 @@ class Distribution(msgspec.Struct, frozen=True, kw_only=True):
     buckets: list[tuple[float, int]] = []  # Ascending (inclusive upper bound, count); empty ones omitted.
 
 
-class StepFigures(msgspec.Struct, frozen=True, kw_only=True):
+class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
     """Recent acked steps of one site, one server or the pool."""
 
     steps_per_second: float
@@ -43,7 +43,7 @@ class RequestCounters(msgspec.Struct, kw_only=True):
     disk_written_bytes: int = 0
 
 
-class ServerFigures(msgspec.Struct, frozen=True, kw_only=True):
+class ServerMetrics(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int
     version: int
     snapshot_version: int
@@ -77,10 +77,10 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: str  # A `MemberState`, "draining", "stopped" or "unreachable".
     detail: str  # Why the server is not serving.
     is_coordinator: bool
-    figures: ServerFigures | None  # None if stopped or unreachable.
+    figures: ServerMetrics | None  # None if stopped or unreachable.
 
 
-class FirstPassFigures(msgspec.Struct, frozen=True, kw_only=True):
+class FirstPassMetrics(msgspec.Struct, frozen=True, kw_only=True):
     """The live model on the latest notes that it had not seen. They omit the steps of outlying devices."""
 
     loss: float
@@ -111,9 +111,9 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     recent_loss: float | None = None  # Of its latest tokens, however old.
     loss_age_seconds: float | None = None
     initial_loss: float | None = None  # Of its first tokens.
-    first_pass: FirstPassFigures | None = None
+    first_pass: FirstPassMetrics | None = None
     is_outlying: bool = False  # Most of its steps keep scoring worse than a uniform guess.
-    recent: StepFigures
+    recent: StepMetrics
 
 
 class LossPoint(msgspec.Struct, frozen=True, kw_only=True):
@@ -140,7 +140,7 @@ class HeldoutPoint(msgspec.Struct, frozen=True, kw_only=True):
 class TrainingHealth(msgspec.Struct, frozen=True, kw_only=True):
     loss: float | None
     loss_age_seconds: float | None = None  # Also the age of learning_rate and of the scalar figures.
-    first_pass: FirstPassFigures | None = None
+    first_pass: FirstPassMetrics | None = None
     heldout_loss: float | None
     heldout_accuracy: float | None = None
     heldout_age_seconds: float | None = None
@@ -208,7 +208,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     tokens_per_second: float
     rounds_per_second: float
     phase_seconds: dict[str, float]  # Recent mean over rounds and servers.
-    recent: StepFigures
+    recent: StepMetrics
     counters: RequestCounters  # Summed over the reachable servers.
     health: TrainingHealth
     warnings: list[PoolWarning]

@@ -227,6 +227,7 @@ class CheckpointStore:
 
     @contextlib.asynccontextmanager
     async def _create_temporary_path(self) -> AsyncIterator[Path]:
+        self.directory.mkdir(exist_ok=True)  # Exports and backups must work after it has been deleted.
         path = self.directory / f".tmp{uuid.uuid4().hex}"
         try:
             yield path

@@ -17,8 +17,8 @@ from splittune.protocol.messages import JobDescription
 from splittune.replication.adapters.transport.sockets import parse_address
 from splittune.server.frontend.link import (
     TICK_INTERVAL_SECONDS,
-    Answer,
     BeginCall,
+    CallResponse,
     DescribeCall,
     Failure,
     FrontEndMessage,
@@ -172,4 +172,4 @@ async def _handle_call(link: Link[FrontEndMessage], call_id: int, pending_result
         if not isinstance(error, REQUEST_ERRORS):
             _logger.exception("a call of the front end failed")
         result = convert_error(error)
-    link.send_message(Answer(call_id, result))
+    link.send_message(CallResponse(call_id, result))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 
-from splittune.protocol.status import ServerFigures
+from splittune.protocol.status import ServerMetrics
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
 from splittune.server.services import Services
@@ -67,7 +67,7 @@ async def _holds_endangered_steps(services: Services) -> bool:
     )
 
 
-def _has_copies(figures: ServerFigures, own_figures: ServerFigures) -> bool:
+def _has_copies(figures: ServerMetrics, own_figures: ServerMetrics) -> bool:
     """Return whether a peer has copied its share of the history, and the checkpoint if this server has it."""
     has_history = (
         figures.has_full_history

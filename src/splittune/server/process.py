@@ -93,7 +93,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             RehearsalService(
                 config.job, settings, services.member, services.reader, services.scheduler
             ).submit_steps(),
-            run_isolated("publishing the roster entry", services.status.publish_roster_entry),
+            run_isolated("publishing the server record", services.status.publish_server_record),
             run_isolated(
                 "mirroring the held-out curve",
                 partial(services.heldout_curve.mirror_points, services.member, config.data_directory),

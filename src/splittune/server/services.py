@@ -29,7 +29,7 @@ from splittune.server.config import ServerConfig
 from splittune.server.frontend_supervisor import FrontEndSupervisor
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.reports import ServerReporter
-from splittune.server.monitoring.roster import Roster
+from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.status import StatusCollector
 from splittune.server.peers import PeerClient
 from splittune.server.prediction import Predictor
@@ -128,9 +128,9 @@ async def open_services(
             peers,
             pool.get_request_timeout_seconds(),
         )
-        roster = Roster(metadata)
+        registry = ServerRegistry(metadata)
         reporter = ServerReporter(
-            release=roster.release,
+            release=registry.release,
             member=member,
             scheduler=scheduler,
             statistics=statistics,
@@ -155,7 +155,7 @@ async def open_services(
             checkpoints=checkpoints,
             predictor=Predictor(settings, member, reader, checkpoints, executor),
             heldout_curve=heldout_curve,
-            status=StatusCollector(settings, info, reporter, peers, heldout_curve, roster),
+            status=StatusCollector(settings, info, reporter, peers, heldout_curve, registry),
         )
 
 

@@ -10,7 +10,7 @@ import numpy.typing as npt
 from splittune.common.histogram import compute_bucket_indexes, compute_upper_bounds
 from splittune.protocol.status import Distribution
 
-# The fields of `StepFigures`, and whether their values are integers.
+# The fields of `StepMetrics`, and whether their values are integers.
 METRIC_NAMES = {
     "ack_seconds": False,
     "staleness_versions": True,

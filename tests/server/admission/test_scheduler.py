@@ -8,7 +8,7 @@ import pytest
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause
 from splittune.replication.interface import MemberInfo
-from splittune.server.admission.device_states import DeviceState
+from splittune.server.admission.device_states import DeviceAdmission
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.interface import RequestError
@@ -32,7 +32,7 @@ def count_refused_begins(scheduler, request_count):
     refusal_count = 0
     for key in range(request_count):
         try:
-            scheduler.admit_step(DeviceState(device_id="", device_key=key, site=""), 1, 0)
+            scheduler.admit_step(DeviceAdmission(device_id="", device_key=key, site=""), 1, 0)
         except RequestError:
             refusal_count += 1
     return refusal_count
@@ -165,7 +165,7 @@ def test_demoted_server_accepts_a_repeated_upload():
     scheduler = simulation.servers["0"].scheduler
     simulation.add_devices(50)
     simulation.run_for(5)
-    device = DeviceState(device_id="", device_key=0, site="")
+    device = DeviceAdmission(device_id="", device_key=0, site="")
     step = QueuedStep(
         device_key=0,
         sequence=1,
@@ -231,7 +231,7 @@ def test_servers_behind_one_url_share_a_site_limit_and_never_redirect():
         schedulers[0].update_peers(reports[1:])
 
     def admit_step(scheduler, site):
-        return scheduler.admit_step(DeviceState(device_id="", device_key=0, site=site), 1, 0)
+        return scheduler.admit_step(DeviceAdmission(device_id="", device_key=0, site=site), 1, 0)
 
     for scheduler in schedulers:
         scheduler.sites.set_limits({"north": 4})

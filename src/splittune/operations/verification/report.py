@@ -17,7 +17,7 @@ PROMISE_TITLES = {
 }
 
 
-class Verdict(StrEnum):
+class CheckResult(StrEnum):
     PASSED = "passed"
     VIOLATED = "violated"
     UNVERIFIED = "unverified"
@@ -29,7 +29,7 @@ class Violation(msgspec.Struct, frozen=True):
 
 
 class PromiseReport(msgspec.Struct, frozen=True, kw_only=True):
-    verdict: Verdict
+    verdict: CheckResult
     evidence: dict[str, int]  # What was checked, and how many of each.
     notes: list[str]  # What was not checked, and why.
     violation_count: int
@@ -72,11 +72,11 @@ class Findings:
 
     def build_report(self) -> PromiseReport:
         if self._violation_count:
-            verdict = Verdict.VIOLATED
+            verdict = CheckResult.VIOLATED
         elif self._is_incomplete or not self._evidence:
-            verdict = Verdict.UNVERIFIED
+            verdict = CheckResult.UNVERIFIED
         else:
-            verdict = Verdict.PASSED
+            verdict = CheckResult.PASSED
         return PromiseReport(
             verdict=verdict,
             evidence=self._evidence,
@@ -91,16 +91,16 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     promises: dict[str, PromiseReport]
 
     @property
-    def verdicts(self) -> dict[str, Verdict]:
+    def verdicts(self) -> dict[str, CheckResult]:
         return {name: promise.verdict for name, promise in self.promises.items()}
 
     @property
     def is_passed(self) -> bool:
-        return set(self.verdicts.values()) == {Verdict.PASSED}
+        return set(self.verdicts.values()) == {CheckResult.PASSED}
 
     @property
     def has_violation(self) -> bool:
-        return Verdict.VIOLATED in self.verdicts.values()
+        return CheckResult.VIOLATED in self.verdicts.values()
 
     def format_text(self) -> str:
         lines = []

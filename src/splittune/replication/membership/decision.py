@@ -133,9 +133,9 @@ def _select_connected(observation: Observation, member_ids: list[str]) -> list[s
     while True:
         broken_counts = dict.fromkeys(selected_ids, 0)
         for key in selected_ids:
-            for unheard_id in selected_ids - observation.heartbeats[key].heard_member_ids - {key}:
+            for unreachable_id in selected_ids - observation.heartbeats[key].heard_member_ids - {key}:
                 broken_counts[key] += 1
-                broken_counts[unheard_id] += 1
+                broken_counts[unreachable_id] += 1
         suspects = [
             (key in observation.overdue_ids, count, key != observation.member_id, key)
             for key, count in broken_counts.items()

@@ -107,8 +107,8 @@ class RoundAttempt:
         steps = list(steps)
         for step in steps:
             del self.verdicts[step]
-        if unanswered_steps := [step for step in steps if not step.outcome.done()]:
-            self._state.step_source.return_steps(unanswered_steps)
+        if unresolved_steps := [step for step in steps if not step.outcome.done()]:
+            self._state.step_source.return_steps(unresolved_steps)
 
     async def _receive_plan(self) -> None:
         state, channel = self._state, self.channel

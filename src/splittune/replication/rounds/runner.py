@@ -264,14 +264,14 @@ class EpochRunner:
     async def _apply_round(self) -> None:
         context, open_round = self._context, self._rounds[0]
         attempt = open_round.attempt
-        answer_steps = partial(self._answer_steps, open_round)
-        commit = context.replica.commit_round(attempt.channel.version, attempt.updates, answer_steps)
+        resolve_step_outcomes = partial(self._resolve_step_outcomes, open_round)
+        commit = context.replica.commit_round(attempt.channel.version, attempt.updates, resolve_step_outcomes)
         await context.activity.track_operation(commit)
         self._rounds.popleft()
         context.peers.discard_mailboxes_before(open_round.epoch, attempt.channel.version + 1)
         context.signal.notify()
 
-    def _answer_steps(self, open_round: _OpenRound, records: StepRecords) -> None:
+    def _resolve_step_outcomes(self, open_round: _OpenRound, records: StepRecords) -> None:
         """Finish a committed round that the ledger has applied."""
         context, attempt = self._context, open_round.attempt
         ledger, version = context.replica.ledger, attempt.channel.version

@@ -47,7 +47,7 @@ def select_majority(reports: Sequence[Collection[int]]) -> set[int]:
 
 
 @dataclass
-class _MemberState:
+class _MemberTiming:
     member_id: str
     demotion: Demotion = Demotion.NONE
     late_score: float = 0.0  # A late round adds 1, and any other subtracts 0.25.
@@ -58,7 +58,7 @@ class DemotionPolicy:
     """The demotions of one epoch. They are a pure function of its plans."""
 
     def __init__(self, member_ids: Sequence[str]) -> None:
-        self._states = [_MemberState(member_id) for member_id in member_ids]
+        self._states = [_MemberTiming(member_id) for member_id in member_ids]
 
     @property
     def coordinator_rank(self) -> int:
@@ -83,7 +83,7 @@ class DemotionPolicy:
                     state.demotion, state.timely_round_count = Demotion(state.demotion - 1), 0
                     _logger.info("%s regains duties; demotion=%s", state.member_id, state.demotion.name)
 
-    def _can_demote(self, state: _MemberState) -> bool:
+    def _can_demote(self, state: _MemberTiming) -> bool:
         max_count = len(self._states) // _MEMBERS_PER_DEMOTION
         if state.demotion is Demotion.NONE:
             return len(self.get_ranks_with(Demotion.NO_TILES)) < max(max_count, len(self._states) > 1)

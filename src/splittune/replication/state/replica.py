@@ -54,14 +54,17 @@ class Replica:
         return self.ledger.export_state() if part == LEDGER_PART else await self.trainer.export_tile(part)
 
     async def commit_round(
-        self, version: int, updates: Mapping[int, Buffer], answer_steps: Callable[[StepRecords], None]
+        self,
+        version: int,
+        updates: Mapping[int, Buffer],
+        resolve_step_outcomes: Callable[[StepRecords], None],
     ) -> None:
-        """Apply a committed round whose tiles are staged. Calls answer_steps once the ledger has it."""
+        """Apply a committed round whose tiles are staged. Calls resolve_step_outcomes after the ledger."""
         async with self.lock:
             if self.version != version - 1:
                 raise AssertionError(f"cannot apply version={version} to a replica at version={self.version}")
             # Acks need only the ledger: a reader of the weights waits for the lock.
-            answer_steps(self.ledger.apply_update(updates[LEDGER_PART]))
+            resolve_step_outcomes(self.ledger.apply_update(updates[LEDGER_PART]))
             await self.trainer.commit_version(version)
             self._set_version(version)
             self._recent_updates[version] = updates

@@ -9,7 +9,7 @@ from splittune.server.interface import Caller
 _MAX_DEVICE_COUNT = 100_000
 
 
-class DeviceState(msgspec.Struct, kw_only=True, gc=False):
+class DeviceAdmission(msgspec.Struct, kw_only=True, gc=False):
     """Losing it affects only scheduling and rate limits, never a step's outcome."""
 
     device_id: str
@@ -22,14 +22,16 @@ class DeviceState(msgspec.Struct, kw_only=True, gc=False):
     last_ack_time: float = -math.inf
 
 
-class DeviceStates:
+class DeviceAdmissions:
     def __init__(self) -> None:
         # Least recently used first. Unlike an OrderedDict, the garbage collector never traverses it.
-        self._states: dict[Caller, DeviceState] = {}
+        self._states: dict[Caller, DeviceAdmission] = {}
 
-    def get_state(self, caller: Caller) -> DeviceState:
+    def get_state(self, caller: Caller) -> DeviceAdmission:
         if (state := self._states.pop(caller, None)) is None:
-            state = DeviceState(device_id=caller.device_id, device_key=caller.device_key, site=caller.site)
+            state = DeviceAdmission(
+                device_id=caller.device_id, device_key=caller.device_key, site=caller.site
+            )
         self._states[caller] = state
         if len(self._states) > _MAX_DEVICE_COUNT:
             del self._states[next(iter(self._states))]

@@ -46,7 +46,7 @@ class _Peer:
     last_redirect_time: float = -math.inf
 
 
-class Router:
+class UploadRouter:
     def __init__(self, target_round_seconds: float, own_url: str, rng: random.Random) -> None:
         self.demand = DecayingCount(_DEMAND_ROUNDS * target_round_seconds)
         self.pool_steps_per_second = 0.0  # The demand on all servers.

@@ -14,11 +14,11 @@ from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Refusal, RefusalCause
 from splittune.replication.interface import MemberInfo, PendingStep, RoundReport
 from splittune.server.admission.controller import AdmissionController
-from splittune.server.admission.device_states import DeviceState
+from splittune.server.admission.device_states import DeviceAdmission
 from splittune.server.admission.load import CapacityEstimator, LoadReport
 from splittune.server.admission.pacing import RoundPacer
 from splittune.server.admission.rate_limits import SiteLimiter
-from splittune.server.admission.routing import Router
+from splittune.server.admission.routing import UploadRouter
 from splittune.server.admission.step_queue import QueuedStep, StepQueue
 from splittune.server.interface import RequestError, build_refusal
 
@@ -60,7 +60,7 @@ class StepScheduler:
         self.round_observers: list[Callable[[RoundReport], None]] = []
         self.is_draining = False
         self._controller = AdmissionController(self.capacity)
-        self._router = Router(settings.target_round_seconds, url, rng)
+        self._router = UploadRouter(settings.target_round_seconds, url, rng)
         self._pacer = RoundPacer(self.capacity, self.queue)
         self._max_staleness_versions = settings.get_max_staleness_versions()
         self._rng = rng
@@ -72,7 +72,7 @@ class StepScheduler:
         self._min_ticket_version = 0  # For the next round.
         self._sent_load = self._build_load_report()
 
-    def admit_step(self, device: DeviceState, sequence: int, recent_step_count: float) -> str | None:
+    def admit_step(self, device: DeviceAdmission, sequence: int, recent_step_count: float) -> str | None:
         """Answer a `begin` with the URL for the upload, or with None for this server.
 
         recent_step_count is the number of steps that the pool has committed since the device's second-last.
@@ -109,7 +109,7 @@ class StepScheduler:
             self.sites.record_grant(device.site, now)
         return url
 
-    def can_admit_next_step(self, device: DeviceState) -> bool:
+    def can_admit_next_step(self, device: DeviceAdmission) -> bool:
         """Return whether an ack may carry the next grant. That step is counted when it is uploaded."""
         is_restricted = self.is_draining or self._is_shedding() or self.sites.has_limit(device.site)
         return not is_restricted and not self._controller.is_saturated(self._get_time())
@@ -118,7 +118,7 @@ class StepScheduler:
         """Return the upload URL of a grant on an ack, or None for this server."""
         return self._router.select_peer(self._get_time(), is_admissible=True)
 
-    def enqueue_step(self, device: DeviceState, step: QueuedStep) -> None:
+    def enqueue_step(self, device: DeviceAdmission, step: QueuedStep) -> None:
         if step.ticket_version < self._min_ticket_version:
             raise build_default_refusal(RefusalCause.STALE)
         if self._is_shedding() and device.counted_sequence != step.sequence:
@@ -227,12 +227,12 @@ class StepScheduler:
             site_grant_counts=self.sites.grant_counts,
         )
 
-    def _count_step(self, device: DeviceState, sequence: int) -> None:
+    def _count_step(self, device: DeviceAdmission, sequence: int) -> None:
         device.counted_sequence = sequence
         self._controller.add_step(self._get_time())
         self._router.demand.add_one(self._get_time())
 
-    def _reserve_slot(self, device: DeviceState, sequence: int) -> RequestError:
+    def _reserve_slot(self, device: DeviceAdmission, sequence: int) -> RequestError:
         now = self._get_time()
         if (slot_time := self._controller.reserve_slot(now)) is None:
             slot_time = now + self._controller.get_wait_seconds(now) * self._rng.uniform(0.5, 1.5)
@@ -240,7 +240,9 @@ class StepScheduler:
             device.reserved_sequence = sequence
         return self._defer_device(device, RefusalCause.OVERLOADED, slot_time - now)
 
-    def _defer_device(self, device: DeviceState, cause: RefusalCause, retry_seconds: float) -> RequestError:
+    def _defer_device(
+        self, device: DeviceAdmission, cause: RefusalCause, retry_seconds: float
+    ) -> RequestError:
         """Enforce a retry-after, so that a device gains nothing by ignoring it. Clocks may differ in rate."""
         device.next_begin_time = self._get_time() + 0.99 * retry_seconds
         return _build_exact_refusal(cause, retry_seconds)

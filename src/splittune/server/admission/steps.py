@@ -17,7 +17,7 @@ from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Ack, RefusalCause, Rejection, RejectionCause
 from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
-from splittune.server.admission.device_states import DeviceState, DeviceStates
+from splittune.server.admission.device_states import DeviceAdmission, DeviceAdmissions
 from splittune.server.admission.quarantine import is_device_deferred
 from splittune.server.admission.rollback import RollbackDetector
 from splittune.server.admission.scheduler import StepScheduler, build_default_refusal
@@ -50,7 +50,7 @@ class StepService:
         self._settings = settings
         self._member = member
         self._scheduler = scheduler
-        self._devices = DeviceStates()
+        self._devices = DeviceAdmissions()
         self._pending_steps: dict[tuple[int, int], QueuedStep] = {}  # By (device key, sequence).
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
@@ -136,13 +136,13 @@ class StepService:
                 self._last_serving_time = now
                 self._server_list_hash = zlib.crc32(" ".join(self._member.get_member_urls()).encode())
                 self._observe_ledger()
-            elif not self._is_regrouping():
+            elif not self._is_reconfiguring():
                 self._scheduler.queue.refuse_steps(RefusalCause.UNAVAILABLE)
             self._scheduler.update_peers(self._member.get_peer_loads())
             await asyncio.sleep(_POLL_SECONDS)
             self._statistics.record_event_loop_lag(self._loop.time() - now - _POLL_SECONDS)
 
-    def _is_regrouping(self) -> bool:
+    def _is_reconfiguring(self) -> bool:
         """Whether a request should wait here: most members have just stopped serving, so none is better."""
         member, grace_seconds = self._member, 2.5 * self._settings.peer_timeout_seconds
         return (
@@ -165,7 +165,7 @@ class StepService:
         member = self._member
         result = member.check_sequence(caller.device_key, sequence, chain_hash)
         if not isinstance(result, Ack) and (result is not None or not member.is_serving):
-            while self._is_regrouping():
+            while self._is_reconfiguring():
                 await asyncio.sleep(_POLL_SECONDS)
             if not member.is_serving:
                 self._statistics.record_step_request()
@@ -215,7 +215,7 @@ class StepService:
         is_paused = ledger.control.is_paused or ledger.control.site_steps_per_second.get(site) == 0
         return RefusalCause.PAUSED if is_paused else None
 
-    def _enqueue_step(self, device: DeviceState, upload: Upload) -> QueuedStep:
+    def _enqueue_step(self, device: DeviceAdmission, upload: Upload) -> QueuedStep:
         now, ticket, ledger = self._loop.time(), upload.ticket, self._member.ledger
         if upload.payload_error is not None:
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, upload.payload_error)
@@ -242,7 +242,7 @@ class StepService:
         step.outcome.add_done_callback(lambda _: self._finish_step(device, step))
         return step
 
-    def _finish_step(self, device: DeviceState, step: QueuedStep) -> None:
+    def _finish_step(self, device: DeviceAdmission, step: QueuedStep) -> None:
         if self._pending_steps.get((step.device_key, step.sequence)) is step:
             del self._pending_steps[step.device_key, step.sequence]
         if isinstance(ack := step.outcome.result(), Ack):

@@ -16,12 +16,12 @@ from prometheus_client.registry import Collector
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.messages import RefusalCause, RejectionCause
 from splittune.protocol.status import (
-    FirstPassFigures,
+    FirstPassMetrics,
     JobState,
     PoolStatus,
-    ServerFigures,
+    ServerMetrics,
     SiteStatus,
-    StepFigures,
+    StepMetrics,
     TrainingHealth,
     WarningKind,
 )
@@ -133,7 +133,7 @@ def _add_health(samples: _Samples, health: TrainingHealth) -> None:
     _add_first_pass(samples, "", health.first_pass)
 
 
-def _add_first_pass(samples: _Samples, prefix: str, figures: FirstPassFigures | None) -> None:
+def _add_first_pass(samples: _Samples, prefix: str, figures: FirstPassMetrics | None) -> None:
     if figures is None:
         return
     for name, description, value in (
@@ -150,7 +150,7 @@ def _add_first_pass(samples: _Samples, prefix: str, figures: FirstPassFigures | 
         samples.add_sample(prefix + name, description, value)
 
 
-def _add_step_metrics(samples: _Samples, prefix: str, figures: StepFigures) -> None:
+def _add_step_metrics(samples: _Samples, prefix: str, figures: StepMetrics) -> None:
     samples.add_sample(f"{prefix}steps_per_second", "Recent acked steps", figures.steps_per_second)
     for name, description, distribution in (
         ("ack_seconds", "Recent time from the end of the upload to the ack", figures.ack_seconds),
@@ -163,7 +163,7 @@ def _add_step_metrics(samples: _Samples, prefix: str, figures: StepFigures) -> N
             samples.add_sample(prefix + name, description, value, statistic=statistic)
 
 
-def _add_server(samples: _Samples, figures: ServerFigures) -> None:
+def _add_server(samples: _Samples, figures: ServerMetrics) -> None:
     add_sample, counters = samples.add_sample, figures.counters
     add_sample("server_version", "Weight version", figures.version)
     add_sample("server_copies", "Durable copies of the server's last round", figures.copy_count)

@@ -75,14 +75,14 @@ class Start(msgspec.Struct, tag=6, array_like=True):
 Result = Permit | Ack | Receipt | JobDescription | Refusal | Rejection
 
 
-class Answer(msgspec.Struct, tag=7, array_like=True):
+class CallResponse(msgspec.Struct, tag=7, array_like=True):
     call_id: int
     result: Result
 
 
 Call = BeginCall | SubmitCall | DescribeCall
 FrontEndMessage = Call | Report | Failure
-ServerMessage = Start | Answer | Tick
+ServerMessage = Start | CallResponse | Tick
 
 
 class Link(asyncio.BufferedProtocol, Generic[_Received]):
@@ -152,7 +152,9 @@ class RemoteGateway:
         self.link = Link(msgspec.msgpack.Decoder(list[ServerMessage]), self._receive_message)
         self.start: asyncio.Future[Start] = asyncio.get_running_loop().create_future()
         self.on_tick: Callable[[], None] = lambda: None
-        self.silence_timeout_seconds = math.inf  # After this time without a message, new calls are refused.
+        self.inactivity_timeout_seconds = (
+            math.inf
+        )  # After this time without a message, new calls are refused.
         self._last_message_time = time.monotonic()
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Result]] = {}
@@ -179,7 +181,7 @@ class RemoteGateway:
         return result
 
     def _send_call(self, call: Call) -> asyncio.Future[Result]:
-        if time.monotonic() - self._last_message_time > self.silence_timeout_seconds:
+        if time.monotonic() - self._last_message_time > self.inactivity_timeout_seconds:
             raise build_refusal(RefusalCause.UNAVAILABLE, 0.1)  # The device tries another server.
         if len(self._results) >= _MAX_CALL_COUNT or self.link.unsent_bytes > _MAX_UNSENT_BYTES:
             raise build_refusal(RefusalCause.UNAVAILABLE, 1.0)

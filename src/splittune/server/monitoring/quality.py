@@ -9,7 +9,7 @@ from splittune.engine.progress import build_round_progress
 from splittune.engine.schedule import compute_learning_rate_factor
 from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.status import (
-    FirstPassFigures,
+    FirstPassMetrics,
     HeldoutPoint,
     LossPoint,
     OutlyingDevice,
@@ -89,11 +89,11 @@ def _rank_samples(samples: npt.NDArray[np.void]) -> list[npt.NDArray[np.intp]]:
     return [np.sort(samples[name]).searchsorted(samples[name]) for name in ("scalar", "linearized_scalar")]
 
 
-def _build_first_pass(row: np.void, version: int, unix_time: float) -> FirstPassFigures | None:
+def _build_first_pass(row: np.void, version: int, unix_time: float) -> FirstPassMetrics | None:
     unseen = row["unseen"]
     if not unseen["token_count"]:
         return None
-    return FirstPassFigures(
+    return FirstPassMetrics(
         loss=float(unseen["loss_sum"] / unseen["weight"]),
         accuracy=float(100 * unseen["correct_sum"] / unseen["weight"]),
         token_count=int(unseen["token_count"]),
@@ -107,7 +107,7 @@ def _build_first_pass(row: np.void, version: int, unix_time: float) -> FirstPass
 def _list_outlying_devices(ledger: Ledger, unix_time: float) -> list[OutlyingDevice]:
     """Return the devices that are not revoked, with the most outlying steps first."""
     outliers, sites = ledger.statistics.outliers, list(ledger.statistics.site_indexes)
-    is_named = outliers.rows["score"] >= WARNING_SCORE_THRESHOLD
+    is_reported = outliers.rows["score"] >= WARNING_SCORE_THRESHOLD
     devices = [
         OutlyingDevice(
             device_id=device_id,
@@ -116,7 +116,7 @@ def _list_outlying_devices(ledger: Ledger, unix_time: float) -> list[OutlyingDev
             loss=float(row["loss_sum"] / row["step_count"]),
             age_seconds=_compute_age(row["unix_time"], unix_time) or 0.0,
         )
-        for row, device_id in zip(outliers.rows[is_named], outliers.device_ids[is_named], strict=True)
+        for row, device_id in zip(outliers.rows[is_reported], outliers.device_ids[is_reported], strict=True)
         if int(row["device_key"]) not in ledger.revoked_device_keys
     ]
     return sorted(devices, key=lambda device: (-device.step_count, device.device_id))

@@ -7,7 +7,7 @@ import msgspec
 import psutil
 
 from splittune.engine.trainer import EngineTrainer
-from splittune.protocol.status import JobState, ServerFigures
+from splittune.protocol.status import JobState, ServerMetrics
 from splittune.replication.adapters.transport.network import TcpNetwork
 from splittune.replication.member import Member
 from splittune.server.admission.scheduler import StepScheduler
@@ -22,7 +22,7 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=3):
     release: str
     state: str
     detail: str
-    figures: ServerFigures
+    figures: ServerMetrics
     window: Window
     window_seconds: float
     stalled_seconds: float
@@ -56,7 +56,7 @@ class ServerReporter:
         repair = self.member.history_repair
         engine_settings = self.trainer.engine.settings
         process = psutil.Process()
-        figures = ServerFigures(
+        figures = ServerMetrics(
             epoch=status.epoch,
             version=status.version,
             snapshot_version=status.snapshot_version,

@@ -13,18 +13,20 @@ import msgspec
 from splittune.protocol.status import PoolStatus, ServerStatus
 from splittune.replication.interface import MemberInfo
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
-from splittune.server.monitoring.roster import MAX_WRITE_INTERVAL_SECONDS, Roster
+from splittune.server.monitoring.server_registry import MAX_WRITE_INTERVAL_SECONDS, ServerRegistry
 from splittune.server.peers import LOCAL_STATUS_PATH, PEER_ERRORS, REPORT_PATH, PeerClient
 
 SOURCE_TIMEOUT_SECONDS = 1.5
 
 
 class ServerList:
-    def __init__(self, info: MemberInfo, reporter: ServerReporter, peers: PeerClient, roster: Roster) -> None:
+    def __init__(
+        self, info: MemberInfo, reporter: ServerReporter, peers: PeerClient, registry: ServerRegistry
+    ) -> None:
         self._info = info
         self._reporter = reporter
         self._peers = peers
-        self._roster = roster
+        self._registry = registry
 
     async def fetch_reports(self) -> list[ServerReport]:
         """Return the reports of the servers that answer, which include this one."""
@@ -43,7 +45,7 @@ class ServerList:
         coordinator_rank = self._reporter.member.get_status().coordinator_rank
         statuses = []
         for member_id in sorted(self._select_ids({*member_ids, *reports_by_id}, infos)):
-            report, entry = reports_by_id.get(member_id), self._roster.entries.get(member_id)
+            report, entry = reports_by_id.get(member_id), self._registry.entries.get(member_id)
             if (source := infos.get(member_id) or entry) is None:
                 continue  # It left during this collection.
             # Only a planned stop removes a registration.
@@ -81,14 +83,14 @@ class ServerList:
 
     def _select_ids(self, present_ids: set[str], registered_ids: Collection[str]) -> set[str]:
         """Return present_ids and the most recently seen other servers, up to the expected count."""
-        seen = {key: (entry.epoch, entry.unix_time) for key, entry in self._roster.entries.items()}
+        seen = {key: (entry.epoch, entry.unix_time) for key, entry in self._registry.entries.items()}
         absent_ids = sorted({*seen, *registered_ids} - present_ids)
         absent_ids.sort(key=lambda key: seen.get(key, (0, 0.0)), reverse=True)
-        return {*present_ids, *absent_ids[: max(0, self._roster.expected_server_count - len(present_ids))]}
+        return {*present_ids, *absent_ids[: max(0, self._registry.expected_server_count - len(present_ids))]}
 
     def _is_long_absent(self, info: MemberInfo) -> bool:
         """Whether asking for its report would only delay the status by a timeout."""
-        entry = self._roster.entries.get(info.member_id)
+        entry = self._registry.entries.get(info.member_id)
         return (
             entry is not None
             and entry.incarnation == info.incarnation

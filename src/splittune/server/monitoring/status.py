@@ -16,7 +16,7 @@ from splittune.protocol.status import (
     PoolStatus,
     RequestCounters,
     SiteStatus,
-    StepFigures,
+    StepMetrics,
 )
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
@@ -25,7 +25,7 @@ from splittune.server.monitoring.curves import HeldoutCurve, LossCurve
 from splittune.server.monitoring.health import find_warnings
 from splittune.server.monitoring.quality import build_health, build_site_fields
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
-from splittune.server.monitoring.roster import Roster
+from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerList
 from splittune.server.peers import PeerClient
 from splittune.server.statistics import Window, merge_windows
@@ -44,24 +44,24 @@ class StatusCollector:
         reporter: ServerReporter,
         peers: PeerClient,
         heldout_curve: HeldoutCurve,
-        roster: Roster,
+        registry: ServerRegistry,
     ) -> None:
         self.reporter = reporter
         self._settings = settings
         self._info = info
         self._member: Member = reporter.member
-        self._roster = roster
-        self._servers = ServerList(info, reporter, peers, roster)
+        self._registry = registry
+        self._servers = ServerList(info, reporter, peers, registry)
         self._heldout_curve = heldout_curve
         self._loss_curve = LossCurve(reporter.member)
         self._lock = asyncio.Lock()
         self._status: PoolStatus | None = None
         self._collection_start_time = -math.inf
 
-    async def publish_roster_entry(self) -> None:
+    async def publish_server_record(self) -> None:
         """Forever: keep this server's entry current."""
         refusal_counts = self.reporter.statistics.site_refusal_counts
-        await self._roster.publish_forever(self._member, self._info, refusal_counts)
+        await self._registry.publish_forever(self._member, self._info, refusal_counts)
 
     async def collect_status(self) -> PoolStatus:
         """Return a status that is no older than the call, with the totals of the most current server."""
@@ -99,7 +99,7 @@ class StatusCollector:
     async def _build_status(self) -> PoolStatus:
         reports, *_ = await asyncio.gather(
             self._servers.fetch_reports(),
-            _refresh_source(self._roster.refresh_entries()),
+            _refresh_source(self._registry.refresh_entries()),
             _refresh_source(self._loss_curve.refresh_points()),
             _refresh_source(self._heldout_curve.refresh_points()),
         )
@@ -128,12 +128,12 @@ class StatusCollector:
             pinned_checkpoint=ledger.control.pinned_checkpoint,
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
             copy_count=member_status.copy_count,
-            gap_confirming_member_ids=self._roster.list_servers_with_same_gaps(self._member),
+            gap_confirming_member_ids=self._registry.list_servers_with_same_gaps(self._member),
             serving_server_count=sum(server.state == MemberState.SERVING for server in servers),
             tokens_per_second=observer.window.pool_token_count / observer.window_seconds,
             rounds_per_second=observer.window.round_count / observer.window_seconds,
             phase_seconds=window.get_mean_phases(),
-            recent=StepFigures(
+            recent=StepMetrics(
                 steps_per_second=observer.window.pool_step_count / observer.window_seconds, **distributions
             ),
             counters=_sum_counters([report.figures.counters for report in reports]),
@@ -164,7 +164,11 @@ class StatusCollector:
         ledger = self._member.ledger
         # The thread gets copies, because rounds change the ledger meanwhile.
         rows = dict(zip(ledger.statistics.site_indexes, ledger.statistics.sites[1:].copy(), strict=True))
-        version, limits, entries = ledger.version, ledger.control.site_steps_per_second, self._roster.entries
+        version, limits, entries = (
+            ledger.version,
+            ledger.control.site_steps_per_second,
+            self._registry.entries,
+        )
 
         def build_sites() -> list[SiteStatus]:
             server_refusals = {key: Counter(entry.site_refusal_counts) for key, entry in entries.items()}
@@ -181,7 +185,7 @@ class StatusCollector:
                     site=site,
                     limit_steps_per_second=limits.get(site),
                     refusal_count=refusal_counts[site],
-                    recent=StepFigures(steps_per_second=rates[site], **distributions.get(site, _NO_STEPS)),
+                    recent=StepMetrics(steps_per_second=rates[site], **distributions.get(site, _NO_STEPS)),
                     **(build_site_fields(rows[site], version, unix_time) if site in rows else {}),
                 )
                 for site in sorted({*rows, *distributions, *refusal_counts, *limits})

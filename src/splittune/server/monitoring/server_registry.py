@@ -20,10 +20,10 @@ MAX_WRITE_INTERVAL_SECONDS = 60.0
 _MIN_WRITE_INTERVAL_SECONDS = 3.0  # Unless the epoch changes.
 _POLL_SECONDS = 0.5
 _MIN_REMOVED_AGE_SECONDS = 24 * 3600
-_PREFIX = "roster/"
+_PREFIX = "roster/"  # The stored keys keep this name.
 
 
-class RosterEntry(msgspec.Struct, frozen=True, kw_only=True):
+class ServerRecord(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     member_id: str
     incarnation: str
@@ -36,10 +36,10 @@ class RosterEntry(msgspec.Struct, frozen=True, kw_only=True):
     history_gaps_checksum: bytes = b""  # See `_hash_history_gaps`.
 
 
-class Roster:
+class ServerRegistry:
     def __init__(self, metadata: MetadataStore) -> None:
         self.release = importlib.metadata.version("splittune")
-        self.entries: dict[str, RosterEntry] = {}  # By member id.
+        self.entries: dict[str, ServerRecord] = {}  # By member id.
         self.expected_server_count = 0  # The most members since the pool was created or shrunk.
         self._metadata = metadata
 
@@ -48,7 +48,7 @@ class Roster:
         if record := (await self._metadata.get_prefix(POOL_KEY)).get(POOL_KEY):
             self.expected_server_count = decode_record(record).get_peak_member_count()
         values = (await self._metadata.get_prefix(_PREFIX)).values()
-        entries = (msgspec.msgpack.decode(value, type=RosterEntry) for value in values)
+        entries = (msgspec.msgpack.decode(value, type=ServerRecord) for value in values)
         self.entries = {entry.member_id: entry for entry in entries}
 
     def list_servers_with_same_gaps(self, member: Member) -> list[str]:
@@ -60,7 +60,7 @@ class Roster:
 
     async def publish_forever(self, member: Member, info: MemberInfo, refusal_counts: Counter[str]) -> None:
         """Add the refusals of earlier runs to refusal_counts, then keep this server's entry current."""
-        entry: RosterEntry | None = None
+        entry: ServerRecord | None = None
         is_loaded, write_time = False, -math.inf
         while True:
             await asyncio.sleep(_POLL_SECONDS)
@@ -82,7 +82,7 @@ class Roster:
                     )
                     if time.monotonic() - write_time < interval_seconds:
                         continue
-                new_entry = RosterEntry(
+                new_entry = ServerRecord(
                     member_id=info.member_id,
                     incarnation=info.incarnation,
                     url=info.url,

@@ -7,8 +7,8 @@ import pytest
 from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.replication.formats.pool_record import MEMBER_KEY_PREFIXES
 from splittune.replication.interface import MemberInfo
-from splittune.server.monitoring import roster as roster_module
-from splittune.server.monitoring.roster import Roster
+from splittune.server.monitoring import server_registry
+from splittune.server.monitoring.server_registry import ServerRegistry
 
 
 @pytest.mark.parametrize(
@@ -18,8 +18,8 @@ def test_keys_of_crashed_servers_stay_bounded_and_their_refusals_are_kept(
     tmp_path, monkeypatch, interval_hours, expected_indexes
 ):
     clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(roster_module, "_POLL_SECONDS", 0.001)
-    monkeypatch.setattr(roster_module, "time", SimpleNamespace(time=lambda: clock.now, monotonic=float))
+    monkeypatch.setattr(server_registry, "_POLL_SECONDS", 0.001)
+    monkeypatch.setattr(server_registry, "time", SimpleNamespace(time=lambda: clock.now, monotonic=float))
     infos = [
         MemberInfo(member_id=f"server-{index}", incarnation="", peer_address="", url="", zone="")
         for index in range(20)
@@ -28,7 +28,7 @@ def test_keys_of_crashed_servers_stay_bounded_and_their_refusals_are_kept(
 
     async def replace_servers():
         async with SqliteMetadataStore(tmp_path / "metadata") as store:
-            reader = Roster(store)
+            reader = ServerRegistry(store)
             for epoch, info in enumerate(infos):
                 clock.now += interval_hours * 3600
                 for prefix in MEMBER_KEY_PREFIXES:
@@ -38,11 +38,11 @@ def test_keys_of_crashed_servers_stay_bounded_and_their_refusals_are_kept(
                     pool_id="pool", epoch=epoch, members=infos[:1], registered_members=infos[: epoch + 1]
                 )
                 member = SimpleNamespace(
-                    get_status=lambda status=status: status, history=SimpleNamespace(gaps=[])
+                    get_status=lambda status=status: status, history_repair=SimpleNamespace(gaps=[])
                 )
-                roster = Roster(store)
-                roster.expected_server_count = 2
-                task = asyncio.create_task(roster.publish_forever(member, info, Counter(dock=5)))
+                registry = ServerRegistry(store)
+                registry.expected_server_count = 2
+                task = asyncio.create_task(registry.publish_forever(member, info, Counter(dock=5)))
                 while info.member_id not in reader.entries:
                     assert not task.done(), task.exception()
                     await reader.refresh_entries()
