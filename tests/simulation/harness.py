@@ -291,7 +291,9 @@ class Simulation:
 
     def check_copies(self, record):
         """Check that each tile's snapshot, and each later update, is durable on 3 disks in 2 zones."""
-        entries = {name: self._list_durable_entries(name, record.commit_epoch) for name in self.disks}
+        entries = {
+            name: self._list_durable_entries(name, dict(record.list_logged_epochs())) for name in self.disks
+        }
         last_snapshots = {
             name: max((e.version for e in entries[name] if e.kind is EntryKind.SNAPSHOT), default=0)
             for name in self.disks
@@ -299,30 +301,27 @@ class Simulation:
         for ranks in record.get_placement(SimulatedTrainer.tile_sizes).holder_sets:
             holders = [record.holders[rank] for rank in sorted(ranks)]
             for version in range(record.snapshot_version - 1, record.version + 1):
-                entry = LogEntry(EntryKind.ROUND, record.commit_epoch, version)
+                entry = record.get_round_entry(version)
                 is_snapshot = version < record.snapshot_version
                 zones = [
                     holder.zone
                     for holder in holders
                     if holder.member_id in self.damaged_names
-                    or (
-                        last_snapshots[holder.member_id] > version
-                        if is_snapshot
-                        else entry in entries[holder.member_id]
-                    )
+                    or last_snapshots[holder.member_id] > version
+                    or (not is_snapshot and entry in entries[holder.member_id])
                 ]
                 zone_count = min(2, len({holder.zone for holder in holders}))
                 if len(zones) < min(3, len(holders)) or len(set(zones)) < zone_count:
                     piece = "the snapshot" if is_snapshot else entry.file_name
                     self.errors.append(AssertionError(f"{piece} of {holders} is durable only in {zones=}"))
 
-    def _list_durable_entries(self, name, epoch):
+    def _list_durable_entries(self, name, epochs):
         disk = self.disks[name]
         fields = (file_name.split("-") for file_name in disk.synced_files.keys() & disk.files.keys())
         return {
-            LogEntry(EntryKind(kind), epoch, int(numbers[1]))
+            LogEntry(EntryKind(kind), *map(int, numbers))
             for kind, *numbers in fields
-            if kind in ("round", "snapshot") and int(numbers[0]) == epoch
+            if kind in ("round", "snapshot") and int(numbers[0]) in epochs
         }
 
     async def check_promises(self):

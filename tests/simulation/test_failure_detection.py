@@ -1,13 +1,12 @@
 """How soon the pool continues after a failure, and what detecting failures costs, in virtual time."""
 
 import asyncio
-from itertools import count, product
+from itertools import product
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
-from splittune.replication.formats.pool_record import POOL_KEY, REGISTRY_PREFIX, encode_record
+from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.recovery.startup import check_member_id_unused
 from tests.simulation.harness import Simulation
@@ -106,23 +105,3 @@ def test_first_epoch_after_an_upgrade_excludes_released_servers():
         simulation.metadata_values[POOL_KEY] = encode_record(replace(simulation.record, format_version=1))
         await simulation.wait_for_acks()
         assert simulation.record.format_version == 3
-
-
-def test_server_refuses_to_join_running_released_servers():
-    simulation = Simulation(35, server_count=2)
-
-    async def register_released_server():
-        info = replace(simulation.processes["s0"].info, member_id="old", peer_address="s0")
-        record = replace(simulation.record, format_version=1, epoch=1, members=(info,))
-        simulation.metadata_values[POOL_KEY] = encode_record(record)
-        for heartbeat_count in count():
-            registration = {"info": info, "heartbeat_count": heartbeat_count}
-            simulation.metadata_values[REGISTRY_PREFIX + "old"] = msgspec.json.encode(registration)
-            await asyncio.sleep(0.5)
-            if not any(process.is_alive for process in simulation.processes.values()):
-                break
-            assert heartbeat_count < 10
-        assert (simulation.record.epoch, simulation.record.format_version) == (1, 1)
-
-    with pytest.raises(PoolMismatchError, match=r"member_id=old runs release 0\.1\.0"):
-        simulation.run(register_released_server)

@@ -12,6 +12,7 @@ from splittune.protocol.control import SetPaused, SetRevoked
 from splittune.replication.cluster.history import StepHistory
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats import placement
+from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import RoundMessage
 from splittune.replication.formats.pool_record import LEDGER_PART, POOL_KEY, PoolRecord, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
@@ -85,10 +86,11 @@ def vote_before_round_is_durable(monkeypatch):
 
 def skip_snapshot_after_regrouping(monkeypatch):
     def run_commit(original, commit, result):
-        commit._is_first = commit._record.version == 0
+        commit._has_same_holders = commit._record.version > 0
         return original(commit, result)
 
     wrap_method(monkeypatch, RoundCommit, "run", run_commit)
+    monkeypatch.setattr(LogCoverage, "has_all_pieces", lambda *_, **__: True)
 
 
 def vote_before_snapshot_is_durable(monkeypatch):
@@ -105,7 +107,7 @@ def commit_within_one_zone(monkeypatch):
 
 def move_watermark_without_a_quorum(monkeypatch):
     async def collect_votes(original, commit, manifest_hash):
-        own_version = commit._context.committed_log.get_last_snapshot_version(commit._record.epoch)
+        own_version = commit._context.committed_log.get_coverage(commit._record).snapshot_version
         return max(own_version, await original(commit, manifest_hash))
 
     wrap_method(monkeypatch, RoundCommit, "_collect_votes", collect_votes)

@@ -6,7 +6,7 @@ from itertools import combinations
 import pytest
 
 from splittune.protocol.control import SetPaused
-from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.formats.round_log import EntryKind
 from splittune.replication.rounds.commit import RoundCommit
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
@@ -22,7 +22,7 @@ from tests.simulation.test_scenarios import (
 def list_holes(simulation, name):
     record, files = simulation.record, simulation.disks[name].synced_files
     versions = range(record.snapshot_version, record.version + 1)
-    return [v for v in versions if LogEntry(EntryKind.ROUND, record.commit_epoch, v).file_name not in files]
+    return [v for v in versions if record.get_round_entry(v).file_name not in files]
 
 
 async def make_holes(simulation, names):
@@ -155,3 +155,34 @@ def test_member_with_another_manifest_repairs_itself_and_its_log_is_not_replayed
             simulation.cut_links.clear()
             restart_pool(simulation)
         await simulation.wait_until(lambda: simulation.record.epoch > epoch)
+
+
+@pytest.mark.parametrize("change", ["none", "empty disk", "flipped bit"])
+def test_restart_with_the_same_holders_writes_a_snapshot_only_on_a_disk_that_lacks_data(change):
+    simulation = Simulation(67, min_member_count=3, snapshot_interval_versions=1000)
+
+    @run_after_warm_up(simulation)
+    async def restart_twice():
+        for _ in range(2):
+            simulation.cut_power(simulation.names)
+            if change == "empty disk":
+                simulation.replace_disk("s1")
+            elif change == "flipped bit":
+                disk, name = (
+                    simulation.disks["s1"],
+                    simulation.record.get_round_entry(simulation.record.version),
+                )
+                content = disk.files[name.file_name]
+                disk.files[name.file_name] = disk.synced_files[name.file_name] = content[:-1] + b"\xff"
+            restart_pool(simulation)
+            await simulation.wait_for_acks()
+            prefix = f"snapshot-{simulation.record.epoch:08d}"
+            writers = [
+                name for name, disk in simulation.disks.items() if any(prefix in n for n in disk.files)
+            ]
+            assert writers == ([] if change == "none" else ["s1"])
+        assert simulation.record.snapshot_version == 1
+        if change != "none":  # That disk alone restores the pool.
+            simulation.replace_disk("s0")
+            simulation.replace_disk("s2")
+        restart_pool(simulation)

@@ -182,12 +182,13 @@ def _find_missing_blobs(
     manifest: Manifest, reports: Sequence[LogReport], tile_sizes: Sequence[int]
 ) -> Iterator[tuple[LogEntry, str, set[str]]]:
     """Yield (entry, blob name, its holders) for each blob that manifest needs and no report has."""
+    record = PoolRecord(pool_id="", job_id="", base_digest=b"").commit_round(manifest)
     round_names: dict[int, set[str]] = {}  # By version.
     base_versions: dict[str, int] = {}  # Of each part's latest intact state.
-    for item in (item for report in reports for item in report.entries if item.entry.epoch == manifest.epoch):
+    for item in (item for report in reports for item in report.entries if record.is_entry_needed(item.entry)):
         if item.manifest == manifest:
             base_versions |= dict.fromkeys(item.spilled_blob_names, manifest.version)
-        if item.entry.kind is EntryKind.SNAPSHOT and item.entry.version >= manifest.snapshot_version:
+        if item.entry.kind is EntryKind.SNAPSHOT:
             for name in item.blob_names:
                 if (version := item.part_versions.get(name, item.entry.version - 1)) <= manifest.version:
                     base_versions[name] = max(version, base_versions.get(name, 0))
@@ -199,8 +200,12 @@ def _find_missing_blobs(
     for part, ranks in enumerate([all_ranks, *tile_holders], LEDGER_PART):
         name, holder_ids = get_part_blob_name(part), {manifest.holders[rank].member_id for rank in ranks}
         if name not in base_versions:
-            yield LogEntry(EntryKind.SNAPSHOT, manifest.epoch, manifest.snapshot_version), name, holder_ids
+            yield (
+                record.get_round_entry(manifest.snapshot_version)._replace(kind=EntryKind.SNAPSHOT),
+                name,
+                holder_ids,
+            )
         first_version = base_versions.get(name, manifest.snapshot_version - 1) + 1
         for version in range(first_version, manifest.version + 1):
             if name not in round_names.get(version, ()):
-                yield LogEntry(EntryKind.ROUND, manifest.epoch, version), name, holder_ids
+                yield record.get_round_entry(version), name, holder_ids

@@ -16,7 +16,6 @@ import msgspec
 
 from splittune.common.concurrency import ChangeSignal, get_time
 from splittune.replication.formats.pool_record import (
-    FORMAT_VERSION,
     POOL_KEY,
     PROBE_PREFIX,
     REGISTRY_PREFIX,
@@ -39,7 +38,6 @@ _logger = logging.getLogger(__name__)
 class Registration(msgspec.Struct, frozen=True):
     info: MemberInfo
     heartbeat_count: int
-    format_version: int = 1  # Of the pool records that the server writes. Release 0.1.0 omits the field.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -52,7 +50,6 @@ class Connectivity:
 class _RegistryEntry:
     registration: Registration
     changed_at_poll_count: int  # Also advances while the server is heard.
-    change_count: int = 0
 
 
 class PoolView:
@@ -194,8 +191,7 @@ class PoolView:
             key = registration.info.member_id
             entry = previous_registry.get(key) or _RegistryEntry(registration, self._poll_count)
             if entry.registration != registration:
-                entry = _RegistryEntry(registration, self._poll_count, entry.change_count + 1)
-                self._check_release(entry)
+                entry = _RegistryEntry(registration, self._poll_count)
             elif key == member_id or key in connectivity.heard_member_ids:
                 entry.changed_at_poll_count = self._poll_count
             self._registry[key] = entry
@@ -204,7 +200,7 @@ class PoolView:
         """Raises PoolMismatchError if another process has taken over the member id."""
         info, expected = self._info, self._registration
         key = REGISTRY_PREFIX + info.member_id
-        value = msgspec.json.encode(Registration(info, self._poll_count, FORMAT_VERSION))
+        value = msgspec.json.encode(Registration(info, self._poll_count))
         while not await self._metadata.compare_and_swap(key, expected, value):
             expected = await self._metadata.get(key)
             owner = info if expected is None else msgspec.json.decode(expected, type=Registration).info
@@ -215,12 +211,3 @@ class PoolView:
                     "replaced this process"
                 )
         self._registration = value
-
-    def _check_release(self, entry: _RegistryEntry) -> None:
-        """Raise PoolMismatchError if entry is a running server of release 0.1.0 that is not yet fenced."""
-        # One change may be a delayed write of a process that has ended.
-        if entry.change_count > 1 and entry.registration.format_version == self.record.format_version == 1:
-            raise PoolMismatchError(
-                f"member_id={entry.registration.info.member_id} runs release 0.1.0, which cannot form a pool "
-                "with this release; stop all servers of that release before starting an upgraded one"
-            )

@@ -76,6 +76,7 @@ async def stream_blob_file(disk: Disk, name: str, blobs: AsyncIterable[tuple[str
     index_offset = await _extend_index(index, offset, batch)
     encoded_index = msgspec.msgpack.encode(index)
     await disk.write(name, data_offset + offset, [*batch.values(), encoded_index])
+    await sync_blob_file(disk, name)  # So a valid header shows that no blob is torn.
     location = _INDEX_LOCATION.pack(index_offset, len(encoded_index), compute_checksum(encoded_index))
     await disk.write(name, 0, [_encode_header(2, location)])
     await sync_blob_file(disk, name)

@@ -4,12 +4,12 @@ import msgspec
 
 
 class LogCoverage(msgspec.Struct, frozen=True, array_like=True):
-    """The durable entries of one epoch. A snapshot is named by its entry's version, and 0 means none."""
+    """The durable entries that a record of epoch needs."""
 
     epoch: int = 0
     first_version: int = 0
     round_bits: bytes = b""  # Little-endian. Bit i is set if the disk has round first_version + i.
-    snapshot_version: int = 0  # Of the latest snapshot of the member's own parts.
+    snapshot_version: int = 0  # Of the latest snapshot of the member's own parts, or 0.
     full_snapshot_version: int = 0  # Of the latest snapshot of all parts.
 
     def get_pieces(self, watermark: int, version: int, *, is_holder: bool) -> int:
@@ -23,6 +23,9 @@ class LogCoverage(msgspec.Struct, frozen=True, array_like=True):
             rounds, offset = int.from_bytes(self.round_bits, "little"), self.first_version - watermark
             pieces |= (rounds << offset if offset >= 0 else rounds >> -offset) << 1
         return pieces & get_all_pieces(watermark, version)
+
+    def has_all_pieces(self, watermark: int, version: int, *, is_holder: bool) -> bool:
+        return self.get_pieces(watermark, version, is_holder=is_holder) == get_all_pieces(watermark, version)
 
 
 def get_all_pieces(watermark: int, version: int) -> int:

@@ -57,6 +57,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
     # Of each tile. Releases 0.1.0 and 0.2.0 had COPY_COUNT, and wrote no such field.
     holder_count: int | msgspec.UnsetType = msgspec.UNSET
+    # Each (epoch, its last version) before epoch whose entries are still needed. They had the same holders.
+    earlier_epochs: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
 
     def compute_hash(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
@@ -68,8 +70,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Changed only by compare-and-swap: a commit raises version, and a regrouping raises epoch.
 
-    The first round of an epoch writes a snapshot, so the rounds from snapshot_version to version all
-    belong to commit_epoch and have the same holders.
+    An epoch with new holders starts with a snapshot, so the rounds from snapshot_version to version all have
+    the same holders.
     """
 
     format_version: int = FORMAT_VERSION
@@ -90,7 +92,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     lacks_copies: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     # A server whose log proves that this record is outdated. No server uses the record any longer.
     fenced_by: str | msgspec.UnsetType = msgspec.UNSET
-    holder_count: int | msgspec.UnsetType = msgspec.UNSET  # See `Manifest`.
+    holder_count: int | msgspec.UnsetType = msgspec.UNSET  # See `Manifest` for these two.
+    earlier_epochs: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
     # A quorum has a snapshot of this version or a later one, so the next commit moves the watermark there.
     durable_snapshot_version: int | msgspec.UnsetType = msgspec.UNSET
     # A prefix of the manifest hash of each round up to version. A log with holes cannot follow the chain.
@@ -109,6 +112,15 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     def get_placement(self, tile_sizes: Sequence[int]) -> Placement:
         """Return the placement of the committed rounds. Needs at least one."""
         return _get_placement(self, tile_sizes)
+
+    def get_round_entry(self, version: int) -> LogEntry:
+        """Return the entry of a committed round at or above the watermark."""
+        epochs = (epoch for epoch, last_version in self.earlier_epochs or () if version <= last_version)
+        return LogEntry(EntryKind.ROUND, next(epochs, self.commit_epoch), version)
+
+    def list_logged_epochs(self) -> tuple[tuple[int, int], ...]:
+        """Return each (epoch, its last committed version) whose entries may be needed."""
+        return (*(self.earlier_epochs or ()), (self.commit_epoch, self.version))
 
     def get_next_watermark(self) -> int:
         return self.durable_snapshot_version or self.snapshot_version
@@ -158,6 +170,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             peak_member_count=manifest.peak_member_count,
             lacks_copies=msgspec.UNSET,
             holder_count=manifest.holder_count,
+            earlier_epochs=manifest.earlier_epochs,
             durable_snapshot_version=max(self.get_next_watermark(), manifest.snapshot_version),
             round_checksums=checksums[-round_count * _ROUND_CHECKSUM_BYTES :],
         )
@@ -182,8 +195,10 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def is_entry_needed(self, entry: LogEntry) -> bool:
         """Return whether entry holds committed data at or above the watermark."""
-        last_version = self.version + (entry.kind is EntryKind.SNAPSHOT)
-        return entry.epoch == self.commit_epoch and self.snapshot_version <= entry.version <= last_version
+        return entry.version >= self.snapshot_version and any(
+            entry.epoch == epoch and entry.version <= last_version + (entry.kind is EntryKind.SNAPSHOT)
+            for epoch, last_version in self.list_logged_epochs()
+        )
 
     def is_entry_obsolete(self, entry: LogEntry) -> bool:
         """Return whether entry is below the watermark or belongs to an aborted round."""

@@ -10,7 +10,6 @@ from collections.abc import Callable, Mapping
 
 from splittune.common.concurrency import get_time
 from splittune.replication.cluster.context import MemberContext
-from splittune.replication.formats.log_coverage import get_all_pieces
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.formats.pool_record import PoolRecord
@@ -64,9 +63,8 @@ class VersionRescue:
         holds_all_tiles = context.info.member_id in member_ids and len(tile_sizes) == len(
             record.get_placement(tile_sizes).held_tiles[member_ids.index(context.info.member_id)]
         )
-        versions = record.snapshot_version, record.version
-        pieces = context.committed_log.get_coverage(record).get_pieces(*versions, is_holder=holds_all_tiles)
-        return pieces != get_all_pieces(*versions)
+        coverage = context.committed_log.get_coverage(record)
+        return not coverage.has_all_pieces(record.snapshot_version, record.version, is_holder=holds_all_tiles)
 
     async def _write_version(self, record: PoolRecord, copy_count: int) -> None:
         context = self._context

@@ -3,7 +3,7 @@
 Each member submits its parts of the round to its `LogWriter`, and votes once they are durable. The
 coordinator commits when the votes for its own manifest form a quorum (`Placement.is_quorum`). No member waits
 for its own disk. Snapshots run beside the rounds, and the votes report them. Only an epoch's first round
-waits for one, because a new epoch has new holders (journal/0251).
+waits for one, on each disk that lacks some of its parts' earlier entries (journal/0251).
 """
 
 import asyncio
@@ -63,7 +63,11 @@ class RoundCommit:
         self._channel = channel
         self._record = parent_record
         self._entry = LogEntry(EntryKind.ROUND, parent_record.epoch, channel.version)
-        self._is_first = parent_record.commit_epoch != parent_record.epoch
+        self._holders = tuple(Holder(member.member_id, member.zone) for member in parent_record.members)
+        self._has_same_holders = (parent_record.holders, parent_record.holder_count) == (
+            self._holders,
+            HOLDER_COUNT,
+        )
         zones = tuple(member.zone for member in parent_record.members)
         self._placement = build_placement(tuple(context.replica.trainer.tile_sizes), zones, HOLDER_COUNT)
         self._parts = (LEDGER_PART, *self._placement.held_tiles[channel.rank])
@@ -74,7 +78,7 @@ class RoundCommit:
         Raises RoundAbortedError, MetadataUnavailableError, or OSError if this member's disk has failed.
         """
         context, channel = self._context, self._channel
-        snapshot_version = self._start_snapshot()
+        snapshot_version, is_snapshot_awaited = self._start_snapshot()
         round_result = await result
         context.log_writer.check_disk(self._entry.epoch)
         manifest = await self._build_manifest(round_result)
@@ -82,7 +86,9 @@ class RoundCommit:
         self.manifest_hash = record.manifest_hash
         blobs: dict[str, Buffer] = {MANIFEST_BLOB: msgspec.msgpack.encode(manifest)}
         blobs |= {get_part_blob_name(part): round_result.updates[part] for part in self._parts}
-        context.log_writer.submit_round(self._entry, record.manifest_hash, blobs, is_first=self._is_first)
+        context.log_writer.submit_round(
+            self._entry, record.manifest_hash, blobs, follows_snapshot=is_snapshot_awaited
+        )
 
         outcome: asyncio.Future[Vote] = asyncio.get_running_loop().create_future()
         if channel.rank == channel.coordinator_rank:
@@ -94,44 +100,58 @@ class RoundCommit:
             raise StateDigestError(f"the pool committed another manifest for version={channel.version}")
         record = record.add_snapshot(outcome.result().snapshot_version)
         context.view.observe_record(record)
+        context.committed_log.is_damaged &= not is_snapshot_awaited
         return record
 
-    def _start_snapshot(self) -> int:
-        """Start a snapshot if one is due, and return the snapshot version of this member's vote.
+    def _start_snapshot(self) -> tuple[int, bool]:
+        """Start a snapshot if one is due. Return the vote's snapshot version, and whether it awaits that.
 
         A vote names only a snapshot whose state is no later than the one that the manifest's digest covers.
         """
         context, record, epoch = self._context, self._record, self._record.epoch
-        if self._is_first:
+        coverage = context.committed_log.get_coverage(record)
+        # An epoch's first commit restores every copy.
+        if record.commit_epoch != epoch and not (
+            self._has_same_holders
+            and coverage.has_all_pieces(record.snapshot_version, record.version, is_holder=True)
+            and not context.committed_log.is_damaged
+        ):
             context.log_writer.submit_snapshot(self._entry._replace(kind=EntryKind.SNAPSHOT), self._parts)
-            return self._entry.version
-        last_version = context.committed_log.get_last_snapshot_version(epoch)
+            return self._entry.version, True
+        last_version = coverage.snapshot_version
         interval = context.settings.snapshot_interval_versions
         # A further snapshot is useless while the last one awaits a quorum.
         is_awaiting_quorum = last_version >= record.get_next_watermark() + interval
-        if record.version >= last_version + interval and not (
-            is_awaiting_quorum or context.log_writer.is_writing_snapshot
+        if (
+            record.commit_epoch == epoch
+            and record.version >= last_version + interval
+            and not (is_awaiting_quorum or context.log_writer.is_writing_snapshot)
         ):
             context.log_writer.submit_snapshot(
                 LogEntry(EntryKind.SNAPSHOT, epoch, record.version), self._parts
             )
-        return last_version
+        return last_version, False
 
     async def _build_manifest(self, result: RoundResult) -> Manifest:
         record, version = self._record, self._entry.version
         checksums = await compute_checksums([result.updates[part] for part in sorted(result.updates)])
+        watermark = record.get_next_watermark() if self._has_same_holders else version
+        epochs = record.list_logged_epochs() if self._has_same_holders else ()
         return Manifest(
             parent_hash=record.manifest_hash,
             epoch=record.epoch,
             version=version,
-            snapshot_version=version if self._is_first else record.get_next_watermark(),
+            snapshot_version=watermark,
             step_count=result.step_count,
             parent_state_digest=result.parent_state_digest,
-            holders=tuple(Holder(member.member_id, member.zone) for member in record.members),
+            holders=self._holders,
             ledger_checksum=checksums[0],
             tiles_checksum=compute_checksum(b"".join(checksums[1:])),
             peak_member_count=max(record.get_peak_member_count(), len(record.members)),
             holder_count=HOLDER_COUNT,
+            earlier_epochs=tuple(
+                (e, last) for e, last in epochs if e < record.epoch and last + 1 >= watermark
+            ),
         )
 
     async def _send_vote(self, vote: Vote) -> None:

@@ -30,6 +30,7 @@ class _Item:
 class CommittedLog:
     def __init__(self, log: RoundLog, part_count: int) -> None:
         self.open_entries: set[LogEntry] = set()  # Those that `LogWriter` is writing.
+        self.is_damaged = False  # If so, the next epoch's first round writes a snapshot.
         self._log = log
         self._part_count = part_count
         self._items: dict[LogEntry, _Item] = {}  # The durable entries, including uncommitted ones.
@@ -65,11 +66,6 @@ class CommittedLog:
         except OSError as error:
             _logger.warning("cannot read the round log: %s", error)
 
-    def get_last_snapshot_version(self, epoch: int) -> int:
-        """Return the version of epoch's latest durable snapshot entry, or 0."""
-        entries = (e for e in self._items if e.kind is EntryKind.SNAPSHOT and e.epoch == epoch)
-        return max((entry.version for entry in entries), default=0)
-
     def get_coverage(self, record: PoolRecord) -> LogCoverage:
         rounds = snapshot_version = full_snapshot_version = 0
         for entry, item in self._select_items(record).items():
@@ -86,7 +82,7 @@ class CommittedLog:
 
     def has_last_manifest(self, record: PoolRecord) -> bool:
         """Return whether this disk logged the round that record commits."""
-        return LogEntry(EntryKind.ROUND, record.commit_epoch, record.version) in self._select_items(record)
+        return record.get_round_entry(record.version) in self._select_items(record)
 
     async def read_delta(self, record: PoolRecord, part: int, held_version: int | None) -> PartDelta | None:
         """Return intact committed data that advances part from held_version, if this disk has any."""
@@ -95,9 +91,9 @@ class CommittedLog:
         async def read_updates(base_version: int) -> list[memoryview]:
             updates: list[memoryview] = []
             while sum(map(len, updates)) < _MAX_DELTA_SIZE_BYTES:
-                entry = LogEntry(EntryKind.ROUND, record.commit_epoch, base_version + len(updates) + 1)
+                entry = record.get_round_entry(base_version + len(updates) + 1)
                 file = await self._open_file(entry, items[entry]) if entry in items else None
-                if file is None or (update := await file.read_blob(name)) is None:
+                if file is None or (update := await self._read_blob(file, name)) is None:
                     break
                 updates.append(memoryview(update))
             return updates
@@ -107,7 +103,9 @@ class CommittedLog:
                 file, item = await self._open_file(entry, items[entry]), items[entry]
                 item.snapshot_parts = item.snapshot_parts or list_snapshot_parts(file, entry)
                 version, blob_name = item.snapshot_parts.get(name, (-1, ""))
-                if min_version <= version <= record.version and (state := await file.read_blob(blob_name)):
+                if min_version <= version <= record.version and (
+                    state := await self._read_blob(file, blob_name)
+                ):
                     return PartDelta(version, memoryview(state), await read_updates(version))
             return None
 
@@ -138,19 +136,30 @@ class CommittedLog:
             return None
         if is_last:  # The previous process may have ended between its write and its sync.
             await self._log.sync_entry(entry)
+            self.is_damaged |= entry.kind is EntryKind.ROUND and not await file.verify_blobs()
         return item
+
+    async def _read_blob(self, file: BlobFile, name: str) -> bytes | None:
+        blob = await file.read_blob(name)
+        self.is_damaged |= blob is None and name in file.blob_names
+        return blob
 
     async def _open_file(self, entry: LogEntry, item: _Item) -> BlobFile:
         item.file = item.file or await self._log.open_entry(entry)
         return item.file
 
     def _select_items(self, record: PoolRecord) -> dict[LogEntry, _Item]:
-        """Return the entries that record needs, or none if a round of this disk is not the committed one."""
+        """Return the entries that record needs, from after any epoch in which this disk has a wrong round."""
         if not (self._selection and self._selection[0] is record):
             items = {entry: item for entry, item in self._items.items() if record.is_entry_needed(entry)}
-            is_foreign = any(
-                item.manifest_hash and not record.matches_round(entry.version, item.manifest_hash)
+            wrong_epochs = (
+                entry.epoch
                 for entry, item in items.items()
+                if item.manifest_hash and not record.matches_round(entry.version, item.manifest_hash)
             )
-            self._selection = record, {} if is_foreign else items
+            wrong_epoch = max(wrong_epochs, default=-1)
+            self._selection = (
+                record,
+                {entry: item for entry, item in items.items() if entry.epoch > wrong_epoch},
+            )
         return self._selection[1]

@@ -22,7 +22,7 @@ class _Round(NamedTuple):
     entry: LogEntry
     manifest_hash: bytes
     blobs: Mapping[str, Buffer]
-    is_first: bool
+    follows_snapshot: bool
 
 
 class _Snapshot(NamedTuple):
@@ -60,14 +60,14 @@ class LogWriter:
         return self._snapshot is not None
 
     def submit_round(
-        self, entry: LogEntry, manifest_hash: bytes, blobs: Mapping[str, Buffer], *, is_first: bool
+        self, entry: LogEntry, manifest_hash: bytes, blobs: Mapping[str, Buffer], *, follows_snapshot: bool
     ) -> None:
         """Write entry, unless a later one is submitted before the disk is free.
 
-        An epoch's first entry follows its snapshot, and every entry follows the history of its parent. So an
+        It follows the history of its parent, and with follows_snapshot the snapshot of the same name. So an
         intact entry shows that its disk has all that a vote requires.
         """
-        self._next_round = _Round(entry, manifest_hash, blobs, is_first)
+        self._next_round = _Round(entry, manifest_hash, blobs, follows_snapshot)
         self._signal.notify()
 
     def submit_snapshot(self, entry: LogEntry, parts: Sequence[int]) -> None:
@@ -145,7 +145,8 @@ class LogWriter:
     def _is_round_ready(self) -> bool:
         pending = self._next_round
         return pending is not None and (
-            not pending.is_first or pending.entry._replace(kind=EntryKind.SNAPSHOT) in self._committed_log
+            not pending.follows_snapshot
+            or pending.entry._replace(kind=EntryKind.SNAPSHOT) in self._committed_log
         )
 
     async def _write_next_round(self) -> None:

@@ -104,10 +104,7 @@ def decode_command(body: bytes) -> Command:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"the body is not a valid command: {error}") from error
     if command.after_version is None or not 0 <= command.after_version <= _MAX_INTEGER:
-        raise InvalidInputError(
-            f"after_version={command.after_version} must be a version from GET /version; "
-            "`splittune` 0.1.0 does not send it"
-        )
+        raise InvalidInputError(f"after_version={command.after_version} must be a version from GET /version")
     match command:
         case SetTokenBudget(token_budget) if not 1 <= token_budget <= _MAX_INTEGER:
             raise InvalidInputError(f"token_budget={token_budget} must be between 1 and {_MAX_INTEGER}")

@@ -333,7 +333,7 @@ def test_closed_connection_to_a_live_peer_is_replaced_and_not_reported(secrets):
 
 
 @pytest.mark.parametrize("is_released_side_accepting", [False, True])
-def test_refusal_of_release_0_1_0_names_both_releases(secrets, caplog, is_released_side_accepting):
+def test_peer_without_a_hello_is_refused(secrets, caplog, is_released_side_accepting):
     client_context, server_context = secrets.create_peer_contexts()
     job_hash = hashlib.sha256(b"1/job").digest()
 
@@ -345,7 +345,8 @@ def test_refusal_of_release_0_1_0_names_both_releases(secrets, caplog, is_releas
     def connect_as_released(port):
         with client_context.wrap_socket(socket.create_connection(("127.0.0.1", port), 60)) as session:
             session.sendall(job_hash)
-            assert session.recv(len(job_hash)) not in (job_hash, b"")
+            with contextlib.suppress(OSError):
+                assert session.recv(len(job_hash)) == b""
 
     async def run_scenario():
         async with RecordingNetwork(secrets) as network:
@@ -355,8 +356,7 @@ def test_refusal_of_release_0_1_0_names_both_releases(secrets, caplog, is_releas
                     await asyncio.to_thread(accept_as_released, server_socket)
             else:
                 await asyncio.to_thread(connect_as_released, network.port)
-            expected = "the peer runs release 0.1.0 (peer protocol 1) and this server runs release"
-            await wait_until(lambda: expected in caplog.text)
+            await wait_until(lambda: "sent no hello" in caplog.text)
 
     asyncio.run(run_scenario())
 

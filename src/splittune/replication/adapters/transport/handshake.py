@@ -17,9 +17,8 @@ import msgspec
 from splittune.common.secrets import SecretsDirectory
 from splittune.replication.adapters.transport.frames import KEY_SIZE_BYTES
 
-PEER_PROTOCOL_VERSION = 2  # Covers the frames and every message in them.
+PEER_PROTOCOL_VERSION = 3  # Covers the frames and every message in them.
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
-# Release 0.1.0 sends a SHA-256 hash in place of a hello, so the prefix has the same size.
 _HELLO_PREFIX = b"splittune peer hello".ljust(32)
 _HELLO_SIZE_BYTES = 1024
 _MAX_CONNECT_REQUEST_BYTES = 4096
@@ -103,7 +102,7 @@ def _accept_tunnel(connection: socket.socket) -> None:
 
 def _receive_hello(session: ssl.SSLSocket) -> _Hello:
     if _receive_exactly(session, len(_HELLO_PREFIX)) != _HELLO_PREFIX:
-        return _Hello(release="0.1.0", protocol_version=1, job_id="")
+        raise IncompatiblePeerError("the peer sent no hello of this protocol")
     try:
         return msgspec.json.decode(_receive_exactly(session, _HELLO_SIZE_BYTES), type=_Hello)
     except msgspec.DecodeError as error:
