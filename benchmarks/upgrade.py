@@ -1,4 +1,4 @@
-"""Measure how long the upgrade from release 0.1.0 stops acks: python -m benchmarks.upgrade
+"""Measure how long the upgrade from the last release stops acks: python -m benchmarks.upgrade
 
 Servers and devices start on that release, which is extracted from the repository's history.
 """
@@ -18,7 +18,7 @@ from splittune.emulation.pool.processes import ProcessGroup
 from splittune.job.settings import JobDirectory
 from splittune.operations.verification.verifier import verify_run
 from tests.support.etcd import EtcdCluster
-from tests.support.release import ReleasedPool, get_released_launcher, run_command
+from tests.support.release import LAST_RELEASE, ReleasedPool, get_released_launcher, run_command
 
 _SETTLE_SECONDS = 20.0
 
@@ -28,13 +28,17 @@ def measure_upgrade(job: JobDirectory, directory: Path, arguments: argparse.Name
     with (
         EtcdCluster(directory / "etcd") as etcd,
         ReleasedPool(
-            job, directory / "pool", server_count=arguments.servers, etcd_endpoints=etcd.endpoints
+            job,
+            directory / "pool",
+            LAST_RELEASE,
+            server_count=arguments.servers,
+            etcd_endpoints=etcd.endpoints,
         ) as pool,
         pool.create_client() as client,
         ProcessGroup() as group,
     ):
         pool.start_servers()
-        command = [*get_released_launcher(), "fleet", *(f"--url={url}" for url in pool.urls)]
+        command = [*get_released_launcher(LAST_RELEASE), "fleet", *(f"--url={url}" for url in pool.urls)]
         command += [f"--job-directory={job.path}", f"--output-directory={directory}"]
         command += [f"--devices={arguments.devices}", f"--rate={arguments.rate}", "--duration-seconds=3600"]
         group.start_process(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -63,7 +67,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="splittune-") as name:
         job = JobDirectory(Path(name, "job"))
         options = f"--model={arguments.model}", "--vocabulary-size=4096", f"--job-directory={job.path}"
-        run_command(get_released_launcher(), "prepare", *options)
+        run_command(get_released_launcher(LAST_RELEASE), "prepare", *options)
         directories = [Path(name, f"run-{index}") for index in range(arguments.repeats)]
         return int(any(measure_upgrade(job, directory, arguments) for directory in directories))
 

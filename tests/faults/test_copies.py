@@ -4,6 +4,8 @@ import json
 import shutil
 import time
 
+import pytest
+
 from splittune.cli.main import main
 from splittune.common.secrets import SecretsDirectory
 from splittune.operations.recovery.backup import create_backup
@@ -41,29 +43,33 @@ def test_large_pool_acks_with_two_copies_only_after_shrink(create_deployment, ca
     deployment.assert_promises_hold()
 
 
-def test_all_disks_of_a_tile_are_lost(create_deployment, tmp_path) -> None:
-    deployment = create_deployment(server_count=5)
+@pytest.mark.parametrize("event", ["wait without etcd", "stop"])
+def test_all_disks_of_a_tile_are_lost(create_deployment, tmp_path, event) -> None:
+    deployment = create_deployment(server_count=6)
     deployment.start_training()
-    deployment.wait_for_members(range(5))
+    deployment.wait_for_members(range(6))
+    pool, survivors = deployment.pool, (4, 5)
+    if event == "wait without etcd":
+        deployment.etcd.kill_member(0)
+        time.sleep(6)
 
-    deployment.kill_servers(range(3))
-    for index in range(3):
+    deployment.kill_servers(range(4))
+    if event == "stop":
+        assert pool.stop_servers() == [0, 0]
+    for index in range(4):
         shutil.rmtree(deployment.get_data_directory(index))
-    pool = deployment.pool
-    backup = create_backup(deployment.job, pool.urls[3:], pool.operator_credential, tmp_path / "backup")
-    assert backup.step_count == deployment.read_record().step_count
+    if event == "wait without etcd":
+        for path in (pool.servers[index].log_path for index in survivors):
+            deployment.wait_until(lambda path=path: "wrote it from memory" in path.read_text(), "a snapshot")
+        deployment.etcd.start_member(0)
+        backup = create_backup(deployment.job, pool.urls[4:], pool.operator_credential, tmp_path / "backup")
+        assert backup.step_count == deployment.read_record().step_count
+        deployment.kill_servers(survivors)
 
-    # The survivors also lose their memory before the pool has enough members for a commit.
-    deployment.wait_until(lambda: "wrote them from memory" in pool.servers[3].log_path.read_text(), "a spill")
-    deployment.kill_servers([3, 4])
-    for index in (3, 4):
+    # The survivors have lost their memory before the pool had enough members for a commit.
+    for index in survivors:
         deployment.drop_unsynced_writes(index)
-    for index in range(5):
-        pool.start_server(index)
-    with deployment.create_client([3]) as client:
-        deployment.wait_until(lambda: all(s.figures for s in client.get_status().servers), "five servers")
-        assert client.get_status().copy_count == 0
-        deployment.wait_for_members(range(5))
-        status = client.get_status()
-    assert status.copy_count == 3
+    deployment.start_servers()
+    with deployment.create_client([4]) as client:
+        assert client.get_status().copy_count == 3
     deployment.assert_promises_hold()

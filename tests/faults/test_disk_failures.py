@@ -19,10 +19,12 @@ def flip_bit(path: Path, fraction: float) -> None:
 
 
 def get_entry_path(deployment: Deployment, index: int, kind: EntryKind) -> Path:
-    """Return one server's file of the last committed round, or of the snapshot that it depends on."""
+    """Return one server's file of the last committed round, or of its last snapshot."""
     record = deployment.read_record()
-    version = record.version if kind is EntryKind.ROUND else record.snapshot_version
-    return deployment.get_data_directory(index) / LogEntry(kind, record.commit_epoch, version).file_name
+    directory = deployment.get_data_directory(index)
+    if kind is EntryKind.ROUND:
+        return directory / record.get_round_entry(record.version).file_name
+    return max(directory.glob("snapshot-*"), key=lambda path: (path.stat().st_size > 1000, path.name))
 
 
 def kill_pool_with_three_copies(deployment: Deployment) -> None:
@@ -41,6 +43,22 @@ def test_server_with_a_full_disk_is_evicted_until_it_has_space(deployment: Deplo
 
     deployment.clear_faults()
     deployment.wait_for_members(range(3))
+    deployment.assert_promises_hold()
+
+
+def test_slow_disk_of_the_coordinator_delays_no_round(create_deployment) -> None:
+    deployment = create_deployment(server_count=4, pool_settings={"lag_timeout_seconds": 30.0})
+    deployment.start_training()
+    fault_file = deployment.server_faults[0]
+    fault_file.set_faults(sync_delay_seconds=2.0)
+    deployment.wait_for_occurrences(fault_file, "slow_sync")
+    record, sync_count = deployment.read_record(), len(fault_file.list_occurrences("slow_sync"))
+
+    deployment.wait_until(lambda: deployment.read_record().version > record.version + 40, "40 rounds")
+
+    assert len(fault_file.list_occurrences("slow_sync")) < sync_count + 40  # A round would need two.
+    assert deployment.read_record().has_holder(deployment.pool.servers[0].member_id)
+    deployment.clear_faults()
     deployment.assert_promises_hold()
 
 

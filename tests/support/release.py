@@ -1,4 +1,4 @@
-"""Release 0.1.0, extracted from the repository's history, and a deployment that starts on it."""
+"""Earlier releases, extracted from the repository's history, and a deployment that starts on one."""
 
 import fcntl
 import functools
@@ -18,22 +18,23 @@ from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool, Lo
 from splittune.job.settings import JobDirectory
 from tests.support.programs import find_program, skip_outside_ci
 
-RELEASED_COMMIT = "c286bea"
+RELEASED_COMMITS = {"0.1.0": "c286bea", "0.2.0": "d1fa1db"}
+LAST_RELEASE = "0.2.0"
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-_CACHE_DIRECTORY = _REPOSITORY_DIRECTORY / ".cache" / f"release-{RELEASED_COMMIT}"
 
 Launcher = Sequence[str]
 
 
 @functools.cache
-def get_released_launcher() -> Launcher:
+def get_released_launcher(release: str) -> Launcher:
     """Return the command that runs the released `splittune`, with this environment's dependencies."""
-    source_directory = _CACHE_DIRECTORY / "src"
-    _CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    with (_CACHE_DIRECTORY / "lock").open("w") as lock_file:
+    cache_directory = _REPOSITORY_DIRECTORY / ".cache" / f"release-{RELEASED_COMMITS[release]}"
+    source_directory = cache_directory / "src"
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    with (cache_directory / "lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not source_directory.exists():
-            _extract_source(source_directory)
+            _extract_source(release, source_directory)
     launcher = ("env", f"PYTHONPATH={source_directory}", sys.executable)
     path = subprocess.check_output(
         [*launcher, "-c", "import splittune; print(splittune.__file__)"], text=True
@@ -42,16 +43,16 @@ def get_released_launcher() -> Launcher:
     return (*launcher, "-m", "splittune")
 
 
-def _extract_source(source_directory: Path) -> None:
-    command = [find_program("git"), "archive", RELEASED_COMMIT, "src"]
+def _extract_source(release: str, source_directory: Path) -> None:
+    command = [find_program("git"), "archive", RELEASED_COMMITS[release], "src"]
     result = subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, capture_output=True)
     if result.returncode:
         skip_outside_ci(
-            f"the upgrade tests need commit {RELEASED_COMMIT} (release 0.1.0): use a git clone, and in a "
-            f"shallow one run `git fetch --unshallow` ({result.stderr.decode().strip()})"
+            f"the upgrade tests need commit {RELEASED_COMMITS[release]} ({release}): use a git clone, and "
+            f"in a shallow one run `git fetch --unshallow` ({result.stderr.decode().strip()})"
         )
     with (
-        tempfile.TemporaryDirectory(dir=_CACHE_DIRECTORY) as directory,
+        tempfile.TemporaryDirectory(dir=source_directory.parent) as directory,
         tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive,
     ):
         archive.extractall(directory, filter="data")
@@ -68,9 +69,11 @@ def run_command(launcher: Launcher, *arguments: object) -> Any:
 class ReleasedPool(LocalPool):
     """Runs the released `serve` until `use_launcher`. Nothing but commands touches the job or the store."""
 
-    def __init__(self, job: JobDirectory, directory: Path, **options: Any) -> None:
+    def __init__(self, job: JobDirectory, directory: Path, release: str | None, **options: Any) -> None:
+        """Without a release, it runs the current code, and the caller creates the pool."""
         super().__init__(job, directory, **{"thread_count": 1} | options)
-        self.use_launcher(get_released_launcher())
+        self.release = release
+        self.use_launcher(get_released_launcher(release) if release else SPLITTUNE_COMMAND)
 
     def use_launcher(self, launcher: Launcher) -> None:
         for server in self.servers:
@@ -83,4 +86,7 @@ class ReleasedPool(LocalPool):
         self.start_servers()
 
     async def _initialize_store(self, server: LocalServer) -> None:
-        """The released `serve` creates the pool itself."""
+        if self.release not in (None, "0.1.0"):  # Its `serve` creates the pool itself.
+            options = [f"--etcd={endpoint}" for endpoint in server.etcd_endpoints]
+            options = options or [f"--metadata-file={self._metadata_path}"]
+            run_command(server.launcher, "create-pool", f"--job-directory={self.job.path}", *options)

@@ -7,17 +7,32 @@ import pytest
 
 from splittune.job.settings import JobDirectory
 from tests.support.etcd import EtcdCluster
-from tests.support.release import ReleasedPool, get_released_launcher, run_command
+from tests.support.release import RELEASED_COMMITS, ReleasedPool, get_released_launcher, run_command
 from tests.upgrade.deployment import DEVICE_SITES, TOKEN_BUDGET, Deployment
 
 
-@pytest.fixture(scope="session")
-def released_files(tmp_path_factory, worker_id) -> Path:
+@pytest.fixture(params=RELEASED_COMMITS)
+def release(request) -> str:
+    return request.param
+
+
+@pytest.fixture
+def store() -> str:
+    return "sqlite"
+
+
+@pytest.fixture
+def server_count() -> int:
+    return 3
+
+
+@pytest.fixture
+def released_files(tmp_path_factory, worker_id, release) -> Path:
     """A directory with the job and the credentials that the release wrote. All workers share it."""
     base_directory = tmp_path_factory.getbasetemp()
-    directory = (base_directory if worker_id == "master" else base_directory.parent) / "released-files"
-    launcher = get_released_launcher()
-    with directory.with_suffix(".lock").open("w") as lock_file:
+    directory = (base_directory if worker_id == "master" else base_directory.parent) / f"released-{release}"
+    launcher = get_released_launcher(release)
+    with directory.with_name(f"{directory.name}.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not directory.exists():
             from tests.support.models import build_model, save_model
@@ -34,14 +49,16 @@ def released_files(tmp_path_factory, worker_id) -> Path:
 
 
 @pytest.fixture
-def deployment(request, released_files, tmp_path):
-    """A serving pool of the release. The indirect parameter "etcd" selects that store."""
+def deployment(release, store, server_count, released_files, tmp_path):
+    """A serving pool of the release."""
     shutil.copytree(released_files, tmp_path, dirs_exist_ok=True)
     with contextlib.ExitStack() as stack:
         endpoints = []
-        if getattr(request, "param", "sqlite") == "etcd":
+        if store == "etcd":
             endpoints = stack.enter_context(EtcdCluster(tmp_path / "etcd")).endpoints
         job = JobDirectory(tmp_path / "job")
-        pool = stack.enter_context(ReleasedPool(job, tmp_path / "pool", etcd_endpoints=endpoints))
+        pool = stack.enter_context(
+            ReleasedPool(job, tmp_path / "pool", release, server_count=server_count, etcd_endpoints=endpoints)
+        )
         pool.start_servers()
         yield Deployment(tmp_path, pool)

@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,6 +10,10 @@ from pathlib import Path
 import numpy as np
 
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
+from splittune.engine.codecs import build_state_update
+from splittune.engine.tile_state import split_exported_tile
+from splittune.engine.tiles import build_tiles
+from splittune.job.settings import JobDirectory
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.recovery.state_export import ExportedState, read_state
 from splittune.replication.state.ledger import Ledger
@@ -16,6 +21,7 @@ from tests.support.release import Launcher, ReleasedPool, get_released_launcher,
 
 CURRENT = SPLITTUNE_COMMAND
 DEVICE_SITES = {"kept": "north", "upgraded": "north", "lost": "south"}
+TIMEOUT_SECONDS = 300
 TOKEN_BUDGET = 20_000  # Small, so that the tests pass the warmup of the linear schedule.
 EXTENDED_TOKEN_BUDGET = 30_000
 _WORDS = ("aisle", "bin", "carton", "crushed", "level", "pallet", "picked", "scan", "short", "slot")
@@ -27,7 +33,7 @@ class Deployment:
     pool: ReleasedPool
 
     def __post_init__(self) -> None:
-        self.released = get_released_launcher()
+        self.released = get_released_launcher(self.pool.release)
         (self.directory / "history").mkdir()
         rng = random.Random(0)
         notes = (" ".join(rng.choices(_WORDS, k=6)) + f" {index}\n" for index in range(5000))
@@ -86,6 +92,12 @@ class Deployment:
             list(executor.map(lambda command: self.run_operator_command(self.released, *command), commands))
             return results | run_devices("kept", "upgraded")
 
+    def wait_for_log(self, index: int, text: str) -> None:
+        server, deadline = self.pool.servers[index], time.monotonic() + TIMEOUT_SECONDS
+        while text not in server.log_path.read_text():
+            assert time.monotonic() < deadline, server.describe_log()
+            time.sleep(0.1)
+
     def create_backup(self, launcher: Launcher, name: str) -> Path:
         run_command(launcher, "backup", *self.job_options, f"--output-directory={self.directory / name}")
         return self.directory / name
@@ -105,20 +117,36 @@ def load_state(backup_directory: Path) -> ExportedState:
         return read_state(file)
 
 
+def load_tiles(backup_directory: Path) -> tuple[np.ndarray, np.ndarray, list[bytes]]:
+    """Return the flattened weights, their average, and each tile's optimizer state, from any format."""
+    state, settings = load_state(backup_directory), JobDirectory(backup_directory / "job").load_settings()
+    weights, averages, optimizer_states = [], [], []
+    for index, tile in enumerate(build_tiles(settings.architecture, settings.cut_layer)):
+        matrices, last_update = split_exported_tile(state.parts[index], tile)
+        weights.append(matrices[0].ravel())
+        averages.append(matrices[-1].ravel())
+        optimizer_states.append(
+            bytes(last_update) or build_state_update(state.optimizer_states.get(index, b""))
+        )
+    return np.concatenate(weights), np.concatenate(averages), optimizer_states
+
+
 def load_weights(backup_directory: Path) -> np.ndarray:
-    state = load_state(backup_directory)
-    return np.concatenate([np.frombuffer(state.parts[index], "<f4") for index in state.optimizer_states])
+    return load_tiles(backup_directory)[0]
 
 
-def assert_same_state(expected_directory: Path, actual_directory: Path) -> None:
-    """Compare all that two backups hold except the version, which every new epoch raises."""
+def assert_same_state(expected_directory: Path, actual_directory: Path, *, has_optimizer_state=True) -> None:
+    """Compare all that two backups hold except the version, which every new epoch raises.
+
+    Release 0.2.0 stored its optimizer state only in backups and at a planned stop.
+    """
     for name in ("history.bin", "pinned.safetensors"):
         assert (actual_directory / name).read_bytes() == (expected_directory / name).read_bytes(), name
-    np.testing.assert_array_equal(load_weights(actual_directory), load_weights(expected_directory))
-    expected, actual = load_state(expected_directory), load_state(actual_directory)
-    assert all(expected.optimizer_states.values())
-    assert actual.optimizer_states == expected.optimizer_states
-    assert _describe_ledger(actual) == _describe_ledger(expected)
+    expected, actual = load_tiles(expected_directory), load_tiles(actual_directory)
+    np.testing.assert_array_equal(actual[:2], expected[:2])
+    assert all(expected[2])
+    assert actual[2] == (expected[2] if has_optimizer_state else [b""] * len(expected[2]))
+    assert _describe_ledger(load_state(actual_directory)) == _describe_ledger(load_state(expected_directory))
 
 
 def _describe_ledger(state: ExportedState) -> dict[str, object]:

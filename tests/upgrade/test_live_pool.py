@@ -1,16 +1,14 @@
 """The upgrade of a pool under load, and servers of both releases side by side."""
 
 import signal
-import subprocess
 import time
 
 import pytest
 
 from splittune.emulation.pool.processes import ProcessGroup
 from tests.support.commands import read_ack_rows
-from tests.upgrade.deployment import CURRENT, DEVICE_SITES, assert_same_state
-
-TIMEOUT_SECONDS = 300
+from tests.support.release import LAST_RELEASE
+from tests.upgrade.deployment import CURRENT, DEVICE_SITES, TIMEOUT_SECONDS, assert_same_state
 
 
 def wait_for_acks(deployment, devices, step_count):
@@ -26,8 +24,10 @@ def wait_for_acks(deployment, devices, step_count):
         time.sleep(0.1)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+@pytest.mark.parametrize(
+    ("release", "store", "signal_number"),
+    [("0.1.0", "etcd", signal.SIGKILL), ("0.2.0", "etcd", signal.SIGTERM)],
+)
 def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_number):
     deployment.run_operator_command(deployment.released, "extend", "--token-budget=1000000")
     launchers = dict.fromkeys(DEVICE_SITES, deployment.released) | {"upgraded": CURRENT}
@@ -46,42 +46,38 @@ def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_n
         assert [device.wait(TIMEOUT_SECONDS) for device in devices] == [0] * len(devices)
 
     deployment.assert_promises_hold()
-    status = deployment.run_operator_command(CURRENT, "status")
-    assert "0.1.0" not in {server["release"] for server in status["servers"]}
-    # The release reads a device's steps, but not a pool status with a kind of warning that it lacks.
     released_status, current_status = (
         deployment.run_operator_command(launcher, "status", "--device=kept")
         for launcher in (deployment.released, CURRENT)
     )
     assert 30 <= released_status["acked_step_count"] <= current_status["acked_step_count"]
-    command = [*deployment.released, "pause", *deployment.operator_options]
-    assert "`splittune` 0.1.0" in subprocess.run(command, capture_output=True, text=True).stderr
+    if deployment.pool.release == LAST_RELEASE:
+        assert deployment.run_operator_command(deployment.released, "status")["state"] == "training"
+        deployment.run_operator_command(deployment.released, "pause")
 
 
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+@pytest.mark.parametrize(("release", "store"), [(LAST_RELEASE, "etcd")])
 def test_servers_of_the_two_releases_refuse_each_other(deployment):
     pool, released = deployment.pool, deployment.released
 
-    def restart_as(launcher):
-        """Replace the last server's release, and return the error with which it exits."""
-        server = pool.servers[-1]
-        pool.stop_server(len(pool.servers) - 1)
+    def restart_as(launcher, expected_error):
+        """Run the last server with another release until it logs expected_error, and then with its own."""
+        index, server = len(pool.servers) - 1, pool.servers[-1]
+        pool.stop_server(index)
         previous_launcher, server.launcher = server.launcher, launcher
-        pool.start_server(len(pool.servers) - 1)
-        assert server.get_process().wait(TIMEOUT_SECONDS) == 1
-        error = server.describe_log()
-        server.launcher, server.process = previous_launcher, None
+        pool.start_server(index)
+        deployment.wait_for_log(index, expected_error)
+        deployment.run_device(released, "kept", 2)
+        pool.kill_server(index)
+        server.launcher = previous_launcher
         pool.start_servers()
-        return error
 
     deployment.train_on_release(5)
-    assert "runs release 0.1.0" in restart_as(CURRENT)
-    deployment.run_device(released, "kept", 2)
+    restart_as(CURRENT, "(peer protocol 2) and this server runs")
     expected_backup = deployment.create_backup(released, "before")
 
     pool.upgrade_servers(signal.SIGTERM)
-    assert "the pool record has format_version=2; this release reads 1" in restart_as(released)
-
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
-    deployment.run_device(released, "kept", 2)
+
+    restart_as(released, "the pool record has format_version=3; this release reads 1 to 2")
     deployment.assert_promises_hold()

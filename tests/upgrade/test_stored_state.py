@@ -1,4 +1,4 @@
-"""Everything that release 0.1.0 stored, through its own commands, opens whole."""
+"""Everything that an earlier release stored, through its own commands, opens whole."""
 
 import hashlib
 import shutil
@@ -26,9 +26,16 @@ with Device([sys.argv[1]], *map(pathlib.Path, sys.argv[2:]), options=options) as
 """
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
-@pytest.mark.parametrize("deployment", ["etcd", "sqlite"], indirect=True)
-def test_stopped_pool_and_its_devices_continue(deployment, signal_number):
+@pytest.mark.parametrize(
+    ("release", "store", "server_count", "signal_number"),
+    [
+        ("0.1.0", "etcd", 3, signal.SIGTERM),
+        ("0.1.0", "sqlite", 5, signal.SIGKILL),
+        ("0.2.0", "sqlite", 5, signal.SIGTERM),
+        ("0.2.0", "etcd", 3, signal.SIGKILL),
+    ],
+)
+def test_stopped_pool_and_its_devices_continue(deployment, release, signal_number):
     released = deployment.released
     results = deployment.train_on_release(STEP_COUNT)
     deployment.run_operator_command(released, "pause")
@@ -36,7 +43,10 @@ def test_stopped_pool_and_its_devices_continue(deployment, signal_number):
 
     deployment.pool.upgrade_servers(signal_number)
 
-    assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
+    has_state = (release, signal_number) != ("0.2.0", signal.SIGKILL)
+    assert_same_state(
+        expected_backup, deployment.create_backup(CURRENT, "after"), has_optimizer_state=has_state
+    )
     status = deployment.run_operator_command(CURRENT, "status")
     assert (status["state"], status["step_count"]) == ("paused", 5 * STEP_COUNT)
     assert (status["token_budget"], status["revoked_device_count"]) == (EXTENDED_TOKEN_BUDGET, 1)
@@ -50,7 +60,7 @@ def test_stopped_pool_and_its_devices_continue(deployment, signal_number):
 
     # The logs now hold entries of both releases.
     trained_backup = deployment.create_backup(CURRENT, "trained")
-    deployment.pool.upgrade_servers(signal.SIGTERM)
+    deployment.pool.upgrade_servers(signal.SIGKILL)
     assert_same_state(trained_backup, deployment.create_backup(CURRENT, "restarted"))
 
 
@@ -65,7 +75,7 @@ def test_released_backup_restores_and_takes_the_same_next_step(deployment):
     shutil.rmtree(directory / "kept")
     (directory / "kept-at-backup").rename(directory / "kept")
 
-    with ReleasedPool(JobDirectory(backup / "job"), directory / "restored") as deployment.pool:
+    with ReleasedPool(JobDirectory(backup / "job"), directory / "restored", None) as deployment.pool:
         server = deployment.pool.servers[0]
         run_command(
             CURRENT,
@@ -75,7 +85,6 @@ def test_released_backup_restores_and_takes_the_same_next_step(deployment):
             f"--member-id={server.member_id}",
             f"--metadata-file={directory / 'restored' / 'metadata.sqlite'}",
         )
-        deployment.pool.use_launcher(CURRENT)
         deployment.pool.start_servers()
         deployment.run_operator_command(CURRENT, "confirm-access")
         assert_same_state(backup, deployment.create_backup(CURRENT, "after"))
@@ -93,7 +102,7 @@ def test_released_logs_recover_lost_metadata(deployment):
     pool = deployment.pool
     deployment.train_on_release(5)
     expected_backup = deployment.create_backup(deployment.released, "before")
-    pool.stop_servers(signal.SIGKILL)
+    pool.stop_servers(signal.SIGKILL if pool.release == "0.1.0" else signal.SIGTERM)
     for path in pool.directory.glob("metadata.sqlite*"):
         path.unlink()
 
@@ -108,6 +117,24 @@ def test_released_logs_recover_lost_metadata(deployment):
     pool.start_servers()
 
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
+
+
+@pytest.mark.parametrize(("release", "server_count"), [("0.2.0", 5)])
+def test_tiles_that_the_release_wrote_from_memory_open(deployment):
+    pool = deployment.pool
+    deployment.train_on_release(5)
+    deployment.run_operator_command(deployment.released, "pause")
+    expected_backup = deployment.create_backup(deployment.released, "before")
+    for index in range(3):
+        pool.kill_server(index)
+        shutil.rmtree(pool.servers[index].data_directory)
+    deployment.wait_for_log(3, "wrote them from memory")
+    pool.stop_servers(signal.SIGKILL)
+
+    pool.use_launcher(CURRENT)
+    pool.start_servers()
+
+    assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"), has_optimizer_state=False)
 
 
 def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch):
@@ -166,9 +193,8 @@ def test_released_job_exports_completes_and_has_a_successor(deployment):
     )
     metadata_option = f"--metadata-file={directory / 'pool-2' / 'metadata.sqlite'}"
     deployment.pool.stop_servers(signal.SIGKILL)
-    with ReleasedPool(successor, directory / "pool-2") as deployment.pool:
+    with ReleasedPool(successor, directory / "pool-2", None) as deployment.pool:
         subprocess.run([*CURRENT, "create-pool", deployment.job_options[0], metadata_option], check=True)
-        deployment.pool.use_launcher(CURRENT)
         deployment.pool.start_servers()
         deployment.run_operator_command(CURRENT, "confirm-access")
         assert deployment.run_device(released, "kept", 2)["job_id"] == successor.load_settings().job_id

@@ -20,6 +20,7 @@ from splittune.replication.formats.pool_record import POOL_KEY, decode_record
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
 from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.replication.state.log_writer import LogWriter
 from splittune.replication.state.replica import Replica
 from splittune.server.checkpoints import CheckpointStore
 from tests.support.faults import bugs
@@ -80,18 +81,20 @@ def inject_disk_faults(injector: Injector) -> None:
 
     written_version = 0
 
+    @wrap_function(LogWriter, "submit_round")
+    def submit_round(original, writer, entry, *arguments, **options):
+        nonlocal written_version
+        written_version = entry.version
+        original(writer, entry, *arguments, **options)
+
     @wrap_function(DirectoryDisk, "sync")
     async def sync_file(original, disk, name):
-        nonlocal written_version
-
         def copy_file() -> None:
             synced_path = get_synced_path(disk, name)
             synced_path.parent.mkdir(exist_ok=True)
             with suppress(FileNotFoundError):
                 os.replace(shutil.copyfile(disk._path / name, f"{disk._path}.{name}.tmp"), synced_path)
 
-        if name.startswith("round-"):
-            written_version = int(name.rpartition("-")[2])
         if blocked_sync := injector.faults.blocked_sync:
             prefix, version = blocked_sync
             if name.startswith(prefix) and written_version >= version:
