@@ -25,16 +25,17 @@ _ENCODED_BYTES = {
 _GRADIENT_COPY_COUNT = 2  # Of overlapping rounds.
 _UPDATE_COPY_COUNT = 6  # The last, two staged ones, and three that a checkpoint defers.
 _EXPORT_BYTES = 12  # The temporary file of a backup, and the space that it must leave.
-_COPY_COUNT = 3
+_HOLDER_COUNT = 4  # Of each tile.
+_TRUNCATION_DELAY_ROUNDS = 4  # From the start of a short snapshot until it replaces the rounds before it.
 
 
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     memory_bytes: int
-    log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 3.
+    log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 4.
     export_bytes: int  # The free space that a server needs in order to send a backup.
 
     def get_log_bytes(self, server_count: int) -> int:
-        return self.log_bytes * _COPY_COUNT // max(server_count, _COPY_COUNT)
+        return self.log_bytes * _HOLDER_COUNT // max(server_count, _HOLDER_COUNT)
 
     def describe_memory(self) -> str:
         return f"about {self.memory_bytes / 2**30:,.1f} GiB"
@@ -42,7 +43,7 @@ class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     def describe_disk(self) -> str:
         share_bytes = self.get_log_bytes(LARGE_POOL_SERVER_COUNT)
         return (
-            f"about {self.log_bytes / 1e9:,.1f} GB for the log in a pool of up to {_COPY_COUNT} "
+            f"about {self.log_bytes / 1e9:,.1f} GB for the log in a pool of up to {_HOLDER_COUNT} "
             f"({share_bytes / 1e9:,.1f} GB with {LARGE_POOL_SERVER_COUNT} servers), "
             f"and {self.export_bytes / 1e9:,.1f} GB during a backup"
         )
@@ -65,9 +66,8 @@ def estimate_server_cost(settings: JobSettings) -> ServerCost:
     )
     activation_bytes = min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
     # A snapshot is deleted only once the next one is complete.
-    log_bytes = (
-        2 * (_STATE_BYTES + update_bytes) + (settings.pool.snapshot_interval_versions + 1) * update_bytes
-    )
+    round_count = settings.pool.snapshot_interval_versions + _TRUNCATION_DELAY_ROUNDS
+    log_bytes = 2 * (_STATE_BYTES + update_bytes) + round_count * update_bytes
     return ServerCost(
         memory_bytes=round(_PROCESS_BYTES + weight_count * weight_bytes + activation_bytes),
         log_bytes=round(weight_count * log_bytes),

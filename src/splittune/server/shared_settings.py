@@ -50,7 +50,6 @@ def _select_shared_values(settings: JobSettings) -> dict[str, Any]:
         },
         "training.token_budget": settings.training.get_token_budget(),
         "pool.max_staleness_versions": settings.pool.get_max_staleness_versions(),
-        "pool.snapshot_interval_versions": settings.pool.snapshot_interval_versions,
         "pool.precision": settings.pool.precision,
         "pool.uses_midpoint_gradient": settings.pool.uses_midpoint_gradient,
     }
