@@ -124,7 +124,7 @@ def format_rows(name: str, runner: CaseRunner, results: dict[str, list[Reading]]
                 f"{max_gap:g}" + ("" if is_met else ", exceeded"),
                 f"{reading.round_count:,}",
                 f"{reading.generated_token_count:,}",
-                ", ".join(reading.named_device_ids),
+                ", ".join([*reading.warning_kinds, *reading.named_device_ids]),
             )
             rows.append((f"| {' | '.join(cells)} |", is_met))
     return rows
@@ -153,9 +153,7 @@ def measure_table(runners: dict[str, CaseRunner], arguments: argparse.Namespace)
         if path.exists()
     }
     rows = [row for name, runner in runners.items() for row in format_rows(name, runner, results)]
-    print(
-        "| Case | Notes | Tokens | Service | Reference | Gap | Limit | Rounds | Generated | Named devices |"
-    )
+    print("| Case | Notes | Tokens | Service | Reference | Gap | Limit | Rounds | Generated | Warnings |")
     print("|---" * 10 + "|", *(text for text, _ in rows), sep="\n")
     return all(is_met for _, is_met in rows)
 

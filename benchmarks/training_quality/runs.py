@@ -30,6 +30,7 @@ class Reading(msgspec.Struct, frozen=True, kw_only=True):
     round_count: int
     seconds: float
     named_device_ids: list[str]  # Those that `status` lists as outlying.
+    warning_kinds: list[str]
 
 
 @dataclass(frozen=True)
@@ -73,9 +74,10 @@ class CaseRunner:
                     status = training.client.get_status()
                     token_count, round_count = status.token_count, status.version
                     named_ids = [device.device_id for device in status.health.outlying_devices]
+                    warning_kinds = sorted({warning.kind.value for warning in status.warnings})
                 else:
                     token_count, round_count = training.totals.token_count, training.totals.update_count
-                    named_ids = []
+                    named_ids, warning_kinds = [], []
                 readings.append(
                     Reading(
                         site_scores=compute_site_scores(
@@ -86,6 +88,7 @@ class CaseRunner:
                         round_count=round_count,
                         seconds=time.monotonic() - start_time,
                         named_device_ids=named_ids,
+                        warning_kinds=warning_kinds,
                     )
                 )
         return readings
