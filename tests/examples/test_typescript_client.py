@@ -7,16 +7,20 @@ import subprocess
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
+import torch
 
 from splittune.common.credentials import write_credential
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.emulation.pool.processes import ProcessGroup
-from splittune.job.bundle import INT8_GRAPH_FILE_NAME
+from splittune.job.bundle import EMBEDDING_FILE_NAME, INT8_GRAPH_FILE_NAME
+from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetPaused, SetRevoked
 from tests.support.commands import run_json_command
 from tests.support.jobs import copy_tiny_job
+from tests.support.models import save_model_with_bos
 from tests.support.programs import find_program, run_program
 from tests.support.raw_devices import TIMEOUT_SECONDS
 
@@ -104,12 +108,19 @@ def test_front_matches_python_replay_after_refusals_crashes_and_lost_log(tmp_pat
         assert result.returncode == 1 and "error: revoked" in result.stderr
 
 
-def test_first_step_scores_like_the_python_client(tmp_path):
+@pytest.mark.parametrize("bundle_format_version", [1, 2])
+def test_first_step_scores_like_the_python_client(tmp_path, bundle_format_version):
     """Equal digests do not depend on the uploads, so this compares what two identical pools measure."""
     notes_path = tmp_path / "notes.txt"
     notes_path.write_text("Bin 4 is empty, größe 箱 <|endoftext|> recount\n")
-    job = copy_tiny_job(tmp_path / "job", pool={"precision": "float32"}, device={"max_passes_per_note": 1})
-    (job.bundle_directory / INT8_GRAPH_FILE_NAME).unlink()  # The example runs only the float32 graph.
+    overrides = {"pool": {"precision": "float32"}, "device": {"max_passes_per_note": 1}}
+    if bundle_format_version == 1:
+        job = copy_tiny_job(tmp_path / "job", **overrides)
+        (job.bundle_directory / INT8_GRAPH_FILE_NAME).unlink()  # The example runs only the float32 graph.
+    else:
+        source = save_model_with_bos(tmp_path / "source", "qwen3", torch.bfloat16)
+        job = prepare_job(PrepareOptions(model=source, overrides=overrides), tmp_path / "job")
+        assert np.load(job.bundle_directory / EMBEDDING_FILE_NAME).dtype == np.uint16
     records = []
     for run_device in (run_client, lambda *arguments: run_json_command("device", *arguments)):
         with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1, is_temporary=True) as pool:

@@ -82,7 +82,9 @@ def save_model_with_bos(
     directory: Path, model_type: str = "llama", dtype: torch.dtype = torch.float32, **tokenizer_options: Any
 ) -> str:
     """Like save_model, with a tokenizer that starts each text with `<s>`, whose id is VOCABULARY_SIZE."""
-    build_model(model_type, vocab_size=VOCABULARY_SIZE + 2).to(dtype).save_pretrained(directory)
+    model = build_model(model_type, vocab_size=VOCABULARY_SIZE + 2)
+    model.get_input_embeddings().weight[5, 0] = 1e-10  # float16 cannot hold it, as in real bfloat16 models.
+    model.to(dtype).save_pretrained(directory)
     tokenizer = build_tokenizer()
     tokenizer.add_special_tokens(["<s>", "<|user|>"])
     tokenizer.post_processor = processors.TemplateProcessing(
