@@ -2,7 +2,7 @@
 
     python -m experiments.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
 
-The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0231.
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0322.
 """
 
 import argparse
@@ -66,14 +66,15 @@ _SUITES = {
         operations.export_model,
     ],
     "float32": [
+        faults.copy_all_disks,
         faults.kill_coordinator,
         *[faults.inject_overlapping_faults] * 2,
         faults.kill_all_and_delete_two_disks,
     ],
     "slow": [
         slow_servers.starve_server,
-        slow_servers.stall_server_until_evicted,
-        slow_servers.wait_for_evicted_server,
+        slow_servers.stall_server_until_demoted,
+        slow_servers.wait_for_every_server_to_compute,
     ],
     "history": [
         operations.revoke_device,
@@ -91,12 +92,14 @@ _SUITES = {
         operations.overload_pool,
     ],
 }
-# An eviction needs 8 servers. With 7, one zone has enough servers to form a pool by itself.
+_ROLLBACKS = {"operations": operations.restore_backup, "float32": operations.roll_back_all_disks}
+# With 7 servers, one zone has enough servers to form a pool by itself.
 _SERVER_COUNTS = {"slow": 8, "history": 7, "reference": 3}
 _ADDITIONAL_COVERAGE = {
     "slow": [
         "recomputed rounds with dropped steps",
-        *(f"recomputed rounds with demotion={level}" for level in ("NO_TILES", "NO_STEPS", "EVICTED")),
+        *(f"recomputed rounds with demotion={level}" for level in ("NO_TILES", "NO_STEPS")),
+        "recomputed rounds that left out a member",
     ],
     "history": ["replays of a weight decay past the horizon"],
 }
@@ -146,15 +149,16 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
         await workload.call_operator("commands", {"type": "set_paused", "is_paused": True})
         await workload.call_operator("checkpoint")
         record.step_records = await workload.read_step_records()
+        await operations.wait_for_three_history_copies(workload)
         print(await deployment.run_command("verify", str(directory), *deployment.url_options), flush=True)
 
     for scenario in (start_pool, *_SUITES[suite]):
         if not await record_scenario(record, scenario.__name__, run_and_recover(scenario)):
             break
     await record_scenario(record, "verify_history", verify_history())
-    if suite == "operations":
-        workload.recorder.record = Record()  # The restored pool reuses step numbers and versions.
-        await record_scenario(record, "restore_backup", operations.restore_backup(workload, record))
+    if final_scenario := _ROLLBACKS.get(suite):
+        workload.recorder.record = Record()  # The pool then reuses step numbers and versions.
+        await record_scenario(record, final_scenario.__name__, final_scenario(workload, record))
     await record_scenario(record, "stop_pool", deployment.stop_processes(list(deployment.processes)))
     await workload.recorder.session.close()
     deployment.retain_files()

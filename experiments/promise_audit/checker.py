@@ -17,23 +17,19 @@ import msgspec
 import numpy as np
 
 from experiments.promise_audit.findings import Findings
-from experiments.promise_audit.front import Bundle, Front, derive_device_key, derive_seed, hash_payload
+from experiments.promise_audit.front import (
+    STEP_DTYPE,
+    Bundle,
+    Front,
+    derive_device_key,
+    derive_seed,
+    hash_payload,
+)
 from experiments.promise_audit.leaks import check_server_files
 from experiments.promise_audit.recomputation import RoundChecker, check_scalar_correlation
 from experiments.promise_audit.recorder import Exchange, Record
 from experiments.promise_audit.uploads import check_uploads
 
-_STEP_DTYPE = np.dtype(
-    [(name, "<u8") for name in ("step_number", "previous_step_number")]
-    + [("device_key", "V8"), ("scored_version", "<u4"), ("member_rank", "<u4"), ("sequence", "<u4")]
-    + [
-        ("scalar", "<f4"),
-        ("loss", "<f4"),
-        ("staleness", "<u2"),
-        ("token_count", "<u2"),
-        ("payload_hash", "V16"),
-    ]
-)
 _ACK_FIELDS = ("sequence", "step_number", "scalar", "scored_version", "staleness", "payload_hash")
 _READ_PATHS = ("/v1/operator/version", "/v1/operator/checkpoint", "export")
 _SHARD_COUNT = 3
@@ -57,8 +53,8 @@ class RecordChecker:
         self._job = job
         self._exchanges = record.exchanges
         self._add_result = findings.add_result
-        rows = np.frombuffer(record.step_records, _STEP_DTYPE).tolist()
-        self._steps = [dict(zip(_STEP_DTYPE.names, row, strict=True)) for row in rows]
+        rows = np.frombuffer(record.step_records, STEP_DTYPE).tolist()
+        self._steps = [dict(zip(STEP_DTYPE.names, row, strict=True)) for row in rows]
         self._steps_by_device = defaultdict(list)
         for step in self._steps:
             self._steps_by_device[step["device_key"]].append(step)
@@ -192,10 +188,14 @@ class RecordChecker:
             )
             is_equal = read.response["step_count"] == bisect.bisect_left(scored_versions, version)
             self._add_result("P4 read has the steps of its version", is_equal, read)
+            if read.path == "/v1/operator/checkpoint":
+                self._add_result(
+                    "P4 checkpoint has the live weights", "live" in read.response["digests"], read
+                )
         digests = {}
         for item in self._exchanges:
-            if digest := item.response.get("digest"):
-                is_equal = digests.setdefault(item.response["version"], digest) == digest
+            for kind, digest in item.response.get("digests", {}).items():
+                is_equal = digests.setdefault((item.response["version"], kind), digest) == digest
                 self._add_result("P4 checkpoints of one version are identical", is_equal, item)
             if item.response.get("type") == "history" and item.request["cursor"] is None:
                 first = item.request["after_sequence"] + 1
@@ -247,7 +247,7 @@ class RecordChecker:
 
 
 def check_shard(directory: Path, job: dict, record: Record, shard_index: int) -> Findings:
-    findings, steps = Findings(), np.frombuffer(record.step_records, _STEP_DTYPE)
+    findings, steps = Findings(), np.frombuffer(record.step_records, STEP_DTYPE)
     final_version = [item for item in record.exchanges if item.path == _READ_PATHS[1] and item.status == 200][
         -1
     ]
@@ -286,9 +286,9 @@ def main() -> int:
     check_scalar_correlation(findings)
     for name in record.required_coverage:
         findings.add_result("Coverage is not empty", findings.counts[f"Coverage: {name}"] > 0, name)
-    steps = np.frombuffer(record.step_records, _STEP_DTYPE)
+    steps = np.frombuffer(record.step_records, STEP_DTYPE)
     final_version = responses["/v1/operator/checkpoint"]
-    print(f"version={final_version['version']}, optimizer resets: {len(final_version['optimizer_resets'])}")
+    print(f"version={final_version['version']}")
     findings.print_report()
     failure_count = sum(map(len, findings.failures.values()))
     print(f"{len(record.exchanges)} requests, {len(steps)} steps, {failure_count} failures")

@@ -20,6 +20,7 @@ class AuditDevice:
         self._rng = random.Random(seed)
         self._url = self._rng.choice(urls)
         self._is_released_client = self._rng.random() < 0.15  # Uploads float16, and always calls `begin`.
+        self._last_ticket = b""
         self._submits: list[tuple[dict, dict]] = []
 
     async def run_steps(self, interval_seconds: float, stop: asyncio.Event) -> None:
@@ -48,6 +49,8 @@ class AuditDevice:
             "sequence": self.front.sequence + 1,
             "chain_hash": self.front.chain_hash,
         }
+        if not self._is_released_client:
+            body["last_ticket"] = self._last_ticket
         return (await self._recorder.send_request(self.credential, self._url, "/v1/begin", body)).response
 
     async def submit_payload(self, payload: dict) -> None:
@@ -108,6 +111,7 @@ class AuditDevice:
             "fault": fault,
         }
         self._recorder.record.payloads[summary["payload_hash"]] = payload
+        self._last_ticket = grant["ticket"]
         body = {"ticket": grant["ticket"], "payload": payload}
         self._submits.append((body | {"requests_next_grant": not self._is_released_client}, summary))
         return self._submits[-1]

@@ -11,6 +11,8 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
+import psutil
+
 ETCD_ADDRESS = "192.0.2.2"
 _CLIENT_ADDRESS = "192.0.2.1"
 _UNASSIGNED_MAC_ADDRESS = "02:00:00:00:00:99"
@@ -46,6 +48,13 @@ class Deployment:
 
     def get_data_directory(self, index: int) -> Path:
         return self.directory / f"server-{index}"
+
+    def list_data_directories(self) -> list[Path]:
+        """Return those of the servers and of etcd."""
+        return [
+            *map(self.get_data_directory, self.indexes),
+            *(self.directory / f"etcd-{i}" for i in range(3)),
+        ]
 
     def get_zone_indexes(self, zone_index: int) -> list[int]:
         return self.indexes[zone_index::3]
@@ -138,6 +147,11 @@ class Deployment:
         for index in indexes:
             shutil.rmtree(self.get_data_directory(index))
 
+    def set_process_cores(self, name: str, cores: set[int]) -> None:
+        for thread in psutil.Process(self.processes[name].pid).threads():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, cores)
+
     def block_links(self, indexes: Iterable[int], addresses: list[str]) -> None:
         """Silently drop the packets that the servers at indexes send to addresses."""
         for index in indexes:
@@ -152,8 +166,12 @@ class Deployment:
             self._run_ip(self._namespace_prefixes[index], f"neighbor delete {address} dev eth0")
 
     async def run_command(self, *arguments: str) -> str:
+        reads_disk = arguments[0] in ("inspect-log", "restore")
+        command = (
+            [sys.executable, "-m", "experiments.promise_audit.small_segments"] if reads_disk else SPLITTUNE
+        )
         process = await asyncio.create_subprocess_exec(
-            *SPLITTUNE, *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            *command, *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
         output, errors = await process.communicate()
         assert process.returncode == 0, f"splittune {arguments[0]}: {(output + errors).decode()[-2000:]}"

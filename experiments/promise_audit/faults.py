@@ -77,6 +77,16 @@ async def stop_server_and_copy_disk(workload: Workload) -> None:
     deployment.start_servers([0])
 
 
+async def copy_all_disks(workload: Workload) -> None:
+    """Keep a copy of every server's and etcd's directory, for `operations.roll_back_all_disks`."""
+    deployment = workload.deployment
+    await deployment.kill_servers_and_etcd()
+    for path in deployment.list_data_directories():
+        shutil.copytree(path, workload.directory / "all-disks" / path.name)
+    deployment.start_etcd()
+    deployment.start_servers(deployment.indexes)
+
+
 async def restart_with_old_and_empty_disks(workload: Workload) -> None:
     deployment = workload.deployment
     await deployment.stop_servers([0, 1])
@@ -128,19 +138,23 @@ async def replace_every_server(workload: Workload) -> None:
 async def replace_zones_during_slow_history_copies(workload: Workload) -> None:
     """Destroy each zone as soon as the replacements of the previous one report `serving`.
 
-    No copy of the history proceeds until a server needs one to join.
+    No copy of the history proceeds until a server has waited for one to join.
     """
     deployment = workload.deployment
-    (trigger_path := deployment.observed_directory / "delay-history").touch()
+    trigger_path = deployment.observed_directory / "delay-history"
     for indexes in map(deployment.get_zone_indexes, range(3)):
+        trigger_path.touch()
         await deployment.stop_servers(indexes)
         deployment.delete_disks(indexes)
         deployment.start_servers(indexes)
         for index in indexes:
-            if await workload.wait_for_state(index, "serving", "copying_history") != "serving":
-                trigger_path.unlink(missing_ok=True)
-                await workload.wait_for_state(index, "serving")
-    assert not trigger_path.exists(), "every server joined without the step history"
+            await workload.wait_for_state(index, "serving", "copying_history")
+        await asyncio.sleep(2)  # A server is also in that state until it has counted the copies.
+        states = [await workload.wait_for_state(index, "serving", "copying_history") for index in indexes]
+        assert "serving" not in states, "a server joined while the step history lacked copies"
+        trigger_path.unlink()
+        for index in indexes:
+            await workload.wait_for_state(index, "serving")
 
 
 async def isolate_coordinator(workload: Workload) -> None:

@@ -14,6 +14,17 @@ import safetensors.numpy
 from tokenizers import Tokenizer
 
 EVENTS = ("short pick", "carton crushed", "barcode wont scan", "wrong item in slot")
+STEP_DTYPE = np.dtype(
+    [(name, "<u8") for name in ("step_number", "previous_step_number")]
+    + [("device_key", "V8"), ("scored_version", "<u4"), ("member_rank", "<u4"), ("sequence", "<u4")]
+    + [
+        ("scalar", "<f4"),
+        ("loss", "<f4"),
+        ("staleness", "<u2"),
+        ("token_count", "<u2"),
+        ("payload_hash", "V16"),
+    ]
+)
 _GROUP_SIZE = 64  # The audited models' hidden sizes are multiples of it.
 
 

@@ -2,67 +2,93 @@
 
     python -m experiments.promise_audit.observer OUTPUT_DIRECTORY SAMPLE_INTERVAL serve OPTIONS...
 
-Clients see only averaged weights, in which one step's int4 update cannot be told from rounding. The saved
-updates give the checker the live weights of every version, and it must reproduce what clients read from them.
-Gradients and optimizer states are saved for one version in SAMPLE_INTERVAL.
+Clients read few versions, in which one step's update cannot be told from rounding. The saved updates give
+the checker the weights and optimizer state of every version, and it must reproduce what clients read.
 
-The server's behavior is unchanged, except that its requests for ranges of steps wait while
+| File in OUTPUT_DIRECTORY/VERSION | Writer | Content |
+|---|---|---|
+| `EPOCH.plan` | The coordinator | The members, their demotions and the tiles' owners |
+| `CHECKSUM.tile` | The tile's owner | An update, and for one version in SAMPLE_INTERVAL its gradients |
+| `EPOCH-RANK.result` | Each member | The checksums of the updates that it is about to log |
+
+Each is written before its content leaves the process. The server's behavior is unchanged, except that its
+segments of the step history are small, and that its requests for ranges of steps wait while
 OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow.
 """
 
 import asyncio
+import os
 import sys
 from pathlib import Path
 
 import msgspec
+import xxhash
 
-from splittune.cli.main import main
+from experiments.promise_audit.small_segments import run_splittune
 from splittune.engine.trainer import EngineTrainer
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.peer_messages import FetchHistory
 from splittune.replication.rounds.attempt import RoundAttempt
-from splittune.replication.rounds.computation import Computation
+from splittune.replication.rounds.coordinator import RoundCoordinator
+from splittune.replication.rounds.stragglers import Demotion
 
 
 def install_observer(directory: Path, sample_interval: int) -> None:
-    start_computation, reduce_tile = Computation.__init__, EngineTrainer.reduce_tile
-    persist_round = RoundAttempt._persist_round
-    tile_gradients = {}
+    build_plan, reduce_tile = RoundCoordinator._build_plan, EngineTrainer.reduce_tile
+    compute_steps, collect_result = RoundAttempt._compute_steps, RoundAttempt.collect_result
 
-    def observe_computation(computation, context, channel, parent_plan):
-        computation.is_overlapping = context.view.record.version < channel.version - 1
-        start_computation(computation, context, channel, parent_plan)
-
-    async def observe_reduction(trainer, tile_index, gradients, *arguments):
-        tile_gradients[tile_index] = gradients
-        return await reduce_tile(trainer, tile_index, gradients, *arguments)
-
-    async def observe_attempt(attempt, manifest):
-        tiles = {index: {"update": attempt.updates[index]} for index in attempt._owned_tiles}
-        for index, tile in tiles.items():
-            gradients = tile_gradients.pop(index, [])
-            if attempt.version % sample_interval == 0:
-                tile["gradients"] = gradients
-            if attempt.version % sample_interval in (0, sample_interval - 1):
-                tile["state"] = attempt.optimizer_states[index]
-        features = []
-        if attempt.computation.is_overlapping and attempt.admitted_steps:
-            features.append("that overlapped their parent")
-        if attempt.demotion:
-            features.append(f"with demotion={attempt.demotion.name}")
-        if attempt.computation.report.dropped_step_count:
-            features.append("with dropped steps")
-        part = {"tiles": tiles, "features": features, "is_demoted": bool(attempt.demotion)}
-        path = directory / str(attempt.version) / f"{attempt.epoch}-{attempt._rank}.tmp"
+    def save_observation(version: int, name: str, content: object) -> None:
+        path = directory / str(version) / f"{os.getpid()}.tmp"
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(msgspec.msgpack.encode(part))
-        path.rename(path.with_suffix(".msgpack"))
-        if attempt.computation.report.dropped_step_count:
-            path.with_suffix(".truncated").touch()
-        await persist_round(attempt, manifest)
+        path.write_bytes(msgspec.msgpack.encode(content))
+        path.rename(path.with_name(name))
 
-    Computation.__init__, EngineTrainer.reduce_tile = observe_computation, observe_reduction
-    RoundAttempt._persist_round = observe_attempt
+    def observe_plan(coordinator):
+        plan, channel, policy = build_plan(coordinator), coordinator._channel, coordinator._state.policy
+        content = {
+            "member_count": len(channel.ranks),
+            "ranks": list(plan.step_counts),
+            "owners": plan.owners,
+            "demoted_ranks": {level.name: policy.get_ranks_with(level) for level in Demotion if level},
+        }
+        save_observation(channel.version, f"{channel._record.epoch}.plan", content)
+        return plan
+
+    async def observe_reduction(trainer, scored_version, tile_index, gradients, progress):
+        update, version = (
+            await reduce_tile(trainer, scored_version, tile_index, gradients, progress),
+            scored_version + 1,
+        )
+        content = {"update": update, "gradients": [] if version % sample_interval else gradients}
+        save_observation(version, f"{xxhash.xxh3_128_hexdigest(update)}.tile", content)
+        return update
+
+    async def observe_computation(attempt):
+        is_overlapping = attempt._state.ledger.version < attempt.channel.version - 1
+        earlier_computation, step_count = attempt.computation, await compute_steps(attempt)
+        features = {
+            "that overlapped their parent": is_overlapping,
+            "that reused an aborted round's computation": attempt.computation is earlier_computation,
+            "with dropped steps": step_count and attempt.computation.report.dropped_step_count,
+        }
+        attempt.features = [name for name, is_present in features.items() if step_count and is_present]
+        return step_count
+
+    async def observe_result(attempt):
+        result, channel = await collect_result(attempt), attempt.channel
+        updates = [result.updates[index] for index in range(len(attempt.plan.owners))]
+        features = getattr(attempt, "features", []) if attempt.plan.step_counts.get(channel.rank) else []
+        content = {
+            "checksums": [xxhash.xxh3_128_hexdigest(update) for update in updates if len(update)],
+            "features": features,
+        }
+        save_observation(channel.version, f"{channel._record.epoch}-{channel.rank}.result", content)
+        if "with dropped steps" in features:
+            save_observation(channel.version, "truncated", None)
+        return result
+
+    RoundCoordinator._build_plan, EngineTrainer.reduce_tile = observe_plan, observe_reduction
+    RoundAttempt._compute_steps, RoundAttempt.collect_result = observe_computation, observe_result
 
 
 def install_history_delay(trigger_path: Path) -> None:
@@ -80,4 +106,4 @@ if __name__ == "__main__":
     output_directory = Path(sys.argv.pop(1))
     install_observer(output_directory, int(sys.argv.pop(1)))
     install_history_delay(output_directory / "delay-history")
-    sys.exit(main())
+    sys.exit(run_splittune())

@@ -3,17 +3,21 @@
 import asyncio
 import itertools
 import json
+import os
 import shutil
 import time
 import tomllib
+from collections import Counter
 
 import safetensors.numpy
 
 from experiments.promise_audit.client import AuditDevice
-from experiments.promise_audit.front import Front, digest_tensors, generate_note
+from experiments.promise_audit.front import STEP_DTYPE, Front, digest_tensors, generate_note
 from experiments.promise_audit.recorder import Exchange, Record
+from experiments.promise_audit.small_segments import SEGMENT_RECORD_COUNT
 from experiments.promise_audit.workload import Workload
 
+_MIN_OVERLOAD_ROUNDS = 4
 _CHECKPOINT_NAMES = {
     "gpt_neox.": "",
     "layers.": "blocks.",
@@ -64,11 +68,17 @@ async def submit_late_steps(workload: Workload) -> None:
 
 
 async def export_model(workload: Workload) -> None:
+    for kind in ("average", "live"):
+        await _export_weights(workload, kind)
+
+
+async def _export_weights(workload: Workload, kind: str) -> None:
     """Record `splittune export` as a read, with the digest of its back under the checkpoint's names."""
     deployment = workload.deployment
     exchange = Exchange("device-3", "export", "", {}, time.monotonic())
     directory = workload.directory / f"export-{exchange.sent_time}"
     options = [deployment.job_option, *deployment.url_options, f"--output-directory={directory}", "--json"]
+    options.append(f"--weights={kind}")
     summary = json.loads(await deployment.run_command("export", *options, f"--device-id={exchange.actor}"))
     exchange.received_time, exchange.status = time.monotonic(), 200
     job = tomllib.loads((workload.directory / "job/job.toml").read_text())
@@ -82,23 +92,40 @@ async def export_model(workload: Workload) -> None:
             name.startswith("blocks") and int(name.split(".")[1]) < job["cut_layer"]
         ):
             back[name] = value
-    exchange.response = summary | {"digest": digest_tensors(back)}
+    exchange.response = summary | {"digests": {kind: digest_tensors(back)}}
     workload.recorder.record.exchanges.append(exchange)
 
 
 async def overload_pool(workload: Workload) -> None:
-    """Upload payloads that were computed before, so that the pool is the bottleneck, not this process."""
-    bundle, payloads = workload.bundle, []
+    """Offer at once several times the steps that the servers can queue, whatever the machine's speed.
+
+    The payloads are computed beforehand and the servers share two cores, so that they are the bottleneck.
+    """
+    deployment, bundle, payloads = workload.deployment, workload.bundle, []
     for seed in range(32):
         notes = [generate_note(workload.rng) for _ in range(6)]
         payloads.append(
             await asyncio.to_thread(bundle.build_payload, bundle.base_weights, seed, notes, "int8")
         )
+    devices, cores = list(map(workload.build_device, range(100, 1000))), os.sched_getaffinity(0)
+    for index in deployment.indexes:
+        deployment.set_process_cores(f"server-{index}", set(sorted(cores)[-2:]))
+    await workload.wait_for_steps()
+    servers = (await workload.call_operator("status"))["servers"]
+    round_token_count = sum(
+        server["figures"]["round_token_budget"] for server in servers if server["figures"]
+    )
+    offered_token_count = len(devices) * min(len(payload["labels"]) // 4 for payload in payloads)
     start_time = time.monotonic()
-    devices = map(workload.build_device, range(100, 500))
     await asyncio.gather(*map(AuditDevice.submit_payload, devices, itertools.cycle(payloads)))
-    causes = {item.response.get("cause") for item in _select_exchanges(workload, start_time)}
-    assert "overloaded" in causes, f"{causes=}"
+    for index in deployment.indexes:
+        deployment.set_process_cores(f"server-{index}", cores)
+    actors = {device.credential["id"] for device in devices}
+    responses = [item.response for item in _select_exchanges(workload, start_time) if item.actor in actors]
+    counts = Counter(response.get("cause") or response.get("type") for response in responses)
+    print(f"{offered_token_count=}, {round_token_count=}, responses: {dict(counts)}", flush=True)
+    assert offered_token_count >= _MIN_OVERLOAD_ROUNDS * round_token_count, "the burst is no overload"
+    assert counts["overloaded"] and counts["ack"], f"{counts=}"
 
 
 async def revoke_device(workload: Workload) -> None:
@@ -201,6 +228,20 @@ async def _recover_metadata(workload: Workload, indexes: list[int], *extra_optio
     deployment.start_servers(deployment.indexes)
 
 
+async def wait_for_three_history_copies(workload: Workload) -> None:
+    """Each full segment must end up in three files, in at least two zones. The last may still be open."""
+    deployment = workload.deployment
+    segment_count = (await workload.call_operator("version"))["step_count"] // SEGMENT_RECORD_COUNT - 1
+    assert segment_count > 0
+    for segment in range(segment_count):
+        paths = [
+            deployment.get_data_directory(index) / f"history-{segment:08d}" for index in deployment.indexes
+        ]
+        while len(indexes := [index for index, path in enumerate(paths) if path.exists()]) != 3:
+            await asyncio.sleep(0.3)
+        assert len({index % 3 for index in indexes}) >= 2, f"{segment=} is on the servers {indexes}"
+
+
 async def check_pin_and_revocation(workload: Workload) -> None:
     expected = (await workload.call_operator("status"))["pinned_checkpoint"]["version"]
     for url in workload.deployment.urls:
@@ -227,8 +268,10 @@ async def restore_backup(workload: Workload, record: Record) -> None:
     assert restored["step_count"] == backup["step_count"]
     for checkpoint in (restored, await workload.call_operator("checkpoint/pinned")):
         for item in record.exchanges:
-            if "digest" in item.response and item.response["step_count"] == checkpoint["step_count"]:
-                assert item.response["digest"] == checkpoint["digest"], f"{checkpoint=} {item=}"
+            if "digests" in item.response and item.response["step_count"] == checkpoint["step_count"]:
+                assert item.response["digests"].items() <= checkpoint["digests"].items(), (
+                    f"{checkpoint=} {item=}"
+                )
     assert record.step_records.startswith(await workload.read_step_records())
     await check_pin_and_revocation(workload)
     later_actors = {
@@ -240,8 +283,48 @@ async def restore_backup(workload: Workload, record: Record) -> None:
             response = await device.begin_step()
             assert response.get("cause") == "diverged", f"{response=}"
             device.front = Front(workload.bundle)
-    stop = asyncio.Event()
-    steps = asyncio.gather(*(device.run_steps(0.1, stop) for device in devices))
+    await _train_devices(workload, devices)
+
+
+async def roll_back_all_disks(workload: Workload, record: Record) -> None:
+    """Put back the copy of `faults.copy_all_disks`. The clients of record have stopped."""
+    deployment = workload.deployment
+    await deployment.kill_servers_and_etcd()
+    deployment.retain_files()
+    for path in deployment.list_data_directories():
+        shutil.rmtree(path)
+        (workload.directory / "all-disks" / path.name).rename(path)
+    deployment.observed_directory = workload.directory / "observed-after-rollback"
+    deployment.start_etcd()
+    deployment.start_servers(deployment.indexes)
+    for index in deployment.indexes:
+        await workload.wait_for_state(index, "serving")
+    step_count = (await workload.call_operator("version"))["step_count"]
+    assert step_count < len(record.step_records) // STEP_DTYPE.itemsize
+
+    await asyncio.gather(*(device.begin_step() for device in workload.devices))
+    while "rollback" not in [
+        warning["kind"] for warning in (await workload.call_operator("status"))["warnings"]
+    ]:
+        await asyncio.sleep(0.2)
+    await deployment.kill_servers_and_etcd()
+    deployment.start_etcd()
+    deployment.start_servers(deployment.indexes)
+    await workload.wait_for_all_servers()
+    for url in deployment.urls:
+        read = await workload.recorder.send_request(workload.operator, url, "/v1/operator/checkpoint")
+        assert read.status != 200, "P4: a checkpoint is older than an acked step"
+    assert (await workload.build_device(99).begin_step()).get("cause") == "paused"
+    assert (await workload.call_operator("version"))["step_count"] == step_count
+
+    await workload.run_operator_command("confirm-access")
+    await workload.wait_for_all_servers()
+    await asyncio.gather(*(device.begin_step() for device in workload.devices))
+    await _train_devices(workload, list(map(workload.build_device, range(60, 100))))
+
+
+async def _train_devices(workload: Workload, devices: list[AuditDevice]) -> None:
+    steps = asyncio.gather(*(device.run_steps(0.1, asyncio.Event()) for device in devices))
     await workload.wait_for_steps()
     steps.cancel()
     await asyncio.gather(steps, return_exceptions=True)

@@ -20,8 +20,9 @@ from torch import Tensor
 
 from experiments.promise_audit.findings import Findings
 from experiments.promise_audit.front import Bundle, digest_tensors, is_generated
-from experiments.promise_audit.recorder import Record
+from experiments.promise_audit.recorder import Exchange, Record
 from experiments.promise_audit.transformer import Back, compute_adam_step, compute_muon_step
+from splittune.engine.interface import RoundProgress
 from splittune.engine.rehearsal.teacher import load_step_generator
 from splittune.engine.tiles import VECTORS_NAME, TiledTensors, build_tiles
 from splittune.engine.trainer import load_engine
@@ -57,6 +58,14 @@ def decode_matrices(buffer: bytes, shape: tuple[int, int]) -> list[Tensor]:
         values = values.reshape(row_count, -1)[:, :column_count]
         matrices.append(torch.from_numpy(values * scales[:, None] if len(scales) else values))
     return matrices
+
+
+def split_update(update: bytes) -> tuple[bytes, bytes]:
+    """Return an update's encoded matrix and optimizer state."""
+    if update[:1] == b"\3":
+        state_offset = 16 + int.from_bytes(update[12:16], "little")
+        return update[16:state_offset], update[state_offset:]
+    return update[12:] if update[:1] == b"\2" else update, b""
 
 
 def estimate_multiplicities(terms: Tensor, total: Tensor) -> list[float]:
@@ -96,27 +105,22 @@ class RoundChecker:
         self._teachers: dict[int, dict] = {}  # Averaged weights by version.
         self._generated_payloads: dict[tuple[int, int], list] = {}
         self._token_count = 0
-        self._update_counts = [0] * len(self._tiles)  # Since each tile's last reset.
+        self._update_count = 0
+        self._last_updates = [b""] * len(self._tiles)  # They hold the optimizer state.
         self._engine = load_engine(self._job_directory, 1)
 
     def check_rounds(
         self, steps: np.ndarray, final_version: dict, shard_index: int, shard_count: int
     ) -> None:
         """Replay every version, and check one in shard_count of the reads and of the sampled rounds."""
-        interval, states = self._record.sample_interval, {}
-        resets = {item["version"]: item["tile_indexes"] for item in final_version["optimizer_resets"]}
-        reads = [item for item in self._record.exchanges if "digest" in item.response][
+        interval = self._record.sample_interval
+        reads = [item for item in self._record.exchanges if "digests" in item.response][
             shard_index::shard_count
         ]
         generated = steps[is_generated(steps)]
         teacher_versions = {int.from_bytes(key[:4], "little") for key in generated["payload_hash"].tolist()}
         for version in range(final_version["version"] + 1):
-            for read in (item for item in reads if item.response["version"] == version):
-                self._findings.add_result(
-                    f"P1, P4 {read.path} is the average of every round, bit for bit",
-                    read.response["digest"] == digest_tensors(self._average.by_name),
-                    read,
-                )
+            self._check_reads([item for item in reads if item.response["version"] == version])
             if version in teacher_versions:
                 self._teachers[version] = {
                     name: value.copy() for name, value in self._average.by_name.items()
@@ -124,44 +128,55 @@ class RoundChecker:
             if version == final_version["version"]:
                 break
             round_steps = steps[steps["scored_version"] == version]
-            parts = self._load_round(version + 1)
-            tiles = {index: tile for part in parts for index, tile in part["tiles"].items()}
-            for index in resets.get(version, []):
-                states[index], self._update_counts[index] = b"", 0
+            plan, features, tiles = self._load_round(version + 1)
+            assert len(tiles) == len(self._tiles) * bool(len(round_steps)), (
+                f"{version=} has {len(tiles)} updates"
+            )
             if len(round_steps):
                 self._token_count += int(round_steps["token_count"].sum())
-                self._update_counts = [count + 1 for count in self._update_counts]
+                self._update_count += 1
                 if (version + 1) % interval == 0 and (version + 1) // interval % shard_count == shard_index:
-                    self._check_duties(parts, round_steps)
-                    self._check_round(round_steps, tiles, states)
-            states = {index: tile.get("state") for index, tile in tiles.items()}
-            self._apply_updates(tiles, int(round_steps["token_count"].sum()))
+                    self._check_duties(plan, features, round_steps)
+                    self._check_round(round_steps, tiles)
+                self._apply_updates(tiles, int(round_steps["token_count"].sum()))
         self._engine.close()
 
-    def _load_round(self, version: int) -> list[dict]:
-        """Return each member's part of the last attempt: no later epoch attempts a committed version."""
-        paths = list(self._directory.glob(f"observed/{version}/*.msgpack"))
-        epoch = max(int(path.name.partition("-")[0]) for path in paths)
-        parts = [
-            msgspec.msgpack.decode(path.read_bytes()) for path in paths if path.name.startswith(f"{epoch}-")
-        ]
-        indexes = sorted(index for part in parts for index in part["tiles"])
-        assert indexes == list(range(len(self._tiles))), f"{version=}, {epoch=} reduced the tile {indexes=}"
-        return parts
+    def _check_reads(self, reads: list[Exchange]) -> None:
+        for kind, tensors in (("live", self._live), ("average", self._average)) if reads else ():
+            digest = digest_tensors(tensors.by_name)
+            for read in (item for item in reads if kind in item.response["digests"]):
+                name = f"P1, P4 {read.path} has the {kind} weights of every round, bit for bit"
+                self._findings.add_result(name, read.response["digests"][kind] == digest, read)
 
-    def _check_duties(self, parts: list[dict], steps: np.ndarray) -> None:
+    def _load_round(self, version: int) -> tuple[dict, set[str], list[dict]]:
+        """Return the last attempt's plan, features and tiles. No later epoch attempts a committed version."""
+        directory = self._directory / f"observed/{version}"
+
+        def load_file(name: str) -> dict:
+            return msgspec.msgpack.decode((directory / name).read_bytes())
+
+        epoch = max(int(path.name.partition("-")[0]) for path in directory.glob("*.result"))
+        results = [load_file(path.name) for path in directory.glob(f"{epoch}-*.result")]
+        checksums = results[0]["checksums"]
+        is_equal = all(result["checksums"] == checksums for result in results)
+        self._findings.add_result("P1 all members log the same updates", is_equal, version)
+        features = {feature for result in results for feature in result["features"]}
+        return load_file(f"{epoch}.plan"), features, [load_file(f"{checksum}.tile") for checksum in checksums]
+
+    def _check_duties(self, plan: dict, features: set[str], steps: np.ndarray) -> None:
         findings, version = self._findings, int(steps["scored_version"][0])
-        for feature in {feature for part in parts for feature in part["features"]}:
+        features |= {f"with demotion={level}" for level, ranks in plan["demoted_ranks"].items() if ranks}
+        if len(plan["ranks"]) < plan["member_count"]:
+            features.add("that left out a member")
+        for feature in features:
             findings.counts[f"Coverage: recomputed rounds {feature}"] += 1
-        if demoted_parts := [part for part in parts if part["is_demoted"]]:
-            is_valid = len(demoted_parts) <= max(1, len(parts) // 8)
-            if any(part["tiles"] for part in demoted_parts):  # Only if both other holders are at their limit.
-                max_tile_count = 1.5 * len(self._tiles) / len(parts)
-                is_valid &= sum(len(part["tiles"]) >= max_tile_count for part in parts) >= 2
-            findings.add_result("One member in 8 is demoted at most, and loses its tiles", is_valid, version)
-
-    def _decode_update(self, index: int, update: bytes) -> Tensor:
-        return decode_matrices(update[12:] if update[0] == 2 else update, self._tiles[index].shape)[0]
+        is_valid = {*steps["member_rank"].tolist(), *plan["owners"]} <= set(plan["ranks"])
+        findings.add_result("A member that is left out has no step and no tile", is_valid, version)
+        if demoted_ranks := set(plan["demoted_ranks"]["NO_TILES"]):
+            is_valid = len(demoted_ranks) <= max(1, plan["member_count"] // 4) and demoted_ranks.isdisjoint(
+                plan["owners"]
+            )
+            findings.add_result("One member in 4 is demoted at most, and loses its tiles", is_valid, version)
 
     def _compute_average_fraction(self, start_token_count: int, stop_token_count: int) -> float:
         if not start_token_count:
@@ -176,9 +191,7 @@ class RoundChecker:
         )
         return 1 - math.exp((start_count - stop_count) / 1024)
 
-    def _apply_updates(self, tiles: dict, token_count: int) -> None:
-        if not token_count:
-            return
+    def _apply_updates(self, tiles: list[dict], token_count: int) -> None:
         horizon = self._settings["horizon_tokens"]
         fraction = self._compute_average_fraction(self._token_count - token_count, self._token_count)
         interval = math.ceil(horizon / _DECAYS_PER_HORIZON)
@@ -190,7 +203,8 @@ class RoundChecker:
             live, average = self._live.get_tile(tile), self._average.get_tile(tile)
             if decay_count:
                 live += (self._base.get_tile(tile) - live) * decay_fraction
-            live += self._decode_update(index, tiles[index]["update"]).numpy()
+            self._last_updates[index] = tiles[index]["update"]
+            live += decode_matrices(split_update(tiles[index]["update"])[0], tile.shape)[0].numpy()
             average[:] = live if fraction == 1 else average + (live - average) * np.float32(fraction)
 
     def _get_payload(self, step: np.void) -> dict:
@@ -204,7 +218,7 @@ class RoundChecker:
         self._findings.counts["Coverage: recomputed rehearsal steps"] += 1
         return msgspec.structs.asdict(self._generated_payloads[version, seed][index])
 
-    def _check_round(self, steps: np.ndarray, tiles: dict, states: dict) -> None:
+    def _check_round(self, steps: np.ndarray, tiles: list[dict]) -> None:
         for index, tile in enumerate(self._tiles):
             self._engine.import_tile(index, self._live.get_tile(tile).tobytes())
         gradients = [
@@ -215,7 +229,22 @@ class RoundChecker:
         for rank, member_gradients in zip(ranks, zip(*gradients, strict=True), strict=True):
             self._check_member_gradients(steps[steps["member_rank"] == rank], member_gradients)
         for index, tile_gradients in enumerate(gradients):
-            self._check_update(index, sum(tile_gradients), tiles[index], states.get(index, b""), steps)
+            self._check_update(index, sum(tile_gradients), tiles[index], steps)
+        token_count = int(steps["token_count"].sum())
+        progress = RoundProgress(
+            round_token_count=token_count,
+            trained_token_count=self._token_count - token_count,
+            token_budget=1,  # The default schedule reads none.
+            update_count=self._update_count - 1,
+        )
+        for index, tile in enumerate(tiles):
+            update = self._engine.compute_update(
+                index, tile["gradients"], self._last_updates[index], progress
+            )
+            name = "P1 update has the bits of the same rounds without a failure"
+            self._findings.add_result(
+                name, update == tile["update"], (int(steps["scored_version"][0]), index)
+            )
 
     def _check_member_gradients(self, steps: np.ndarray, observed: tuple[Tensor, ...]) -> None:
         """observed has each tile's gradient, as its owner received it from the member that computed steps.
@@ -291,15 +320,15 @@ class RoundChecker:
             error = abs(expected[name] - float(step[name]))
             self._findings.add_error(f"P2 {name} equals its recomputation", error, tolerance, step)
 
-    def _check_update(
-        self, index: int, gradient: Tensor, observed: dict, state: bytes, steps: np.ndarray
-    ) -> None:
-        """state is that of the previous committed round, or empty after a reported reset."""
+    def _check_update(self, index: int, gradient: Tensor, observed: dict, steps: np.ndarray) -> None:
+        """It must continue from the previous round's optimizer state, whatever failed in between."""
+        _, state = split_update(self._last_updates[index])
+        observed_matrix, observed_state = split_update(observed["update"])
         tile, settings, token_count = self._tiles[index], self._settings, int(steps["token_count"].sum())
         gradient = gradient * (math.sqrt(token_count) / gradient.norm())
         moments = decode_matrices(state, tile.shape) or [torch.zeros(1)] * 2
         if tile.matrix_name == VECTORS_NAME:
-            update, moments = compute_adam_step(settings, gradient, moments, self._update_counts[index])
+            update, moments = compute_adam_step(settings, gradient, moments, self._update_count)
         else:
             is_head = tile.matrix_name == "head.weight"
             update, moments = compute_muon_step(
@@ -312,9 +341,9 @@ class RoundChecker:
         update *= min(job_token_count / (4 * whole_token_count), 1) * token_count / whole_token_count
         update *= math.sqrt(min(whole_token_count / reference_token_count, 1))
         evidence = int(steps["scored_version"][0]), index, token_count
-        error = float((self._decode_update(index, observed["update"]) - update).norm() / update.norm())
+        error = float((decode_matrices(observed_matrix, tile.shape)[0] - update).norm() / update.norm())
         self._findings.add_error("P1 update is one optimizer step", error, _UPDATE_TOLERANCE, evidence)
-        for expected, actual in zip(moments, decode_matrices(observed["state"], tile.shape), strict=True):
+        for expected, actual in zip(moments, decode_matrices(observed_state, tile.shape), strict=True):
             error = float(((actual - expected).abs().amax(1) / (expected.abs().amax(1) + 1e-20)).max())
-            name = "Optimizer state continues unless a reset is reported"
+            name = "P1 the optimizer state continues"
             self._findings.add_error(name, error, _STATE_TOLERANCE, evidence)

@@ -4,6 +4,7 @@ import asyncio
 import json
 import ssl
 import time
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import aiohttp
@@ -97,4 +98,11 @@ class Recorder:
     def _summarize_checkpoint(self, content: bytes) -> dict:
         data_offset = 8 + int.from_bytes(content[:8], "little")
         version = json.loads(json.loads(content[8:data_offset])["__metadata__"]["pool_version"])
-        return version | {"digest": digest_tensors(safetensors.numpy.load(content))}
+        tensors_by_kind = defaultdict(dict)
+        for name, value in safetensors.numpy.load(content).items():
+            tensors_by_kind["live" if name.startswith("live.") else "average"][name.removeprefix("live.")] = (
+                value
+            )
+        return version | {
+            "digests": {kind: digest_tensors(tensors) for kind, tensors in tensors_by_kind.items()}
+        }

@@ -16,7 +16,7 @@ from tests.support.jobs import copy_tiny_job
 copy_tiny_job(Path(sys.argv[1], "tiny-job"))
 # Float32 identifies each scalar's version, which int8's rounding cannot.
 copy_tiny_job(Path(sys.argv[1], "float32-job"), pool={"precision": "float32"})
-# An evicted server returns after 256 times this duration.
+# A pause of 0.3 s must make a server late.
 copy_tiny_job(Path(sys.argv[1], "slow-job"), pool={"target_round_seconds": 0.3})
 # With the default, the first weight decay follows 10M tokens.
 copy_tiny_job(Path(sys.argv[1], "history-job"), training={"horizon_tokens": 100_000})

@@ -5,20 +5,15 @@ import os
 import signal
 import sys
 
-import psutil
+import numpy as np
 
 from experiments.promise_audit.client import AuditDevice
-from experiments.promise_audit.front import generate_note
+from experiments.promise_audit.front import STEP_DTYPE, generate_note
 from experiments.promise_audit.workload import Workload
 
 _HOG_NAMES = ("hog-0", "hog-1")
 _MIN_TRUNCATION_COUNT = 3
 _STOP_SECONDS, _RUN_SECONDS = 0.3, 0.03
-
-
-def _set_affinity(pid: int, cores: set[int]) -> None:
-    for thread in psutil.Process(pid).threads():
-        os.sched_setaffinity(thread.id, cores)
 
 
 async def _submit_burst(workload: Workload, devices: list[AuditDevice]) -> None:
@@ -38,30 +33,37 @@ async def starve_server(workload: Workload) -> None:
     for hog_name in _HOG_NAMES:
         deployment.start_process(hog_name, [sys.executable, "-c", "while True: pass"])
     for process_name in (name, *_HOG_NAMES):
-        _set_affinity(deployment.processes[process_name].pid, {max(cores)})
+        deployment.set_process_cores(process_name, {max(cores)})
     devices = list(map(workload.build_device, range(100, 260)))
     directory = deployment.observed_directory
-    while len({path.parent for path in directory.glob("*/*.truncated")}) < _MIN_TRUNCATION_COUNT:
+    while len({path.parent for path in directory.glob("*/truncated")}) < _MIN_TRUNCATION_COUNT:
         await _submit_burst(workload, devices)
     await deployment.stop_processes(_HOG_NAMES)
-    _set_affinity(deployment.processes[name].pid, cores)
+    deployment.set_process_cores(name, cores)
 
 
-async def stall_server_until_evicted(workload: Workload) -> None:
-    """Stop and continue one server until the pool evicts it."""
+async def stall_server_until_demoted(workload: Workload) -> None:
+    """Stop and continue one server until the pool has taken its tiles and its steps."""
     deployment = workload.deployment
     index = workload.rng.choice(deployment.indexes)
-    process = deployment.processes[f"server-{index}"]
-    while f"server-{index} delays the rounds; demotion=EVICTED" not in deployment.read_server_log(index):
+    process, text = (
+        deployment.processes[f"server-{index}"],
+        f"server-{index} delays the rounds; demotion=NO_STEPS",
+    )
+    initial_count = deployment.read_server_log(index).count(text)
+    while deployment.read_server_log(index).count(text) == initial_count:
         process.send_signal(signal.SIGSTOP)
         await asyncio.sleep(_STOP_SECONDS)
         process.send_signal(signal.SIGCONT)
         await asyncio.sleep(_RUN_SECONDS)
 
 
-async def wait_for_evicted_server(workload: Workload) -> None:
-    """It must return by itself, and neither change of members may reset an optimizer state."""
+async def wait_for_every_server_to_compute(workload: Workload) -> None:
+    """A demoted server must get its steps back by itself."""
     for index in workload.deployment.indexes:
         await workload.wait_for_state(index, "serving")
-    resets = (await workload.call_operator("version"))["optimizer_resets"]
-    assert not resets, f"{resets=}"
+    first_step_number, ranks = (await workload.call_operator("version"))["step_count"] + 1, set()
+    while len(ranks) < len(workload.deployment.indexes):
+        await asyncio.sleep(1)
+        content = await workload.read_step_records(first_step_number)
+        ranks = set(np.frombuffer(content, STEP_DTYPE)["member_rank"].tolist())

@@ -11,9 +11,9 @@ from experiments.promise_audit.deployment import SPLITTUNE, Deployment
 from experiments.promise_audit.front import Bundle, generate_note
 from experiments.promise_audit.recorder import Exchange, Recorder
 
-_ENROLLED_DEVICE_COUNT = 500
+_ENROLLED_DEVICE_COUNT = 1000
 _DEVICE_PROCESS_COUNT = 2
-_ABSENT_DEVICE_INDEXES = range(500, 532)
+_ABSENT_DEVICE_INDEXES = range(1000, 1032)
 _ABSENT_SITE_TOKENS = 41_000  # Enough to be rehearsed for the rest of the run.
 
 
@@ -73,9 +73,9 @@ class Workload:
         options = [*self.deployment.url_options, f"--credential={self.directory}/job/secrets/operator.json"]
         return json.loads(await self.deployment.run_command(*arguments, *options, "--json"))
 
-    async def read_step_records(self) -> bytes:
-        step_count = (await self.call_operator("version"))["step_count"]
-        return (await self.call_operator(f"steps?first_step_number=1&count={step_count}"))["content"]
+    async def read_step_records(self, first_step_number: int = 1) -> bytes:
+        count = (await self.call_operator("version"))["step_count"] + 1 - first_step_number
+        return (await self.call_operator(f"steps?{first_step_number=}&{count=}"))["content"]
 
     async def wait_for_steps(self, step_count: int = 40) -> None:
         """Return once step_count further acks have arrived."""
