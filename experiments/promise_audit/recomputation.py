@@ -94,12 +94,17 @@ class RoundChecker:
         for index, tile in enumerate(self._tiles):
             if "attention_input" not in tile.matrix_name or tile.rows.stop > 2 * architecture.hidden_size:
                 self._matrix_tiles[tile.matrix_name].append(index)
+        shapes = architecture.get_back_shapes(job["cut_layer"])
         self._base, self._live, self._average = (
-            TiledTensors(architecture.get_back_shapes(job["cut_layer"])) for _ in range(3)
+            TiledTensors(
+                shapes,
+                {
+                    name: value.clone()
+                    for name, value in load_file(directory / "job/back.safetensors").items()
+                },
+            )
+            for _ in range(3)
         )
-        base_weights = load_file(directory / "job/back.safetensors")
-        for tensors in (self._base, self._live, self._average):
-            tensors.load_tensors(base_weights)
         self._weights = {name: torch.from_numpy(array) for name, array in self._live.by_name.items()}
         self._back = Back(job, Bundle(directory / "job/bundle"), self._weights)
         self._teachers: dict[int, dict] = {}  # Averaged weights by version.

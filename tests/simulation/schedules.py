@@ -6,10 +6,12 @@ import logging
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from itertools import permutations, product
 
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
+from tests.support.history import use_small_segments
 
 
 def draw_duration(simulation):
@@ -221,7 +223,9 @@ def run_schedule(seed):
         )
         await simulation.check_promises()
 
-    simulation.run(inject_faults)
+    # With small segments, the faults also hit the deletion and the repair of the step history's copies.
+    with use_small_segments(8) if seed % 17 < 8 else nullcontext():
+        simulation.run(inject_faults)
     return simulation
 
 

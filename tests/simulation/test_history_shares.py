@@ -3,10 +3,14 @@
 import asyncio
 from collections import Counter
 from itertools import product
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from splittune.common.errors import InvalidInputError
+from splittune.operations.recovery.commit_record import select_last_round
+from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import SetPaused
 from splittune.protocol.step_records import build_ack
 from splittune.replication.cluster import history_repair
@@ -15,7 +19,7 @@ from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.history_placement import SLOT_COUNT
 from splittune.replication.formats.peer_messages import FetchHistory
 from tests.simulation.harness import JOB_ID, Simulation
-from tests.simulation.ports import DiskImage
+from tests.simulation.ports import TILE_COUNT, DiskImage, SimulatedDisk, SimulatedTrainer
 from tests.simulation.test_history import ROW_SIZE_BYTES, get_state, replace_server
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
 from tests.support.history import use_small_segments
@@ -220,3 +224,25 @@ def test_lost_segment_is_reported_and_returns_with_one_of_its_disks():
             await simulation.wait_until(lambda name=name: get_state(simulation, name) == "serving")
         simulation.start_server(holders[0])
         await wait_for_three_copies(simulation)
+
+
+def test_logs_of_servers_with_a_share_identify_the_job_and_the_last_round():
+    simulation = Simulation(76, server_count=7, snapshot_interval_versions=32)
+    reader = SimpleNamespace(rng=simulation.rng, sleep=asyncio.sleep, reach_point=lambda _: None)
+
+    async def inspect_logs():
+        await simulation.wait_for_acks(40)
+        await wait_for_three_copies(simulation)
+        await simulation.wait_until(
+            lambda: simulation.record.version > simulation.record.snapshot_version + 4
+        )
+        simulation.cut_power(simulation.names)
+        reports = []
+        for name in simulation.names:
+            disk = SimulatedDisk(reader, simulation.disks[name])
+            reports.append(await build_log_report(disk, name, JOB_ID, TILE_COUNT))
+            with pytest.raises(InvalidInputError, match="does not belong to job_id=other"):
+                await build_log_report(disk, name, "other", TILE_COUNT)
+        assert select_last_round(reports, SimulatedTrainer.tile_sizes).version >= simulation.acked_version
+
+    simulation.run(inspect_logs)

@@ -80,11 +80,12 @@ def test_server_outside_a_working_pool_names_the_cause():
         )
         assert any(detail.endswith("between peer_address=s6 and s0, s1") for detail in details), details
 
-        simulation.disks["s6"].latency_seconds = 60
-        await simulation.wait_until(lambda: "s6" not in get_member_ids(simulation))
-        simulation.disks["s6"].latency_seconds = 0.01
-        await simulation.wait_until(
-            lambda: details.add(member.get_status().detail) or "s6" in get_member_ids(simulation)
-        )
+        for _ in range(3):  # Each eviction doubles the delay of the next join.
+            simulation.processes["s6"].is_paused = True
+            await simulation.wait_until(lambda: "s6" not in get_member_ids(simulation))
+            simulation.processes["s6"].resume()
+            await simulation.wait_until(
+                lambda: details.add(member.get_status().detail) or "s6" in get_member_ids(simulation)
+            )
         assert any(detail.startswith("evicted as slow") for detail in details), details
         assert not any("shrink" in detail for detail in details), details

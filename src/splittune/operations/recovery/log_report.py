@@ -3,9 +3,10 @@
 from typing import Literal
 
 import msgspec
+import numpy as np
 
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.step_records import build_ack
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.pool_record import (
@@ -17,7 +18,8 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
 from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.ports import Disk
-from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.session_table import SESSION_DTYPE, Sessions
 
 
 class EntryReport(msgspec.Struct, frozen=True):
@@ -46,7 +48,7 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
             "name it with `splittune recover-metadata --lost-member`"
         )
     names = [get_part_blob_name(part) for part in range(LEDGER_PART, tile_count)]
-    entries = []
+    entries, logged_sessions = [], []
     ledger = Ledger(job_id, token_budget=1)
     for entry in await log.list_entries():
         file = await log.open_entry(entry)
@@ -59,9 +61,13 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
         spilled_names = await _list_spilled_names(disk, manifest, tile_count) if manifest else frozenset()
         versions = {name: parts[name][0] for name in blob_names if parts[name][0] >= entry.version}
         entries.append(EntryReport(entry, manifest, blob_names, spilled_names, versions))
-        if entry.kind is EntryKind.SNAPSHOT and (name := get_part_blob_name(LEDGER_PART)) in blob_names:
-            ledger.import_state(await file.read_blob(parts[name][1]) or b"")
-    await _check_job_id(ledger, history)
+        if (name := get_part_blob_name(LEDGER_PART)) in blob_names:
+            content = await file.read_blob(parts[name][1]) or b""
+            if entry.kind is EntryKind.SNAPSHOT:
+                ledger.import_state(content)
+            else:
+                logged_sessions.append(msgspec.msgpack.decode(content, type=LedgerUpdate).sessions)
+    await _check_job_id(ledger, np.frombuffer(b"".join(logged_sessions), SESSION_DTYPE), history)
     return LogReport(
         member_id=member_id,
         pool_id=pool_id,
@@ -77,20 +83,27 @@ async def _list_spilled_names(disk: Disk, manifest: Manifest, tile_count: int) -
     return frozenset(map(get_part_blob_name, indexes))
 
 
-async def _check_job_id(ledger: Ledger, history: HistoryFiles) -> None:
-    """A disk does not name its job, but each device's chain hash covers seeds derived from the job_id."""
-    if not len(ledger.last_records):
+async def _check_job_id(ledger: Ledger, sessions: Sessions, history: HistoryFiles) -> None:
+    """A disk does not name its job, but each device's chain hash covers seeds derived from the job_id.
+
+    ledger is that of a snapshot, and sessions are those of the logged rounds.
+    """
+    previous = ledger.get_sessions(sessions["record"]["device_key"])
+    if len(indexes := np.flatnonzero(sessions["record"]["sequence"] == previous["record"]["sequence"] + 1)):
+        session, chain_hash = sessions[indexes[0]], previous["chain_hash"][indexes[0]].tobytes()
+        records = [session["record"]]
+    elif len(ledger.last_records):  # No step follows the snapshot, so a device's whole list is needed.
+        records, chain_hash = (
+            [ledger.last_records[ledger.last_records["sequence"].argmin()]],
+            EMPTY_CHAIN_HASH,
+        )
+        [session] = ledger.get_sessions(np.array([records[0]["device_key"]]))
+        while step_number := int(records[-1]["previous_step_number"]):
+            if not len(earlier_records := await history.read_records(step_number, 1)):
+                return  # Other servers hold that segment.
+            records.append(earlier_records[0])
+    else:
         return
-    record = ledger.last_records[ledger.last_records["sequence"].argmin()]
-    acks = [build_ack(ledger.job_id, record)]
-    while step_number := int(record["previous_step_number"]):
-        records = await history.read_records(step_number, 1)
-        if not len(records):
-            return  # The reports of servers with the full history make this check.
-        record = records[0]
-        acks.append(build_ack(ledger.job_id, record))
-    chain_hash = EMPTY_CHAIN_HASH
-    for ack in reversed(acks):
-        chain_hash = extend_chain_hash(chain_hash, ack.seed, ack.scalar)
-    if ledger.check_sequence(int(record["device_key"]), len(acks) + 1, chain_hash) is not None:
+    acks = [build_ack(ledger.job_id, record) for record in reversed(records)]
+    if hash_steps(chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != session["chain_hash"].tobytes():
         raise InvalidInputError(f"the data directory does not belong to job_id={ledger.job_id}")
