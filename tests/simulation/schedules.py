@@ -195,6 +195,8 @@ def run_schedule(seed):
         min_round_count=1 if seed % 7 else 2 * 10**8,  # Some schedules limit a round to five tokens.
     )
 
+    if seed % 30 in (7, 13):  # Every commit then needs the last server's disk.
+        simulation.zones = dict.fromkeys(simulation.names[:-1], "large") | {simulation.names[-1]: "small"}
     simulation.step_seconds = 0.02 if len(simulation.acks) > 4 else 0.0
 
     async def inject_faults():
