@@ -12,5 +12,5 @@ already has all of them. It applies the rule while it waits, at a planned stop, 
 | When | At once, or after a delay | After 0.25 s, plus 0.75 s for each remaining copy. The next commit usually restores the copies within a second, and a write of everything would slow it down. A commit abandons the write. |
 | What confirms a copy at an exit | Any unexpired heartbeat, or a new one | A heartbeat from the last two intervals, after waiting that long. A peer that died 0.5 s earlier still has an unexpired one. |
 
-The cost: when a pool of five or more stops as a whole, its last servers cannot tell stopped peers from erased ones, and write a full snapshot.
-The restart then has no rounds to replay. A server that hears only a part of an idle pool also writes one, once for each version.
+Servers keep sending heartbeats during that wait, so those that stop together confirm each other's copies and write nothing. The cost: a
+server that stops after the others cannot tell stopped peers from erased ones, and writes a full snapshot. A server that hears only a part of an idle pool also writes one, once for each version.

@@ -234,3 +234,16 @@ def test_paused_server_writes_no_version_from_memory(seed, caplog):
         await simulation.processes["s0"].member.execute_command(SetPaused(False))
 
     assert "from memory" not in caplog.text
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_servers_that_stop_together_confirm_each_others_copies(seed, caplog):
+    simulation = Simulation(seed, server_count=8)
+
+    @run_after_warm_up(simulation)
+    async def stop_pool():
+        for process in simulation.processes.values():
+            process.member.leave()
+        await asyncio.wait([process.task for process in simulation.processes.values()])
+        assert "from memory" not in caplog.text
+        restart_pool(simulation)

@@ -271,3 +271,39 @@ def test_server_syncs_a_pool_id_that_its_killed_predecessor_only_wrote():
         simulation.start_server("s1")
         await simulation.wait_for_full_pool()
         assert "identity" in simulation.disks["s1"].synced_files
+
+
+def test_failed_sync_at_startup_keeps_the_only_copy(monkeypatch):
+    simulation = Simulation(32, server_count=1, snapshot_interval_versions=1000)
+
+    @run_after_warm_up(simulation)
+    async def restart_with_failing_syncs():
+        simulation.crash_triggers["after swap"] = lambda name: simulation.cut_power([name])
+        await simulation.wait_until(lambda: not simulation.crash_triggers)
+        names = set(simulation.disks["s0"].files)
+        faults = WriteBackFaults(monkeypatch, lambda _, name, ranges: name in names and not ranges)
+        simulation.start_server("s0")
+        await simulation.wait_until(lambda: faults.failure_count == 2)
+        await simulation.wait_for_acks()
+
+
+def test_servers_without_an_acked_round_do_not_abort_it_after_a_restore_of_the_store():
+    # Each tile's fourth holder misses the round. Those four have every tile, and could form an epoch.
+    simulation = Simulation(33, server_count=16, snapshot_interval_versions=1000)
+    lacking_names = ["s0", "s1", "s10", "s11"]
+
+    @run_after_warm_up(simulation)
+    async def restore_store():
+        await restore_store_one_commit_back(simulation)
+        record = simulation.record
+        file_name = LogEntry(EntryKind.ROUND, record.epoch, record.version + 1).file_name
+        assert all(file_name in disk.synced_files for disk in simulation.disks.values())
+        for name in lacking_names:
+            del simulation.disks[name].files[file_name], simulation.disks[name].synced_files[file_name]
+        for name in ["s2", *lacking_names]:
+            simulation.start_server(name)
+            await asyncio.sleep(0.5)
+        await asyncio.sleep(10)
+        assert simulation.record == record
+        for name in simulation.names:
+            simulation.start_server(name)

@@ -30,7 +30,9 @@ def wait_for_acks(deployment, devices, step_count):
 )
 def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_number):
     deployment.run_operator_command(deployment.released, "extend", "--token-budget=1000000")
-    launchers = dict.fromkeys(DEVICE_SITES, deployment.released) | {"upgraded": CURRENT}
+    launchers = dict.fromkeys(DEVICE_SITES, deployment.released)
+    if deployment.pool.release == LAST_RELEASE:  # A device may be upgraded one release before the servers.
+        launchers["upgraded"] = CURRENT
     with ProcessGroup() as group:
         devices = [
             group.start_process([*launcher, *deployment.build_device_arguments(device_id)])

@@ -111,15 +111,14 @@ class Member:
         """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
         try:
             await run_until_first(self._run_tasks(), self._wait_until_released())
-            if self._is_holder():
-                await self._rescue.secure_version()
-            else:
+            await self._secure_version()
+            if not self._is_holder():
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
         except PoolMismatchError:
             with suppress(MetadataUnavailableError, OSError):
                 await fence_restored_store(self._context.info.member_id, self._metadata, self._context.log)
-            await self._rescue.secure_version()
+            await self._secure_version()
             raise
         finally:
             self._lifecycle.stop()
@@ -260,6 +259,11 @@ class Member:
             self._rescue.watch_copies_forever(),
             self._lifecycle.follow_pool(self._supervisor.update_availability),
         )
+
+    async def _secure_version(self) -> None:
+        """Heartbeats continue meanwhile, so that servers which stop together confirm each other's copies."""
+        self._lifecycle.stop()
+        await run_until_first(self._rescue.secure_version(), self._supervisor.send_heartbeats_forever())
 
     async def _open_pool(self) -> None:
         context = self._context

@@ -173,7 +173,7 @@ async def _collect_garbage_after_aborts(member: Member) -> None:
 
 
 async def _drain_server(services: Services, stop: asyncio.Event) -> None:
-    """Make the member leave once stop is set. Returns only if it has not left within the timeout."""
+    """Make the member leave once stop is set. Returns only if it holds no state and has not left in time."""
     await stop.wait()
     await wait_for_history_copies(services)
     _logger.info("draining %d steps", services.steps.count_pending_steps())
@@ -185,4 +185,6 @@ async def _drain_server(services: Services, stop: asyncio.Event) -> None:
                 await asyncio.sleep(0.01)
     services.member.leave()
     await asyncio.sleep(timeout_seconds)
+    if services.member.ledger.version:  # It has its own deadline, and may be writing the only copy.
+        await asyncio.Future()
     _logger.warning("the member did not leave within timeout_seconds=%g; exiting", timeout_seconds)

@@ -64,6 +64,14 @@ class RoundLog:
     async def sync_entry(self, entry: LogEntry) -> None:
         await sync_blob_file(self._disk, entry.file_name)
 
+    async def try_sync_entry(self, entry: LogEntry) -> bool:
+        """Like sync_entry, for a committed entry: a failure returns False and keeps the file."""
+        try:
+            await self._disk.sync(entry.file_name)
+        except OSError:
+            return False
+        return True
+
     async def open_entry(self, entry: LogEntry) -> BlobFile:
         return await BlobFile.open(self._disk, entry.file_name)
 

@@ -30,6 +30,7 @@ class VersionRescue:
         self._context = context
         self._count_copies = count_copies
         self._lock = asyncio.Lock()
+        self._written_version: int | None = None
 
     async def watch_copies_forever(self) -> None:
         context = self._context
@@ -44,7 +45,8 @@ class VersionRescue:
                 # After a pause of this process, one poll may precede the peers' heartbeats.
                 exposure = record.version, get_time()
             elif get_time() - exposure[1] >= copy_count * _DELAY_PER_COPY_SECONDS:
-                await self._write_version(record, copy_count)
+                if not await self._write_version(record, copy_count):
+                    await asyncio.sleep(context.settings.lag_timeout_seconds)
                 exposure = None
 
     async def secure_version(self) -> None:
@@ -57,7 +59,9 @@ class VersionRescue:
 
     def _must_write(self, record: PoolRecord, copy_count: int) -> bool:
         context = self._context
-        if context.replica.version != record.version or copy_count >= min(COPY_COUNT, len(record.holders)):
+        if copy_count >= min(COPY_COUNT, len(record.holders)):
+            return False
+        if record.version != context.replica.version or record.version == self._written_version:
             return False
         tile_sizes, member_ids = context.replica.trainer.tile_sizes, [h.member_id for h in record.holders]
         holds_all_tiles = context.info.member_id in member_ids and len(tile_sizes) == len(
@@ -66,7 +70,8 @@ class VersionRescue:
         coverage = context.committed_log.get_coverage(record)
         return not coverage.has_all_pieces(record.snapshot_version, record.version, is_holder=holds_all_tiles)
 
-    async def _write_version(self, record: PoolRecord, copy_count: int) -> None:
+    async def _write_version(self, record: PoolRecord, copy_count: int) -> bool:
+        """Return False if the disk failed."""
         context = self._context
         entry = LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.version + 1)
         parts = list(context.replica.part_versions)
@@ -75,8 +80,11 @@ class VersionRescue:
                 if self._must_write(record, copy_count) and await context.log_writer.write_snapshot(
                     entry, parts, lambda: context.view.record.version == record.version
                 ):
+                    self._written_version = record.version
                     _logger.warning(
                         "version=%d had copy_count=%d; wrote it from memory", record.version, copy_count
                     )
             except OSError as error:
                 _logger.warning("cannot write version=%d from memory: %s", record.version, error)
+                return False
+        return True

@@ -135,7 +135,7 @@ class CommittedLog:
         if not (item.part_count or item.manifest_hash):
             return None
         if is_last:  # The previous process may have ended between its write and its sync.
-            await self._log.sync_entry(entry)
+            self.is_damaged |= not await self._log.try_sync_entry(entry)
             self.is_damaged |= entry.kind is EntryKind.ROUND and not await file.verify_blobs()
         return item
 
