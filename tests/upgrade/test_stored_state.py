@@ -177,8 +177,9 @@ def test_released_job_exports_completes_and_has_a_successor(deployment):
     deployment.pool.upgrade_servers(signal.SIGTERM)
 
     assert export_weights(CURRENT, "model") == expected_hash
-    for launcher in (released, CURRENT):
-        assert run_command(launcher, *completion_arguments, *deployment.url_options) == expected_completion
+    assert run_command(released, *completion_arguments, *deployment.url_options) == expected_completion
+    completion = run_command(CURRENT, *completion_arguments, *deployment.url_options)["completion"]
+    assert completion == expected_completion["completion"].partition("\ufffd")[0]  # Only whole characters.
     subprocess.run([*CURRENT, "issue-monitor-credential", deployment.job_options[0]], check=True)
     monitor_option = f"--credential={deployment.pool.secrets.monitor_credential_path}"
     assert run_command(CURRENT, "status", monitor_option, *deployment.url_options)["step_count"] == 25

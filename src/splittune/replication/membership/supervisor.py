@@ -230,6 +230,6 @@ class Supervisor:
         ]
         if len(peers) + 1 < max(min_count, len(members) / 2):
             return f"connected to only {len(peers)} of the other {len(members) - 1} members" + (
-                remedy if len(peers) + 1 < min_count else ""
+                remedy if len(context.view.get_live_member_ids()) < min_count else ""
             )
         return next((peer.missing_data for peer in peers if peer.missing_data and peer.info in members), "")
