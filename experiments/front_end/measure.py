@@ -42,6 +42,7 @@ from splittune.server.statistics import ServerStatistics
 from tests.support.jobs import copy_tiny_job
 
 ROUND_SECONDS = 0.5
+ACK_DELAY_SECONDS = 0.7  # With the wait for a round, as in a pool near its capacity.
 INTERVAL_SECONDS = 2.6
 WARM_UP_SECONDS = 7.0
 PERMIT = Permit(version=0, upload_url=None, server_list_hash=0, ack_timeout_seconds=5.0)
@@ -64,6 +65,7 @@ class StubGateway:
     async def submit_step(self, caller, upload):
         assert upload.payload_error is None
         self.step_count += 1
+        await asyncio.sleep(ACK_DELAY_SECONDS)
         await self._commit.wait()
         fields = {"step_number": 1, "seed": 1, "scalar": 0.5, "scored_version": 0, "staleness": 0}
         ack = Ack(sequence=1, payload_hash=upload.payload_hash, **fields)
@@ -156,7 +158,8 @@ async def measure_server(arguments, settings, secrets, client_ids):
         directory = Path(f"/proc/{find_front_end().pid}")
         front_end_seconds = int((directory / "schedstat").read_text().split()[0]) / 1e9
         fault_count = int((directory / "stat").read_text().split()[9])
-        return np.array([time.thread_time(), front_end_seconds, fault_count])
+        loop_fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+        return np.array([time.thread_time(), front_end_seconds, fault_count, loop_fault_count])
 
     gateway = StubGateway()
     compute_threads = [
@@ -167,6 +170,8 @@ async def measure_server(arguments, settings, secrets, client_ids):
     coroutines = gateway.run_rounds(), serve_in_child(settings, secrets, arguments.port, gateway)
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     await asyncio.sleep(2 + WARM_UP_SECONDS)
+    while not arguments.storm and gateway.step_count < 3 * arguments.rate * INTERVAL_SECONDS:
+        await asyncio.sleep(0.1)  # On a busy machine, devices take longer to connect.
     initial_step_count = gateway.step_count
     before, lags, end_time = read_counters(), [], time.monotonic() + arguments.seconds
     while (start_time := time.monotonic()) < end_time:
@@ -174,13 +179,14 @@ async def measure_server(arguments, settings, secrets, client_ids):
         lags.append(time.monotonic() - start_time - 0.05)
     assert not any(task.done() for task in tasks)
     step_count = gateway.step_count - initial_step_count
-    loop_seconds, front_end_seconds, fault_count = (read_counters() - before) / step_count
+    loop_seconds, front_end_seconds, fault_count, loop_fault_count = (read_counters() - before) / step_count
     return {
         "rate": round(step_count / arguments.seconds),
         "front_end_ms": round(1e3 * front_end_seconds, 3),
         "loop_ms": round(1e3 * loop_seconds, 3),
         "max_lag_ms": round(1e3 * max(lags)),
         "faults": round(fault_count, 1),
+        "loop_faults": round(loop_fault_count, 1),
         "resident_mb": find_front_end().memory_info().rss // 10**6,
     }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 import random
 import threading
 from collections import defaultdict, deque
@@ -66,7 +67,7 @@ class FakePool:
         self.server_list_hash = 0
         self.grant_fields: dict[str, object] = {
             "ack_timeout_seconds": 0.0,
-            "heartbeat_seconds": 60.0,
+            "heartbeat_seconds": math.inf,
             "lifetime_seconds": 0.0,
             "encodings": ("float16",),
         }

@@ -42,7 +42,7 @@ def list_upload_urls(pool):
 
 
 def test_upload_moves_to_another_server_when_heartbeats_stop(pool, open_device):
-    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.grant_fields["heartbeat_seconds"] = 0.6
     is_finished = threading.Event()
     pool.faults["submit"].append(lambda execute: is_finished.wait(60) and None)
     with pool.run_server(), open_device(min_request_timeout_seconds=60) as device:
@@ -59,7 +59,7 @@ def test_slow_server_that_sends_heartbeats_gets_one_upload(pool, open_device):
             time.sleep(0.1)
         return execute()
 
-    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.grant_fields["heartbeat_seconds"] = 0.6
     pool.faults["submit"].append(answer_slowly)
     with pool.run_server(), open_device() as device:
         assert device.run_step().ack == pool.acks[0]
@@ -82,7 +82,7 @@ def test_device_that_was_not_scheduled_in_time_reads_the_waiting_response(pool, 
 
     read, timed_out_sockets = ssl.SSLSocket.read, []
     monkeypatch.setattr(ssl.SSLSocket, "read", time_out_once)
-    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.grant_fields["heartbeat_seconds"] = 0.6
     pool.faults["submit"].append(answer_after_heartbeat)
     with pool.run_server(), open_device() as device:
         assert device.run_step().ack == pool.acks[0]
@@ -98,7 +98,7 @@ def test_heartbeats_do_not_extend_the_request_timeout(pool, open_device):
                 pool.send_heartbeat()
                 time.sleep(0.1)
 
-    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.grant_fields["heartbeat_seconds"] = 0.6
     pool.faults["submit"].append(send_heartbeats)
     with pool.run_server(), open_device(min_request_timeout_seconds=1.5) as device:
         assert device.run_step(timeout_seconds=30).ack == pool.acks[0]
@@ -107,7 +107,7 @@ def test_heartbeats_do_not_extend_the_request_timeout(pool, open_device):
 
 
 def test_failover_skips_a_server_that_never_completes_the_handshake(pool, open_device, events):
-    pool.grant_fields["heartbeat_seconds"] = 0.4
+    pool.grant_fields["heartbeat_seconds"] = 0.6
     with socket.create_server(("127.0.0.1", 0)) as listener:  # It never accepts, like a stopped process.
         pool.upload_url = f"https://127.0.0.1:{listener.getsockname()[1]}"
         with open_device(min_request_timeout_seconds=60) as device:

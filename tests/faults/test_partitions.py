@@ -1,8 +1,11 @@
 """Servers that lose contact with peers or with etcd, while devices and operators still reach them."""
 
+import time
+
 import pytest
 
 from tests.support.faults.deployment import Deployment
+from tests.support.raw_devices import RawDevice
 
 
 @pytest.mark.parametrize(("index", "direction"), [(0, "both"), (2, "both"), (0, "outgoing"), (0, "incoming")])
@@ -67,3 +70,27 @@ def test_commit_succeeds_but_its_reply_is_lost(deployment: Deployment) -> None:
 
     deployment.clear_faults()
     deployment.assert_promises_hold()
+
+
+def test_minority_refuses_without_a_wait_and_names_its_other_server(create_deployment) -> None:
+    deployment = create_deployment(
+        server_count=5, device_count=0, pool_settings={"peer_timeout_seconds": 3.0}
+    )
+    deployment.start_servers()
+    device = RawDevice(deployment.job, deployment.pool.urls[0], "device")
+    ticket = device.obtain_grant().ticket
+
+    deployment.block_messages([0, 1], [2, 3, 4])
+    deployment.block_messages([2, 3, 4], [0, 1])
+    deployment.wait_for_occurrences(deployment.server_faults[0], "blocked_message")
+    refusals = [device.submit_step(ticket)]
+    deployment.wait_for_members([2, 3, 4])
+    start_time = time.monotonic()
+    refusals.append(device.submit_step(ticket))
+
+    assert time.monotonic() - start_time < 3  # A server holds a request for 7.5 s if the whole pool stops.
+    for refusal in refusals:
+        assert (refusal.cause, refusal.unavailable_urls) == ("unavailable", (deployment.pool.urls[1],))
+    device.connection.select_server(deployment.pool.urls[2])
+    assert device.submit_step(ticket).sequence == 1
+    device.connection.close()

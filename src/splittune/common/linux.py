@@ -4,7 +4,7 @@ import ctypes
 import signal
 
 _PR_SET_PDEATHSIG = 1
-_M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD = -1, -2, -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 def _call_libc(name: str, *arguments: int) -> None:
@@ -20,3 +20,9 @@ def exit_with_parent() -> None:
 def release_free_memory() -> None:
     """Return the free pages inside the heap to the kernel."""
     _call_libc("malloc_trim", 0)
+
+
+def retain_free_memory() -> None:
+    """Make `malloc` reuse freed buffers. By default it returns them, and each round faults them in again."""
+    _call_libc("mallopt", _M_MMAP_THRESHOLD, 32 << 20)  # The largest value that glibc accepts.
+    _call_libc("mallopt", _M_TRIM_THRESHOLD, 256 << 20)

@@ -52,7 +52,7 @@ _RESPONSE_TIME_DECAY = 0.8
 _MAX_ADAPTIVE_TIMEOUT_SECONDS = 600.0
 _MAX_TIMEOUT_SECONDS = 86_400.0  # A socket needs a finite timeout.
 _HANDSHAKE_SECONDS = 0.3  # Allows one retransmission.
-_INACTIVITY_HEARTBEAT_RATIO = 2.5  # Allows one retransmission of a lost heartbeat.
+_INACTIVITY_HEARTBEAT_RATIO = 1.75  # Allows one retransmission of a lost heartbeat.
 # Inactivity timeouts grow with each expiry and shrink with each success, to suit busy links and servers.
 _MULTIPLIER_GROWTH = 1.25
 _MULTIPLIER_DECAY = 0.9

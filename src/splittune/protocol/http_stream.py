@@ -10,7 +10,7 @@ import h11
 
 HTTP_ERRORS = (OSError, UnicodeError, h11.ProtocolError)
 _CHUNK_SIZE_BYTES = 1 << 20
-_RECEIVE_SIZE_BYTES = 1 << 14  # The most that a TLS record holds.
+_TLS_RECORD_BYTES = 1 << 14
 
 
 class HttpStream:
@@ -28,8 +28,15 @@ class HttpStream:
         if body is not None:
             fields.append((b"Content-Length", b"%d" % len(body)))
         head = self._parser.send(h11.Request(method=method, target=target, headers=fields))
-        self.sock.sendall(head + self._parser.send(h11.Data(body or b"")))
+        request = head + self._parser.send(h11.Data(body or b""))
         self._parser.send(h11.EndOfMessage())
+        # Each TLS record is a separate write, which would end with a short packet and wake the server.
+        is_corked = len(request) > _TLS_RECORD_BYTES and hasattr(socket, "TCP_CORK")
+        if is_corked:
+            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        self.sock.sendall(request)
+        if is_corked:
+            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
     def read_head(self, deadline: float = math.inf) -> h11.Response:
         """Return the final response, skipping interim ones until deadline, a monotonic time."""
@@ -68,7 +75,7 @@ class HttpStream:
         """`ssl` also times out if this thread was not scheduled in time, even though data has arrived."""
         while True:
             try:
-                return self.sock.recv(_RECEIVE_SIZE_BYTES)
+                return self.sock.recv(_TLS_RECORD_BYTES)
             except TimeoutError:
                 with selectors.PollSelector() as selector:
                     selector.register(self.sock, selectors.EVENT_READ)

@@ -177,14 +177,21 @@ class Member:
             if heartbeat.info in members and heartbeat.is_eligible and not heartbeat.is_leaving
         ]
 
-    def count_members(self) -> int:
-        return len(self._context.view.record.members)
+    def list_unavailable_servers(self) -> list[MemberInfo]:
+        """Return the other servers that probably refuse steps: non-members, and `_list_stopped_members`."""
+        view = self._context.view
+        others = {*view.get_registered_members()} - {*view.record.members, self._context.info}
+        return [*others, *self._list_stopped_members()]
 
-    def list_unavailable_peers(self) -> list[MemberInfo]:
-        """Return the other members that are reachable but cannot serve: all of them, in a minority."""
+    def has_pool_stopped(self) -> bool:
+        """Return whether this server is in contact with most members, and they cannot serve either."""
+        return 2 * (len(self._list_stopped_members()) + 1) > len(self._context.view.record.members)
+
+    def _list_stopped_members(self) -> list[MemberInfo]:
+        """Return the reachable members that cannot serve. In a minority, that is all of them."""
         members = self._context.view.record.members
         peers = [peer for peer in self._context.peers.get_heartbeats(0.5).values() if peer.info in members]
-        is_minority = 2 * (len(peers) + 1) < len(members)
+        is_minority = self._context.info in members and 2 * (len(peers) + 1) < len(members)
         return [peer.info for peer in peers if is_minority or not peer.is_eligible]
 
     async def wait_until_current(self) -> int:

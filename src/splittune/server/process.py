@@ -18,6 +18,7 @@ from aiohttp import web
 from splittune.common.concurrency import run_until_first
 from splittune.common.errors import InvalidInputError
 from splittune.common.isolation import run_isolated
+from splittune.common.linux import retain_free_memory
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
 from splittune.replication.member import Member
@@ -62,6 +63,7 @@ def run_server_process(config: ServerConfig) -> None:
     with contextlib.suppress(ValueError):  # macOS rejects an unlimited soft limit.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would contain labels and activations.
+    retain_free_memory()
     gc.set_threshold(*_GC_THRESHOLDS)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     hide_client_errors()

@@ -148,13 +148,13 @@ class StepService:
         return (
             not member.is_serving
             and self._loop.time() - self._last_serving_time < grace_seconds
-            and 2 * (len(member.list_unavailable_peers()) + 1) > member.count_members()
+            and member.has_pool_stopped()
         )
 
     def _build_refusal(self, cause: RefusalCause) -> RequestError:
         error = build_default_refusal(cause)
         if cause is RefusalCause.UNAVAILABLE:
-            urls = tuple({info.url for info in self._member.list_unavailable_peers()})
+            urls = tuple({info.url for info in self._member.list_unavailable_servers()})
             error.reply = msgspec.structs.replace(error.reply, unavailable_urls=urls)
         return error
 

@@ -1,7 +1,8 @@
 """Accepts TLS connections for aiohttp, bounds their number, and returns the memory of closed ones.
 
 A connection is anonymous until one of its requests carries a valid token. Anonymous connections have their
-own limit, so sockets that stall at any point before that displace only each other.
+own limit, so sockets that stall at any point before that displace only each other. TLS runs in
+aiofastnet, whose transports copy and allocate less than uvloop's (journal/0312).
 """
 
 import asyncio
@@ -13,6 +14,7 @@ import ssl
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 
+import aiofastnet
 from aiohttp import web
 
 from splittune.common.linux import release_free_memory
@@ -28,6 +30,7 @@ _RESERVED_DESCRIPTOR_COUNT = 64
 _ACCEPT_BATCH_SIZE = 32
 _HANDSHAKE_TIMEOUT_SECONDS = 15.0
 _SWEEP_INTERVAL_SECONDS = 2.0
+_TLS_RECORD_BYTES = 16_448
 _MIN_COLLECTED_CONNECTION_COUNT = 256
 
 RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
@@ -120,12 +123,15 @@ class HttpsListener:
         self, accepted_socket: socket.socket, connection: web.RequestHandler
     ) -> asyncio.Transport | None:
         try:
-            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+            transport, _ = await aiofastnet.connect_accepted_socket(
+                asyncio.get_running_loop(),
                 lambda: connection,
                 accepted_socket,
                 ssl=self.context,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
                 ssl_shutdown_timeout=IDLE_TIMEOUT_SECONDS,  # A slow client still reads the response's end.
+                ssl_incoming_bio_size=4 * _TLS_RECORD_BYTES,  # One system call reads most uploads.
+                ssl_outgoing_bio_size=_TLS_RECORD_BYTES,
             )
         except OSError:  # The event loop has closed the socket.
             self._remove_connection(connection)

@@ -12,6 +12,7 @@ from pathlib import Path
 import uvloop
 
 from splittune.common.concurrency import run_until_first
+from splittune.common.linux import retain_free_memory
 from splittune.common.logs import configure_logging
 from splittune.common.secrets import SecretsDirectory
 from splittune.server.certificate_watcher import watch_certificate
@@ -20,12 +21,12 @@ from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
 from splittune.server.replies import hide_client_errors
 
-_BATCH_SECONDS = 0.01
+_BATCH_SECONDS = 0.02
 _MIN_BATCHED_REQUESTS_PER_SECOND = 150
 _ITERATIONS_PER_BATCH = 5  # From a request's last byte to the write on the link.
 _FLUSH_SECONDS = 0.02
-# A full collection traverses every connection and takes about 100 ms; this makes it rare.
-_GC_THRESHOLDS = (5_000, 10, 100)
+# Requests in progress have fewer objects than the first threshold: only garbage or growth reaches it.
+_GC_THRESHOLDS = (200_000, 10, 100)
 
 
 async def run_front_end(bound_socket: socket.socket, link_socket: socket.socket) -> None:
@@ -93,6 +94,7 @@ def main() -> None:
         signal.signal(signal_number, signal.SIG_IGN)
     configure_logging()
     hide_client_errors()
+    retain_free_memory()
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     bound_socket, link_socket = (socket.socket(fileno=int(argument)) for argument in sys.argv[1:])

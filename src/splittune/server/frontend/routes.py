@@ -72,7 +72,7 @@ class Router:
         self._loop = asyncio.get_running_loop()
         self._steps = StepRequests(settings, signer, gateway)
         self.heartbeats = HeartbeatSchedule(self._steps.heartbeat_seconds)
-        gateway.inactivity_timeout_seconds = 2 * self._steps.heartbeat_seconds
+        gateway.inactivity_timeout_seconds = 4 / 3 * self._steps.heartbeat_seconds
         self._max_upload_bytes = self._steps.validator.max_body_size_bytes
         self._uploads = UploadReader(
             _MAX_CONCURRENT_FULL_UPLOADS * self._max_upload_bytes, 3 * pool.max_upload_seconds

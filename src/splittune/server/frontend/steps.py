@@ -15,7 +15,7 @@ from splittune.server.replies import check_job
 from splittune.server.validation import PayloadValidator
 
 _MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
-_MIN_HEARTBEAT_SECONDS = 0.4
+_MIN_HEARTBEAT_SECONDS = 0.6
 
 
 class StepRequests:
@@ -23,7 +23,7 @@ class StepRequests:
 
     def __init__(self, settings: JobSettings, signer: Signer, gateway: StepGateway) -> None:
         self.validator = PayloadValidator(settings)
-        self.heartbeat_seconds = max(_MIN_HEARTBEAT_SECONDS, settings.pool.target_round_seconds / 2)
+        self.heartbeat_seconds = max(_MIN_HEARTBEAT_SECONDS, 0.75 * settings.pool.target_round_seconds)
         self._settings = settings
         self._signer = signer
         self._gateway = gateway

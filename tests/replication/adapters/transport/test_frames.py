@@ -25,7 +25,7 @@ def decode_stream(stream, rng):
     """Return the messages in stream, read in fragments of random size, and the error that ended it."""
     source = io.BytesIO(stream)
     reader = FrameReader(
-        KEY, make_async(lambda buffer: source.readinto(buffer[: rng.choice([1, 7, 5000, 1 << 21])]))
+        KEY, make_async(lambda buffer, _: source.readinto(buffer[: rng.choice([1, 7, 5000, 1 << 21])]))
     )
     messages = []
     try:

@@ -57,7 +57,7 @@ class ManualPeer(contextlib.ExitStack):
         connection = self.enter_context(self._socket.accept()[0])
         key = self._authenticator.authenticate_inbound(connection)
         connection.settimeout(60)
-        return connection, FrameReader(key, make_async(connection.recv_into))
+        return connection, FrameReader(key, make_async(lambda buffer, _: connection.recv_into(buffer)))
 
 
 async def read_frame(reader):

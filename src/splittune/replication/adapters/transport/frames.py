@@ -70,8 +70,11 @@ class FrameWriter:
 
 
 class FrameReader:
-    def __init__(self, key: bytes, receive_into: Callable[[memoryview], Awaitable[int]]) -> None:
-        """receive_into(buffer) returns the number of bytes read, or 0 at end of stream."""
+    def __init__(self, key: bytes, receive_into: Callable[[memoryview, int], Awaitable[int]]) -> None:
+        """receive_into(buffer, missing_bytes) returns the number of bytes read, or 0 at end of stream.
+
+        It may wait until missing_bytes have arrived, since the current frame has at least that many more.
+        """
         self._cipher = AESGCM(key)
         self._receive_into = receive_into
         self._buffer = _allocate_buffer(_BUFFER_SIZE_BYTES)
@@ -106,7 +109,9 @@ class FrameReader:
             self._buffer[:available_bytes] = self._unread
             end = max(size_bytes, _READ_AHEAD_BYTES)
             while available_bytes < size_bytes:
-                received_bytes = await self._receive_into(self._buffer[available_bytes:end])
+                received_bytes = await self._receive_into(
+                    self._buffer[available_bytes:end], size_bytes - available_bytes
+                )
                 if received_bytes == 0:
                     raise EOFError
                 available_bytes += received_bytes

@@ -103,12 +103,12 @@ class Listener:
         readability = ReadabilityWatcher(connection)
         is_drained, bytes_since_wait = True, 0
 
-        async def receive_into(buffer: memoryview) -> int:
+        async def receive_into(buffer: memoryview, missing_bytes: int) -> int:
             nonlocal is_drained, bytes_since_wait
             while True:
                 # A fast peer must not keep the event loop from other work.
                 if is_drained or bytes_since_wait >= RECORD_SIZE_BYTES:
-                    await readability.wait_until_readable()
+                    await readability.wait_until_readable(missing_bytes)
                     bytes_since_wait = 0
                 try:
                     received_bytes = connection.recv_into(buffer)

@@ -81,12 +81,18 @@ class ReadabilityWatcher:
     """Keeps a socket registered with the event loop, which saves two system calls for each wait."""
 
     def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
         self._descriptor = connection.fileno()
+        self._min_bytes = 1
         self._loop = asyncio.get_running_loop()
         self._waiter = self._loop.create_future()
         self._loop.add_reader(self._descriptor, self._wake_waiter)
 
-    def wait_until_readable(self) -> asyncio.Future[None]:
+    def wait_until_readable(self, min_bytes: int) -> asyncio.Future[None]:
+        """The kernel wakes the event loop once for min_bytes, instead of once for each packet."""
+        if min_bytes != self._min_bytes:
+            self._min_bytes = min_bytes
+            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min_bytes)
         self._waiter = self._loop.create_future()
         return self._waiter
 

@@ -19,7 +19,7 @@ from typing import NamedTuple
 WINDOW_BYTES = 3 << 20
 # Bytes leave the window at this age, so a slow, distant or dead peer cannot keep it from the others.
 MAX_AGE_SECONDS = 0.04
-_POLL_INTERVAL_SECONDS = 0.002  # The kernel signals no acknowledgement.
+_POLL_INTERVAL_SECONDS = 0.004  # The kernel signals no acknowledgement.
 
 
 class Demand(NamedTuple):
