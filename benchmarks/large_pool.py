@@ -2,7 +2,7 @@
 
     python benchmarks/large_pool.py --job-directory job --servers 1 --threads 8 --devices 256
 
-Devices of the load generator step without a pause. Once training runs, the benchmark downloads a checkpoint,
+Once the load generator's devices train, the benchmark downloads a checkpoint,
 a backup's state and the bundle. Just before the next snapshot, when the log is longest, it kills the first
 server with SIGKILL, starts it again, and waits for the next ack. The pool's data is in TMPDIR.
 """
@@ -69,7 +69,9 @@ def download_bundle(pool: LocalPool) -> None:
                 connection.send_request("GET", f"/v1/bundle/{name}", timeout_seconds=60, headers=headers)
 
 
-def measure_pool(pool: LocalPool, client: OperatorClient, device_count: int) -> dict[str, object]:
+def measure_pool(
+    pool: LocalPool, client: OperatorClient, device_count: int, rate: float
+) -> dict[str, object]:
     results: dict[str, object] = {}
 
     @contextlib.contextmanager
@@ -88,7 +90,8 @@ def measure_pool(pool: LocalPool, client: OperatorClient, device_count: int) -> 
         pool.start_servers()
         client.wait_until_serving(len(pool.servers), timeout_seconds=600)
     command = [*SPLITTUNE_COMMAND, "fleet", "--load-generator", f"--job-directory={pool.job.path}"]
-    command += [f"--devices={device_count}", "--steps=1000000", f"--output-directory={pool.directory}/fleet"]
+    command += [f"--devices={device_count}", f"--rate={rate}", "--duration-seconds=3600"]
+    command += [f"--output-directory={pool.directory}/fleet"]
     with ProcessGroup() as group, follow_status(pool, peaks):
         group.start_process([*command, *(f"--url={url}" for url in pool.urls)], stdout=subprocess.DEVNULL)
         wait_until(pool, lambda: client.get_version().step_count > device_count)
@@ -117,6 +120,7 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=1)
     parser.add_argument("--threads", type=int, default=8, help="of each server")
     parser.add_argument("--devices", type=int, default=256)
+    parser.add_argument("--rate", type=float, default=10, help="steps a second that the devices offer")
     arguments = parser.parse_args()
 
     interrupt_on_termination()
@@ -132,7 +136,7 @@ def main() -> None:
         ) as pool,
         pool.create_client() as client,
     ):
-        print(json.dumps(measure_pool(pool, client, arguments.devices)))
+        print(json.dumps(measure_pool(pool, client, arguments.devices, arguments.rate)))
 
 
 if __name__ == "__main__":
