@@ -85,11 +85,11 @@ def test_complete_works_beside_a_paused_device_which_then_resumes(arguments, tmp
         wait_for_more_acks(tmp_path, process, 1)
         process.send_signal(signal.SIGUSR1)
         ack_count = len(read_ack_rows(tmp_path))
-        result = run_json_command("complete", "pallet", *arguments, "--max-tokens", 4)
+        result = run_json_command("complete", "pallet", *arguments, "--max-tokens", 4, "--weights=live")
         assert len(read_ack_rows(tmp_path)) <= ack_count + 1  # The step in progress completes.
         process.send_signal(signal.SIGUSR2)
         wait_for_more_acks(tmp_path, process, 2)
-    assert result.keys() == {"text", "completion"}
+    assert result.keys() == {"text", "completion", "version", "weights"} and result["weights"] == "live"
 
 
 def is_signal_handled(process, signal_number):

@@ -15,8 +15,8 @@ from splittune.engine.tile_state import split_exported_tile
 from splittune.engine.tiles import build_tiles
 from splittune.job.settings import JobDirectory
 from splittune.replication.formats.pool_record import LEDGER_PART
-from splittune.replication.recovery.state_export import ExportedState, read_state
 from splittune.replication.state.ledger import Ledger
+from tests.support.backups import ExportedState, load_state
 from tests.support.release import Launcher, ReleasedPool, get_released_launcher, run_command
 
 CURRENT = SPLITTUNE_COMMAND
@@ -110,11 +110,6 @@ class Deployment:
     def assert_promises_hold(self) -> None:
         report = run_command(CURRENT, "verify", self.directory, *self.url_options)
         assert [promise["verdict"] for promise in report["promises"].values()] == ["passed"] * 5
-
-
-def load_state(backup_directory: Path) -> ExportedState:
-    with (backup_directory / "state.bin").open("rb") as file:
-        return read_state(file)
 
 
 def load_tiles(backup_directory: Path) -> tuple[np.ndarray, np.ndarray, list[bytes]]:

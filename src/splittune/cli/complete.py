@@ -5,9 +5,13 @@ import json
 import logging
 import tempfile
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from splittune.cli._device_arguments import add_device_arguments
-from splittune.cli._values import parse_count, parse_positive_number
+from splittune.cli._values import add_weights_argument, parse_count, parse_positive_number
+
+if TYPE_CHECKING:
+    from splittune.device import Completion
 
 logger = logging.getLogger(__name__)
 
@@ -18,6 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--data-directory", type=Path, help="the device's state (default: rebuild it from the pool's history)"
     )
+    add_weights_argument(parser, "the back's weights (default: those of the pin, or else average)")
     parser.add_argument("--max-tokens", type=parse_count, default=32, help="longest continuation")
     parser.add_argument(
         "--timeout-seconds", type=parse_positive_number, default=60.0, help="how long to wait for the pool"
@@ -25,23 +30,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    completion = _complete_text(arguments)
+    completion, version, weights = _complete_text(arguments)
     if arguments.json:
-        print(json.dumps({"text": arguments.text, "completion": completion}))
+        print(
+            json.dumps(
+                {"text": arguments.text, "completion": completion, "version": version, "weights": weights}
+            )
+        )
     else:
+        logger.info("Used the %s weights of version %d", weights, version)
         print(arguments.text + completion)
     return 0
 
 
-def _complete_text(arguments: argparse.Namespace) -> str:
+def _complete_text(arguments: argparse.Namespace) -> "Completion":
     from splittune.device import Device, FrontRuntime
     from splittune.device.files import DirectoryLockedError
 
     runtime = FrontRuntime(arguments.bundle_directory) if arguments.bundle_directory else None
 
-    def run_device(data_directory: Path) -> str:
+    def run_device(data_directory: Path) -> "Completion":
         with Device(arguments.url, arguments.credential, data_directory, runtime=runtime) as device:
-            return device.complete(arguments.text, arguments.max_tokens, arguments.timeout_seconds)
+            return device.request_completion(
+                arguments.text, arguments.max_tokens, arguments.timeout_seconds, arguments.weights
+            )
 
     if arguments.data_directory is not None:
         try:

@@ -5,9 +5,10 @@ from splittune.device.device import Device
 from splittune.device.notes.formats import NotesFormat
 from splittune.device.options import DeviceOptions
 from splittune.device.runtime import FrontRuntime
-from splittune.device.session import StepResult, StepStatus
+from splittune.device.session import Completion, StepResult, StepStatus
 
 __all__ = [
+    "Completion",
     "Device",
     "DeviceOptions",
     "FrontRuntime",

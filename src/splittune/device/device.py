@@ -21,9 +21,9 @@ from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
-from splittune.device.session import JobSession, StepResult, StepStatus
+from splittune.device.session import Completion, JobSession, StepResult, StepStatus
 from splittune.device.state import DeviceState, FrontState
-from splittune.protocol.messages import RefusalCause, RejectionCause
+from splittune.protocol.messages import RefusalCause, RejectionCause, WeightKind
 
 _FLAG_POLL_SECONDS = 0.1
 _MIN_STEP_GAP_SECONDS = 0.001
@@ -201,13 +201,25 @@ class Device:
     def complete(self, text: str, max_token_count: int = 32, timeout_seconds: float | None = 60.0) -> str:
         """Return the greedy continuation of an unfinished note, using the device's own front.
 
-        The pool uses its pinned checkpoint, or its latest weights if none is pinned.
+        The pool uses the checkpoint that an operator has pinned, or else its latest version.
         """
+        return self.request_completion(text, max_token_count, timeout_seconds).text
+
+    def request_completion(
+        self,
+        text: str,
+        max_token_count: int = 32,
+        timeout_seconds: float | None = 60.0,
+        weights: WeightKind | None = None,
+    ) -> Completion:
+        """Like complete, and report the version and weights used. None selects the pin's, or the average."""
         validate_text(text)
         if max_token_count < 1:
             raise InvalidInputError(f"{max_token_count=} must be positive")
         deadline = _get_deadline(timeout_seconds)
-        return self._retry_operation(lambda session: session.complete_text(text, max_token_count), deadline)
+        return self._retry_operation(
+            lambda session: session.complete_text(text, max_token_count, weights), deadline
+        )
 
     def pause(self) -> None:
         """Start no further attempt of a step until `resume`. An attempt in progress completes."""

@@ -44,6 +44,7 @@ from splittune.protocol.messages import (
     RefusalCause,
     RejectionCause,
     SubmitRequest,
+    WeightKind,
 )
 
 _MAX_REJECTED_UPLOADS_PER_STEP = 8
@@ -67,6 +68,12 @@ class StepResult:
     token_count: int = 0
     latency_seconds: float = 0.0  # From the step's due time to the receipt of its ack.
     sent_bytes: int = 0  # Upload bodies of all attempts.
+
+
+class Completion(NamedTuple):
+    text: str  # The continuation, without the prompt.
+    version: int  # Of the back that predicted the last token.
+    weights: WeightKind
 
 
 class _SentStep(NamedTuple):
@@ -181,7 +188,7 @@ class JobSession:
             logger.info("Replaying %d steps from the pool's history", len(acks))
             self._commit_acks(acks)
 
-    def complete_text(self, text: str, max_token_count: int) -> str:
+    def complete_text(self, text: str, max_token_count: int, weights: WeightKind | None) -> Completion:
         """Return up to max_token_count predicted tokens after text, ending at the end of the note."""
         tokenizer = self.runtime.tokenizer
         max_input_count = self.runtime.manifest.device.max_step_tokens
@@ -197,13 +204,14 @@ class JobSession:
             activations = self.runtime.compute_activations(
                 state.front, [tokenizer.start_of_text_id, *token_ids]
             )
-            request = PredictRequest(job_id=self.job_id, activations=activations.tobytes())
-            token_id = self._client.predict_token(request).token_id
-            if token_id == tokenizer.end_of_text_id:
+            request = PredictRequest(job_id=self.job_id, activations=activations.tobytes(), weights=weights)
+            prediction = self._client.predict_token(request)
+            if prediction.token_id == tokenizer.end_of_text_id:
                 break
-            token_ids.append(token_id)
+            token_ids.append(prediction.token_id)
         continuation = tokenizer.decode_continuation(prompt_ids, token_ids[len(prompt_ids) :])
-        return continuation.lstrip() if text[-1:].isspace() else continuation
+        continuation = continuation.lstrip() if text[-1:].isspace() else continuation
+        return Completion(continuation, prediction.version, prediction.weights)
 
     def record_digest(self, reason: str) -> None:
         state = self._state

@@ -42,9 +42,13 @@ class Engine:
         self.tiles = build_tiles(settings.architecture, settings.cut_layer)
         self.workers = WorkerPool(settings.thread_count)
         packed_weights = PackedWeights(settings.architecture, settings.cut_layer, settings.product_types)
+        # The front runs on one thread, for seconds with a large model, so it overlaps with loading the back.
+        calibration = self.workers.submit(
+            build_calibration_steps, settings.architecture, settings.cut_layer, weights
+        )
         self.store = WeightStore(self.tiles, packed_weights, weights, self.workers)
         self._scheduler = RoundScheduler(settings, packed_weights, self.store, self.tiles)
-        self._calibrate_kernels(packed_weights, weights)
+        self._calibrate_kernels(packed_weights, calibration.result())
 
     @property
     def weights(self) -> WeightArrays:
@@ -133,9 +137,8 @@ class Engine:
     def compute_digest(self) -> bytes:
         return self.store.compute_digest()
 
-    def _calibrate_kernels(self, packed_weights: PackedWeights, weights: WeightSource) -> None:
+    def _calibrate_kernels(self, packed_weights: PackedWeights, payloads: Sequence[StepPayload]) -> None:
         """Set the centers and gradient limits. This compiles the kernels, so that no round waits."""
-        payloads = build_calibration_steps(self.settings.architecture, self.settings.cut_layer, weights)
         with packed_weights.calibrate_centers(payloads[0].token_count):
             self._scheduler.run_round(payloads[:1], lambda tile_index, gradient: None, RoundControl())
         self.store.discard_staged(self.store.version)  # Forces a repacking.

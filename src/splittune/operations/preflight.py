@@ -37,7 +37,7 @@ _MAX_LATENCY_SECONDS = 0.05  # Every round waits for a sync on each server and f
 _SAMPLE_COUNT = 9
 _MIN_FILE_LIMIT = 1024
 _RECOMMENDED_FILE_LIMIT = 16_384
-_HISTORY_RESERVE_BYTES = 20 * 10**9  # One day at 3,000 steps/s.
+_HISTORY_RESERVE_BYTES = 20 * 10**9  # At 3,000 steps/s: a day in a pool of 3, and a week in one of 24.
 
 
 class Severity(StrEnum):

@@ -66,7 +66,7 @@ class Member:
         rng: random.Random,
     ) -> None:
         signal, activity = ChangeSignal(), ActivityMonitor()
-        view = PoolView(metadata, info, signal)
+        view = PoolView(metadata, info, signal, settings.target_round_seconds)
         peers = Peers(
             network=network, info=info, settings=settings, view=view, activity=activity, signal=signal
         )

@@ -38,6 +38,7 @@ async def warm_up_trainer(trainer: Trainer, settings: JobSettings, capacity: Cap
         if step_count == _MAX_STEP_COUNT:
             return
         full_step_count = _SIZE_MARGIN * capacity.round_token_budget / payload.token_count
+        full_step_count = min(full_step_count, capacity.max_round_tokens // payload.token_count)
         affordable_count = (deadline - time.monotonic()) * capacity.tokens_per_second / payload.token_count
         if affordable_count <= step_count:
             return

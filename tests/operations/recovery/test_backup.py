@@ -11,7 +11,7 @@ from splittune.device.client import RejectedError
 from splittune.device.replay.front import replay_front
 from splittune.operations.recovery.backup import verify_backup
 from splittune.protocol.control import SetAccessConfirmed, SetPaused, SetRevoked
-from splittune.replication.recovery.state_export import read_state
+from tests.support.backups import load_state
 from tests.support.models import SAMPLE_NOTES
 
 
@@ -36,8 +36,7 @@ def destroy_pool(deployment):
 
 
 def read_tiles(backup_directory):
-    with (backup_directory / "state.bin").open("rb") as file:
-        state = read_state(file)
+    state = load_state(backup_directory)
     return [state.parts[index] for index in range(state.header.tile_count)]
 
 

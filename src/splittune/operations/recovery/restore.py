@@ -8,11 +8,13 @@ import contextlib
 import secrets
 import shutil
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.engine.codecs import build_state_update
@@ -43,7 +45,7 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.ports import MetadataStore
-from splittune.replication.recovery.state_export import ExportedState, read_state
+from splittune.replication.recovery.state_export import read_state
 from splittune.replication.state.ledger import LedgerUpdate
 from splittune.server.monitoring.curves import save_heldout_points
 from splittune.server.services import CHECKPOINT_DIRECTORY_NAME
@@ -59,8 +61,7 @@ async def restore_backup(
     await _check_store_is_empty(metadata)
     backup = verify_backup(backup_directory)
     with (backup_directory / STATE_NAME).open("rb") as file:
-        state = read_state(file)
-    header = state.header
+        header, _ = read_state(file)
     record = PoolRecord(
         pool_id=secrets.token_hex(8), job_id=header.job_id, base_digest=header.base_digest, epoch=_EPOCH
     )
@@ -71,7 +72,7 @@ async def restore_backup(
         contextlib.closing(DirectoryDisk(directory)) as disk,
     ):
         await RoundLog(disk).write_pool_id(record.pool_id)
-        manifest = await _write_entries(RoundLog(disk), entry, state, member_id)
+        manifest = await _write_entries(RoundLog(disk), entry, backup_directory / STATE_NAME, member_id)
         await _write_history(HistoryFiles(disk), backup_directory / HISTORY_NAME, backup)
         save_heldout_points(directory, backup.heldout_curve)
         if (pinned := header.pinned_checkpoint) and not backup.is_pinned_checkpoint_missing:
@@ -92,13 +93,18 @@ async def _check_store_is_empty(metadata: MetadataStore) -> None:
         )
 
 
-async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, member_id: str) -> Manifest:
-    snapshot_blobs = {get_part_blob_name(part): content for part, content in state.parts.items()}
-    await log.write_entry(entry._replace(kind=EntryKind.SNAPSHOT), snapshot_blobs)
-    blobs = {
-        get_part_blob_name(index): build_state_update(state.optimizer_states.get(index, b""))
-        for index in range(state.header.tile_count)
-    }
+async def _write_entries(log: RoundLog, entry: LogEntry, state_path: Path, member_id: str) -> Manifest:
+    blobs: dict[str, Buffer] = {}
+
+    async def iterate_snapshot_blobs() -> AsyncIterator[tuple[str, Buffer]]:
+        for part, content, optimizer_state in parts:
+            if part != LEDGER_PART:
+                blobs[get_part_blob_name(part)] = build_state_update(optimizer_state)
+            yield get_part_blob_name(part), content
+
+    with state_path.open("rb") as file:
+        header, parts = read_state(file)
+        await log.stream_entry(entry._replace(kind=EntryKind.SNAPSHOT), iterate_snapshot_blobs())
     # The backup lacks the revocations made after it, and devices hold tickets of later versions.
     command = RecordRollback(previous_timeline=None, timeline=time.time_ns())
     ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command]))
@@ -107,8 +113,8 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state: ExportedState, m
         epoch=entry.epoch,
         version=entry.version,
         snapshot_version=entry.version,
-        step_count=state.header.step_count,
-        parent_state_digest=state.header.state_digest,
+        step_count=header.step_count,
+        parent_state_digest=header.state_digest,
         holders=(Holder(member_id, ""),),
         ledger_checksum=compute_checksum(ledger_update),
         tiles_checksum=compute_checksum(b"".join(map(compute_checksum, blobs.values()))),

@@ -27,7 +27,7 @@ from splittune.replication.interface import MemberInfo, PoolMismatchError
 from splittune.replication.ports import MetadataFullError, MetadataStore, MetadataUnavailableError
 
 POLL_INTERVAL_SECONDS = 0.5
-_CONTACT_TIMEOUT_SECONDS = 3.0
+_MIN_CONTACT_TIMEOUT_SECONDS = 3.0
 _MAX_PUBLISH_INTERVAL_SECONDS = 60.0  # Reveals a store that can only be read.
 # Expiry counts this member's successful polls, so an outage of the store expires nobody.
 _EXPIRY_POLL_COUNT = 5
@@ -55,7 +55,11 @@ class _RegistryEntry:
 class PoolView:
     """`record` is always a value that the store held, and it never moves backwards."""
 
-    def __init__(self, metadata: MetadataStore, info: MemberInfo, signal: ChangeSignal) -> None:
+    def __init__(
+        self, metadata: MetadataStore, info: MemberInfo, signal: ChangeSignal, round_seconds: float = 0.0
+    ) -> None:
+        """A store that answers within round_seconds counts as connected, since it hardly delays a round."""
+        self._contact_timeout_seconds = max(_MIN_CONTACT_TIMEOUT_SECONDS, round_seconds)
         self.record = PoolRecord(pool_id="", job_id="", base_digest=b"")
         self.full_store_error = ""  # Why the last poll could not write, if the store is full.
         self.predecessor: MemberInfo | None = None  # The result of `check_member_id_unused`.
@@ -66,14 +70,22 @@ class PoolView:
         self._poll_count = 0
         self._connected_at_poll_count = 0
         self._contact_time: float | None = None
+        self._has_logged_failure = False  # Since the last contact.
         self._announced_epoch = 0
         self._next_publish_time = -math.inf
         self._probe: bytes | None = None
         self._registration: bytes | None = None  # The last value that this process wrote.
 
     @property
+    def has_polled(self) -> bool:
+        """Whether a poll has succeeded or failed."""
+        return self._contact_time is not None or self._has_logged_failure
+
+    @property
     def is_connected(self) -> bool:
-        return self._contact_time is not None and get_time() - self._contact_time < _CONTACT_TIMEOUT_SECONDS
+        return (
+            self._contact_time is not None and get_time() - self._contact_time < self._contact_timeout_seconds
+        )
 
     @property
     def is_settled(self) -> bool:
@@ -146,8 +158,9 @@ class PoolView:
                 self._next_publish_time = -math.inf
                 self.full_store_error = str(error) if isinstance(error, MetadataFullError) else ""
                 next_poll_time = get_time() + POLL_INTERVAL_SECONDS
-                if self.is_connected:
+                if not self._has_logged_failure:
                     _logger.warning("%s", error)
+                self._has_logged_failure = True
             if not await self._signal.wait_until(
                 lambda: self._announced_epoch > self.record.epoch, next_poll_time - get_time()
             ):
@@ -181,7 +194,10 @@ class PoolView:
         values = await self._metadata.get_prefix(REGISTRY_PREFIX)
         if not self.is_connected:
             self._connected_at_poll_count = self._poll_count
-        self._contact_time = get_time()
+            if self._contact_time is not None:
+                silent_seconds = get_time() - self._contact_time
+                _logger.warning("the metadata store answers again, after %.1f s", silent_seconds)
+        self._contact_time, self._has_logged_failure = get_time(), False
         self._poll_count += 1
         if self._poll_count - self._connected_at_poll_count == _SETTLED_POLL_COUNT:
             self._signal.notify()

@@ -209,6 +209,8 @@ class Supervisor:
     def _find_unavailable_reason(self) -> str:
         context = self._context
         members = context.view.record.members
+        if not context.view.has_polled:
+            return "waiting for the first answer of the metadata store"
         if not context.view.is_connected:
             return context.view.full_store_error or "the metadata store is unreachable"
         if reason := self._lifecycle.state.disk_error or self._transfer.missing_data:

@@ -27,8 +27,13 @@ from splittune.replication.interface import MemberInfo
 from splittune.replication.recovery.stored_optimizer_state import StoredOptimizerState
 
 RETRY_INTERVAL_SECONDS = 0.2
-_CONCURRENT_FETCH_COUNT = 8
+_CONCURRENT_FETCH_COUNT = 32  # The trainer applies the parts that have arrived as one batch, on all threads.
+_MAX_RECENT_ROUND_COUNT = 16  # The updates of this many rounds are about as large as a tile's state.
 _logger = logging.getLogger(__name__)
+
+
+def _is_recent(held_version: int | None, version: int) -> bool:
+    return held_version is not None and 0 < held_version >= version - _MAX_RECENT_ROUND_COUNT
 
 
 class StateTransfer:
@@ -53,9 +58,9 @@ class StateTransfer:
             has_advanced = False
             while not replica.has_part(part, record.version):
                 query = FetchPart(part, replica.part_versions[part], record.version)
-                if (answer := await self._query_member(source, query)) is None:
+                if (delta := await self._fetch_delta(source, query)) is None:
                     break
-                await replica.apply_delta(part, msgspec.msgpack.decode(answer, type=PartDelta))
+                await replica.apply_delta(part, delta)
                 has_advanced = True
             return has_advanced
 
@@ -100,13 +105,20 @@ class StateTransfer:
                 return await context.history.answer_query(query)
             case FetchOptimizerState():
                 return await self._optimizer_state.answer_query(query)
-            case FetchPart(part, held_version, target_version):
-                delta = None
-                if not context.replica.has_part(part, target_version):
-                    delta = await context.committed_log.read_delta(context.view.record, part, held_version)
-                    delta = delta or await self._read_spilled_tile(part, held_version)
-                delta = delta or await context.replica.read_delta(part, held_version)
+            case FetchPart():
+                delta = await self._read_delta(query)
                 return None if delta is None else msgspec.msgpack.encode(delta)
+
+    async def _read_delta(self, query: FetchPart) -> PartDelta | None:
+        context, part, held_version, delta = self._context, query.part, query.held_version, None
+        # A whole tile from memory would be outdated again before a large model has been copied.
+        prefers_log = _is_recent(held_version, query.target_version) and not context.replica.has_updates(
+            held_version
+        )
+        if prefers_log or not context.replica.has_part(part, query.target_version):
+            delta = await context.committed_log.read_delta(context.view.record, part, held_version)
+            delta = delta or await self._read_spilled_tile(part, held_version)
+        return delta or await context.replica.read_delta(part, held_version)
 
     async def _verify_history(self, record: PoolRecord) -> bool:
         """Return whether this disk's history is known to precede record.
@@ -162,7 +174,11 @@ class StateTransfer:
         return not missing_holder_ids
 
     def _order_sources(self, part: int, holder_ids: list[str], version: int) -> list[MemberInfo]:
-        """Return reachable members: those with about version in memory, then holders, then the rest."""
+        """Return reachable members: those with about version in memory, then holders, then the rest.
+
+        Holders are first for a recent part, because only their logs have all the updates that it lacks.
+        """
+        is_recent = _is_recent(self._context.replica.part_versions[part], version)
         heartbeats = self._context.peers.get_heartbeats()
         peers = [heartbeat.info for heartbeat in heartbeats.values()]
         offset = part % max(1, len(peers))  # Spreads the parts over the peers.
@@ -171,15 +187,17 @@ class StateTransfer:
             heartbeat = heartbeats.get(source.member_id)
             state_version = heartbeat.state_version if heartbeat else None
             is_current = state_version is not None and state_version >= version - 1
-            return not is_current, source.member_id not in holder_ids
+            is_holder = source.member_id in holder_ids
+            return (not is_holder, not is_current) if is_recent else (not is_current, not is_holder)
 
         return sorted([self._context.info, *peers[offset:], *peers[:offset]], key=get_priority)
 
-    async def _query_member(self, source: MemberInfo, query: Query) -> Buffer | None:
+    async def _fetch_delta(self, source: MemberInfo, query: FetchPart) -> PartDelta | None:
         if source != self._context.info:
-            return await self._context.peers.send_request(source, query)
+            answer = await self._context.peers.send_request(source, query)
+            return None if answer is None else msgspec.msgpack.decode(answer, type=PartDelta)
         try:
-            return await self._context.activity.track_operation(self.answer_query(query))
+            return await self._context.activity.track_operation(self._read_delta(query))
         except OSError as error:
             _logger.warning("cannot read the local log: %s", error)
             return None

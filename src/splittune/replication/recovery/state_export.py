@@ -6,11 +6,11 @@ ledger, and then each tile. In format version 1, a frame with its optimizer stat
 
 import itertools
 import struct
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO, Literal
+from typing import BinaryIO, Literal, NamedTuple
 
 import msgspec
 
@@ -37,11 +37,10 @@ class StateHeader(msgspec.Struct, frozen=True, kw_only=True):
     pinned_checkpoint: PinnedCheckpoint | None
 
 
-@dataclass(frozen=True)
-class ExportedState:
-    header: StateHeader
-    parts: dict[int, Buffer]
-    optimizer_states: dict[int, Buffer]  # Only in format version 1; since then parts include them.
+class StoredPart(NamedTuple):
+    part: int
+    content: bytes
+    optimizer_state: bytes  # Only in format version 1; since then a tile's content includes it.
 
 
 @dataclass(frozen=True)
@@ -81,28 +80,25 @@ async def hold_state(
         yield HeldState(header, ledger, tiles)
 
 
-def _read_header(file: BinaryIO) -> StateHeader:
+def read_state(file: BinaryIO) -> tuple[StateHeader, Iterator[StoredPart]]:
+    """Return the header, and an iterator that reads the parts. Both raise InvalidInputError on damage."""
     try:
-        return msgspec.json.decode(_read_frame(file), type=StateHeader)
+        header = msgspec.json.decode(_read_frame(file), type=StateHeader)
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"{file.name} has an unsupported header: {error}") from error
 
+    def read_part(part: int) -> StoredPart:
+        has_optimizer_frame = header.format_version == 1 and part != LEDGER_PART
+        return StoredPart(part, _read_frame(file), _read_frame(file) if has_optimizer_frame else b"")
 
-def read_state(file: BinaryIO) -> ExportedState:
-    """Raises InvalidInputError if the stream is truncated or damaged."""
-    state = ExportedState(_read_header(file), {LEDGER_PART: _read_frame(file)}, {})
-    for index in range(state.header.tile_count):
-        state.parts[index] = _read_frame(file)
-        if state.header.format_version == 1:
-            state.optimizer_states[index] = _read_frame(file)
-    return state
+    return header, map(read_part, [LEDGER_PART, *range(header.tile_count)])
 
 
 def verify_state(file: BinaryIO) -> StateHeader:
-    """Like read_state, but hold only one frame in memory at a time."""
-    header = _read_header(file)
-    for _ in range(1 + (2 if header.format_version == 1 else 1) * header.tile_count):
-        _read_frame(file)
+    """Raises InvalidInputError if the stream is truncated or damaged."""
+    header, parts = read_state(file)
+    for _ in parts:
+        pass
     return header
 
 

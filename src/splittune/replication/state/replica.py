@@ -43,6 +43,10 @@ class Replica:
         version = self.part_versions[part]
         return version is not None and version >= min_version
 
+    def has_updates(self, held_version: int | None) -> bool:
+        """Return whether the memory has the updates of all committed versions after held_version."""
+        return held_version is not None and held_version + 1 in self._recent_updates
+
     def invalidate_state(self) -> None:
         self._set_version(None)
         self._recent_updates.clear()

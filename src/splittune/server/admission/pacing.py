@@ -3,7 +3,10 @@
 A round costs the same disk writes, network traffic and optimizer time whatever its size. Devices that
 pause between steps lose nothing by an ack anywhere within the latency target, so their steps wait to
 share a round. The wait leaves time to repeat the round after a failure, so it vanishes as rounds grow or
-slow down. Closed-loop devices lose throughput by every delay, so their steps never wait.
+slow down. Closed-loop devices lose throughput by every delay, so their steps wait only for the other devices
+of the previous round, and only if a round's overhead exceeds both its computation and their turnaround.
+Otherwise the first to return gets a round of its own, and large rounds alternate with empty ones
+(journal/0292).
 """
 
 import math
@@ -13,6 +16,8 @@ from splittune.server.admission.step_queue import StepQueue
 
 _BATCH_STEP_COUNT = 150  # This many steps in the whole pool justify a round.
 _PACED_SAMPLE_COUNT = 16
+_MAX_HELD_FRACTION = 0.25  # Of the previous round. Holding a larger group costs more than its own round.
+_RETURN_MARGIN = 1.25
 
 # Durations, as multiples of target_round_seconds.
 _PACED_ACK_ROUNDS = 1.75  # From the upload of a round's oldest step to its ack, if the round is repeated.
@@ -26,13 +31,24 @@ class RoundPacer:
         self._queue = queue
         self._paced_fraction = 0.0  # Of recent steps.
         self._sample_count = 0
+        self._turnaround_seconds = 0.0  # The recent mean of closed-loop devices.
+        self._taken_step_count = self._returned_step_count = 0
+        self._take_time = -math.inf
 
-    def record_turnaround(self, turnaround_seconds: float) -> None:
+    def record_take(self, step_count: int, now: float) -> None:
+        self._taken_step_count, self._returned_step_count, self._take_time = step_count, 0, now
+
+    def record_turnaround(self, turnaround_seconds: float, now: float) -> None:
         """Observe the time from a device's ack to its next upload; infinite for its first upload here."""
         if turnaround_seconds < math.inf:
             is_paced = turnaround_seconds > _PACED_TURNAROUND_ROUNDS * self._capacity.target_round_seconds
             self._sample_count = min(self._sample_count + 1, _PACED_SAMPLE_COUNT)
             self._paced_fraction += (is_paced - self._paced_fraction) / self._sample_count
+            self._returned_step_count += now - turnaround_seconds > self._take_time
+            if not is_paced:
+                self._turnaround_seconds += (
+                    turnaround_seconds - self._turnaround_seconds
+                ) / self._sample_count
 
     def get_start_time(self, pool_steps_per_second: float) -> float:
         """Return the time at which the queue justifies a round, unless more steps arrive."""
@@ -51,4 +67,20 @@ class RoundPacer:
                 _BATCH_STEP_COUNT / pool_steps_per_second, _MIN_BATCH_ROUNDS * capacity.target_round_seconds
             )
             return queue.get_oldest_time() + min(hold_seconds, batch_seconds)
-        return 0.0
+        return self._get_return_time()
+
+    def _get_return_time(self) -> float:
+        """Return when the devices of the previous round will be back, or 0 if a round should not wait."""
+        is_closed_loop = self._sample_count == _PACED_SAMPLE_COUNT and self._paced_fraction <= 0.5
+        is_outnumbered = (
+            len(self._queue) - self._returned_step_count < _MAX_HELD_FRACTION * self._taken_step_count
+        )
+        if not (is_closed_loop and is_outnumbered and self._returned_step_count < self._taken_step_count):
+            return 0.0
+        capacity, overhead_seconds = self._capacity, self._capacity.predict_ack_seconds(0)
+        token_count = round(self._taken_step_count * capacity.mean_step_tokens)
+        ack_seconds = capacity.predict_ack_seconds(token_count)
+        is_small = token_count + self._queue.token_count < capacity.round_token_budget
+        if not is_small or max(ack_seconds - overhead_seconds, self._turnaround_seconds) > overhead_seconds:
+            return 0.0
+        return self._take_time + _RETURN_MARGIN * (ack_seconds + self._turnaround_seconds)

@@ -131,7 +131,7 @@ class StepScheduler:
         if device.counted_sequence != step.sequence:
             self._count_step(device, step.sequence)
         self._upload_count += 1
-        self._pacer.record_turnaround(step.times.received - device.last_ack_time)
+        self._pacer.record_turnaround(step.times.received - device.last_ack_time, step.times.received)
         self.queue.append_step(step)
 
     def update_peers(self, reports: Sequence[tuple[MemberInfo, bytes]]) -> None:
@@ -173,6 +173,7 @@ class StepScheduler:
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
         for step in steps:
             step.times.proposed = now
+        self._pacer.record_take(len(steps), now)
         self.capacity.record_take(scored_version, now, is_full=bool(self.queue))
         self._controller.record_deferred_steps(len(self.queue), now)
         return list(steps)
