@@ -1,6 +1,7 @@
 """Addresses, connection attempts and TCP options."""
 
 import asyncio
+import contextlib
 import itertools
 import socket
 import threading
@@ -120,3 +121,6 @@ def configure_connection(connection: socket.socket, user_timeout_seconds: float)
     for name, value in options.items():
         if hasattr(socket, name):  # Only Linux has all of them.
             connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    # BBR, which some hosts select, paces each round's burst and lengthens the exchange (journal/0310).
+    with contextlib.suppress(AttributeError, OSError):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
