@@ -1,6 +1,7 @@
 """Commits on the fastest disks, logs with holes, and snapshots that run beside the rounds."""
 
 import asyncio
+import os
 from itertools import combinations
 
 import pytest
@@ -185,4 +186,31 @@ def test_restart_with_the_same_holders_writes_a_snapshot_only_on_a_disk_that_lac
         if change != "none":  # That disk alone restores the pool.
             simulation.replace_disk("s0")
             simulation.replace_disk("s2")
+        restart_pool(simulation)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("QUORUM_SCHEDULE_COUNT", "12"))))
+def test_two_disks_or_a_zone_are_lost_in_a_power_loss_while_disks_are_slow(seed):
+    simulation = Simulation(
+        seed,
+        server_count=(4, 5, 6, 8)[seed % 4],
+        zone_count=1 + seed % 3,
+        min_member_count=4,  # So the members are in several zones, if there are.
+        snapshot_interval_versions=(4, 4, 4, 30, 30)[seed % 5],
+    )
+    rng = simulation.rng
+
+    @run_after_warm_up(simulation)
+    async def lose_disks_and_power():
+        for _ in range(rng.randint(1, 4)):
+            simulation.disks[rng.choice(simulation.names)].latency_seconds = rng.choice([0.01, 0.3, 1.0])
+            await asyncio.sleep(2 * rng.random())
+        point = rng.choice(["write round", "sync round", "sync snapshot", "delete round", "after swap"])
+        simulation.crash_triggers[point] = lambda _: simulation.cut_power(simulation.names)
+        await simulation.wait_until(lambda: not simulation.crash_triggers)
+        zone_names = [name for name, zone in simulation.zones.items() if zone == "zone1"]
+        for name in zone_names if zone_names and seed % 2 else rng.sample(simulation.names, 2):
+            simulation.replace_disk(name)
+        for disk in simulation.disks.values():
+            disk.latency_seconds = 0.01
         restart_pool(simulation)

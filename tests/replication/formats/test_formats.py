@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -68,9 +69,44 @@ def test_directory_has_one_user(tmp_path):
     DirectoryDisk(tmp_path).close()
 
 
-def test_every_flipped_bit_and_torn_tail_is_detected(disk):
-    async def check_damage():
+async def stream_blobs(disk, name, blobs):
+    async def iterate_blobs():
+        for item in blobs.items():
+            yield item
+
+    await blob_file.stream_blob_file(disk, name, iterate_blobs())
+
+
+def test_streamed_file_holds_few_blobs_in_memory_and_replaces_earlier_content(disk):
+    size_bytes, blob_count = 3 << 20, 8
+
+    async def iterate_blobs():
+        for index in range(blob_count):
+            assert (await disk.list_sizes())["file"] >= (index - 1) * size_bytes
+            assert not (await BlobFile.open(disk, "file")).blob_names
+            yield str(index), bytes([index]) * size_bytes
+
+    async def check_file():
         await write_blob_file(disk, "file", BLOBS)
+        await blob_file.stream_blob_file(disk, "file", iterate_blobs())
+        file = await BlobFile.open(disk, "file")
+        assert len(file.blob_names) == blob_count and await file.verify_blobs()
+        assert await file.read_blob("5") == bytes([5]) * size_bytes
+
+    asyncio.run(check_file())
+
+
+def test_large_checksums_leave_the_event_loop(monkeypatch):
+    monkeypatch.setattr(blob_file, "compute_checksum", lambda _: threading.current_thread())
+
+    assert asyncio.run(blob_file.compute_checksums([bytes(100)])) == [threading.current_thread()]
+    assert asyncio.run(blob_file.compute_checksums([bytes(17 << 20)])) != [threading.current_thread()]
+
+
+@pytest.mark.parametrize("write_blobs", [write_blob_file, stream_blobs])
+def test_every_flipped_bit_and_torn_tail_is_detected(disk, write_blobs):
+    async def check_damage():
+        await write_blobs(disk, "file", BLOBS)
         assert await read_blobs(disk, "file") == BLOBS
         contents = await disk.read("file", 0, 1 << 20)
         for index in range(len(contents)):
@@ -80,7 +116,8 @@ def test_every_flipped_bit_and_torn_tail_is_detected(disk):
                 await disk.delete("file")
                 await disk.write("file", 0, [damaged])
                 assert (await read_blobs(disk, "file")).items() < BLOBS.items()
-        assert "first" in await read_blobs(disk, "file")
+        await disk.write("file", 0, [contents.replace(b"beta", b"BETA")])
+        assert (await read_blobs(disk, "file")).keys() == {"first", "empty"}
 
     asyncio.run(check_damage())
 
