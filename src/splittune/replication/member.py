@@ -200,7 +200,7 @@ class Member:
 
         def can_trust_store() -> bool:
             # A server that can prove a restore of the metadata store gets time to fence it.
-            return context.info in context.view.record.members or context.view.is_settled
+            return context.info in context.view.record.members or context.view.has_grace_period_elapsed
 
         if self._lifecycle.state.is_caught_up and context.view.is_connected and not can_trust_store():
             await context.signal.wait_until(can_trust_store, context.settings.lag_timeout_seconds)
@@ -256,9 +256,9 @@ class Member:
         await self.history.store.load_coverage()
         await run_until_first(
             self._context.view.poll_forever(self._supervisor.get_connectivity),
-            self._context.peers.serve_requests(self._transfer.answer_query),
+            self._context.peers.serve_requests(self._transfer.handle_query),
             self._supervisor.send_heartbeats_forever(),
-            self._supervisor.regroup_forever(),
+            self._supervisor.run_reconfiguration_loop(),
             self.history_repair.repair_forever(),
             self._flush_history_forever(),
             self._truncate_log_forever(),

@@ -163,8 +163,8 @@ def inject_round_faults(injector: Injector) -> None:
         await original(*arguments)
         injector.crash_at("during_catch_up")
 
-    @wrap_function(StateTransfer, "answer_query")
-    async def answer_query(original, transfer, query):
+    @wrap_function(StateTransfer, "handle_query")
+    async def handle_query(original, transfer, query):
         if isinstance(query, FetchPart):
             injector.crash_at("while_serving_catch_up")
         return await original(transfer, query)

@@ -81,6 +81,7 @@ class _CodeCache(caching.FunctionCache):
         path, data = Path(self.cache_path, name), None
         with self._record_storage_error():
             if (data := _read_verified(path)) is None:
+                path.parent.mkdir(parents=True, exist_ok=True)  # Names the cause if it cannot exist.
                 # Of the processes that start together, one compiles, and the others wait for its result.
                 self._locked_file = self.file_lock.enter_context(path.open("ab"))
                 fcntl.flock(self._locked_file, fcntl.LOCK_EX)

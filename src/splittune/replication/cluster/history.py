@@ -216,7 +216,7 @@ class StepHistory:
         confirmed_segments = frozenset(segments & store.verified_segments)
         return HistoryInventory(store.coverage, pack_indexes(store.kept_segments), confirmed_segments)
 
-    async def answer_query(self, query: HistoryQuery) -> Buffer | None:
+    async def handle_query(self, query: HistoryQuery) -> Buffer | None:
         if not self.is_verified.is_set():
             return None
         match query:

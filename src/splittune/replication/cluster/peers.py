@@ -125,12 +125,12 @@ class Peers:
         finally:
             del self._replies[request_id]
 
-    async def serve_requests(self, answer_query: Callable[[Query], Awaitable[Buffer | None]]) -> None:
+    async def serve_requests(self, handle_query: Callable[[Query], Awaitable[Buffer | None]]) -> None:
         async def run_worker() -> None:
             while True:
                 request = await self._requests.get()
                 try:
-                    answer = await answer_query(request.query)
+                    answer = await handle_query(request.query)
                 except OSError as error:
                     _logger.warning("cannot answer %s: %s", request.query, error)
                     answer = None

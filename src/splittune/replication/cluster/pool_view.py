@@ -88,7 +88,7 @@ class PoolView:
         )
 
     @property
-    def is_settled(self) -> bool:
+    def has_grace_period_elapsed(self) -> bool:
         """Whether the store has been reachable for long enough that peers have reached it too."""
         return self.is_connected and self._poll_count - self._connected_at_poll_count >= _SETTLED_POLL_COUNT
 

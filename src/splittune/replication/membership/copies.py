@@ -57,7 +57,7 @@ async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSiz
 
     Raises InvalidInputError, PoolUnavailableError or MetadataUnavailableError.
     """
-    if not context.view.is_settled:  # Running peers may not have sent a heartbeat yet.
+    if not context.view.has_grace_period_elapsed:  # Running peers may not have sent a heartbeat yet.
         raise PoolUnavailableError("this server has only just reached the metadata store")
     while (record := await context.view.read_record()).get_peak_member_count() > request.server_count:
         if record.epoch != request.epoch:

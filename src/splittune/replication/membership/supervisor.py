@@ -97,12 +97,12 @@ class Supervisor:
                 peers.membership_signal.notify()
                 await asyncio.sleep(_MIN_INTERVAL_SECONDS)
 
-    async def regroup_forever(self) -> None:
+    async def run_reconfiguration_loop(self) -> None:
         context, runner = self._context, self._runner
         failure_epoch, failure_time = None, 0.0
         while True:
             record = context.view.record
-            change = self.decide_change() if context.view.is_settled else None
+            change = self.decide_change() if context.view.has_grace_period_elapsed else None
             # Only the coordinator makes planned changes, and only once the copy count is restored.
             is_boundary_needed = (
                 change is not None

@@ -97,14 +97,14 @@ class StateTransfer:
             await self._context.signal.wait_until(lambda: (replica.version or 0) > record.version)
             self._optimizer_state.discard_states()
 
-    async def answer_query(self, query: Query) -> Buffer | None:
+    async def handle_query(self, query: Query) -> Buffer | None:
         """Return the committed data that query asks for, if this member has any of it."""
         context = self._context
         match query:
             case FetchHistory() | FetchDeviceHistory() | FetchHistoryInventory():
-                return await context.history.answer_query(query)
+                return await context.history.handle_query(query)
             case FetchOptimizerState():
-                return await self._optimizer_state.answer_query(query)
+                return await self._optimizer_state.handle_query(query)
             case FetchPart():
                 delta = await self._read_delta(query)
                 return None if delta is None else msgspec.msgpack.encode(delta)
@@ -130,7 +130,9 @@ class StateTransfer:
             is_verified = (
                 context.info in record.members
                 or context.committed_log.has_last_manifest(record)
-                or await context.history.compare_last_records(accepts_absence=context.view.is_settled)
+                or await context.history.compare_last_records(
+                    accepts_absence=context.view.has_grace_period_elapsed
+                )
             )
         except OSError as error:
             _logger.warning("cannot read the step history: %s", error)
@@ -168,9 +170,9 @@ class StateTransfer:
             await run_all(run_worker() for _ in parts[:_CONCURRENT_FETCH_COUNT])
         needed = " and ".join(f"one of [{', '.join(ids)}]" for ids in sorted(missing_holder_ids))
         missing_data = needed and f"version {record.version} needs intact data from {needed}"
-        if missing_data and not self.missing_data and self._context.view.is_settled:
+        if missing_data and not self.missing_data and self._context.view.has_grace_period_elapsed:
             _logger.warning("%s", missing_data)
-        self.missing_data = missing_data if self._context.view.is_settled else ""
+        self.missing_data = missing_data if self._context.view.has_grace_period_elapsed else ""
         return not missing_holder_ids
 
     def _order_sources(self, part: int, holder_ids: list[str], version: int) -> list[MemberInfo]:

@@ -52,7 +52,7 @@ class StoredOptimizerState:
             self._context.replica.invalidate_state()
         self._version, self._states = None, {}
 
-    async def answer_query(self, query: FetchOptimizerState) -> Buffer | None:
+    async def handle_query(self, query: FetchOptimizerState) -> Buffer | None:
         record = self._context.view.record
         if not record.has_separate_optimizer_state or record.version != query.version:
             return None

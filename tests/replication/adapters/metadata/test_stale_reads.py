@@ -126,7 +126,7 @@ def test_stale_ranges_neither_hide_a_commit_nor_stop_a_server(run_scenario):
 
         async with poll_record(store, build_record(1)) as (view, task):
             assert (await view.read_record()).version == 2
-            while not view.is_settled and not task.done():
+            while not view.has_grace_period_elapsed and not task.done():
                 await asyncio.sleep(0.05)
             assert not task.done()
             assert view.record.version == 2
