@@ -40,3 +40,20 @@ def test_truncated_rounds_pass_deep_verification(create_deployment) -> None:
     )
 
     deployment.assert_promises_hold()
+
+
+def test_rounds_with_stale_steps_pass_deep_verification(create_deployment) -> None:
+    deployment = create_deployment(
+        server_count=2, device_count=32, pool_settings={"max_stale_fraction": 0.25}
+    )
+    for faults in deployment.server_faults:
+        faults.set_faults(has_permanent_backlog=True, compute_delay_seconds=0.1)
+    deployment.start_training()
+
+    deployment.wait_until(
+        lambda: all(len(faults.list_occurrences("stale_steps")) >= 3 for faults in deployment.server_faults),
+        "stale steps on both servers",
+    )
+
+    deployment.clear_faults()
+    deployment.assert_promises_hold()

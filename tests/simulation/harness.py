@@ -7,7 +7,7 @@ from collections import Counter, deque
 
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
 from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayload
-from splittune.protocol.step_records import build_ack
+from splittune.protocol.step_records import build_ack, get_parent_versions
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
@@ -33,6 +33,7 @@ DEFAULT_SETTINGS = {
     "max_staleness_versions": 3,
     "min_round_seconds": 0.2,
     "snapshot_interval_versions": 4,
+    "max_stale_fraction": 0.5,
 }
 
 
@@ -348,6 +349,7 @@ class Simulation:
                 "P1: repeated step"
             )
             assert committed[: len(acks)] == acks, "P1: an acked step is lost or changed"
+        assert sorted(records["scored_version"]) == list(records["scored_version"]), "P4: a version decreases"
         expected_weights = self._replay_records(records, version)
         assert all(weights == expected_weights[version] for weights in final_weights), "P1: wrong weights"
         assert all(weights == expected_weights[v] for v, weights in self.checkpoints), "P4: torn checkpoint"
@@ -358,11 +360,16 @@ class Simulation:
         states = [0] * TILE_COUNT
         for version in range(final_version):
             weights, gradients = weights_by_version[-1], [0] * TILE_COUNT
-            for record in records[records["scored_version"] == version]:
+            for record in records[get_parent_versions(records) == version]:
+                scored_version = int(record["scored_version"])
                 activations, ticket_version = self.uploads[record["payload_hash"].tobytes()]
-                assert record["scalar"] == compute_scalar(activations, weights), "P2: scalar of other weights"
+                assert record["scalar"] == compute_scalar(activations, weights_by_version[scored_version]), (
+                    "P2: scalar of other weights"
+                )
                 assert (
-                    record["staleness"] == version - ticket_version <= self.settings.max_staleness_versions
+                    record["staleness"]
+                    == scored_version - ticket_version
+                    <= self.settings.max_staleness_versions
                 ), "P5"
                 gradients = [total + compute_gradient(activations, i) for i, total in enumerate(gradients)]
             if any(gradients):

@@ -59,6 +59,7 @@ class SimulatedTrainer:
         self._old_weights = None  # Set while a commit changes the weights.
         self._signal = ChangeSignal()
         self._computed_versions = []  # Of the running calls of compute_steps.
+        self._packed_weights = {}  # By version: those of the last call.
 
     def stage_update(self, version, tile_index, update):
         assert self.version < version <= self.version + MAX_STAGED_VERSION_COUNT
@@ -85,7 +86,7 @@ class SimulatedTrainer:
         if self.staged_updates:
             self.process.reach_point("discard")
             await self.process.sleep(0.005)
-        self.version, self.staged_updates = version, {}
+        self.version, self.staged_updates, self._packed_weights = version, {}, {}
 
     async def compute_steps(self, version, payloads, emit_gradient, report):
         assert version >= self.version
@@ -95,7 +96,12 @@ class SimulatedTrainer:
             if version > self.process.simulation.committed_version:
                 self.process.simulation.fault_counts["overlapped computations"] += 1
                 self.process.reach_point("overlapped compute")
+            stale_weights = self._packed_weights.get(version - 1)
+            stale_count = report.max_stale_step_count if stale_weights else 0
+            self._packed_weights = {}
             weights = [await self._read_tile(version, index) for index in reversed(range(TILE_COUNT))][::-1]
+            self._packed_weights = {version: weights}
+            self.process.simulation.fault_counts["stale steps"] += stale_count
             step_count = 1
             while self.process.step_seconds and step_count < len(payloads) and not report.truncation_flag[0]:
                 await asyncio.sleep(self.process.step_seconds)
@@ -115,7 +121,13 @@ class SimulatedTrainer:
                     raise NonFiniteStepsError(indexes)
             report.is_draining.set()
             await self.process.sleep(0.02)  # The minus passes.
-            return [StepScore(compute_scalar(payload.plus, weights), 1.0) for payload in payloads]
+            lags = [int(index < stale_count) for index in range(len(payloads))]
+            return [
+                StepScore(
+                    compute_scalar(payload.plus, stale_weights if lag else weights), 1.0, version_lag=lag
+                )
+                for payload, lag in zip(payloads, lags, strict=True)
+            ]
         finally:
             self._computed_versions.remove(version)
 

@@ -27,6 +27,7 @@ def test_promises_hold_under_random_faults(first_seed):
         "swaps with a demotion",
         "plans without a member",
         "plans of a later rank",
+        "stale steps",
         "updates before the parent's commit",
     ],
 )

@@ -27,6 +27,7 @@ _SHORT_TOKEN_COUNT = 128
 _MAX_SHORT_MICROBATCH_COUNT = 16
 # A longer round with one chunk is split at fixed offsets, so its leading microbatches form a shorter round.
 _MAX_EVEN_TOKEN_COUNT = _PARALLEL_MICROBATCH_COUNT * _SHORT_TOKEN_COUNT
+_TOKENS_PER_STALE_TOKEN = 3  # At least, also after a truncation.
 
 
 def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture, clip_count: int) -> Tokens:
@@ -131,11 +132,20 @@ def partition_notes(
     return Partition(token_starts[note_starts], note_starts, np.unique(chunk_starts))
 
 
-def list_valid_counts(token_starts: Int64Array, step_stops: Int64Array) -> Int64Array:
+def count_stale_microbatches(token_starts: Int64Array, step_stops: Int64Array, max_step_count: int) -> int:
+    """Count leading microbatches that hold up to max_step_count whole steps and a third of the tokens."""
+    is_valid = np.isin(token_starts, step_stops[:max_step_count])
+    return int(
+        np.flatnonzero(is_valid & (_TOKENS_PER_STALE_TOKEN * token_starts <= token_starts[-1])).max(initial=0)
+    )
+
+
+def list_valid_counts(token_starts: Int64Array, step_stops: Int64Array, stale_count: int) -> Int64Array:
     """Return the numbers of leading microbatches that are also the partition of a round of fewer steps.
 
     token_starts is of a partition with one chunk, and step_stops has the end of each step. The last number
     is that of all microbatches.
     """
     is_valid = (token_starts > _MAX_EVEN_TOKEN_COUNT) & np.isin(token_starts, step_stops)
+    is_valid &= token_starts >= _TOKENS_PER_STALE_TOKEN * token_starts[stale_count]
     return np.append(np.flatnonzero(is_valid[:-1]), len(token_starts) - 1)

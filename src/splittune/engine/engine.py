@@ -181,6 +181,7 @@ class Engine:
                 unseen_sums[:, 1].astype(int).tolist(),
                 (results[0] > compute_outlier_loss(self.settings.architecture.vocabulary_size)).tolist(),
                 [None] * len(payloads) if self.settings.uses_midpoint_gradient else results[2].tolist(),
+                [int(index < control.stale_step_count) for index in range(len(payloads))],
             )
         )
 

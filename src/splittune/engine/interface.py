@@ -37,6 +37,7 @@ class StepScore(msgspec.Struct, frozen=True):
     is_outlying: bool = False  # See `outliers.compute_outlier_loss`.
     # dot(gradient at the cut, plus - minus) / (2 * epsilon), unless that is the scalar itself.
     linearized_scalar: float | None = None
+    version_lag: int = 0  # 1 if both passes used the version before the requested one.
 
 
 class NonFiniteStepsError(SplittuneError):
@@ -58,6 +59,9 @@ class ComputeReport:
     # Set once no further step can be dropped, and before the first gradient.
     is_step_count_final: asyncio.Event = field(default_factory=asyncio.Event)
     dropped_step_count: int = 0
+    # The caller lets the call compute up to this many leading steps at the previous version. It does so only
+    # if the last call was at that version, and for at most a third of the tokens.
+    max_stale_step_count: int = 0
     busy_seconds: float = 0.0  # Spent in this call's tasks. Both times are valid once it has ended.
     wait_seconds: float = 0.0  # Spent waiting for staged tiles or for other threads, with nothing to do.
     thread_seconds: dict[str, float] = field(default_factory=dict)  # By activity, summed over the threads.

@@ -17,7 +17,13 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
-from splittune.engine.batches import Partition, concatenate_steps, list_valid_counts, partition_notes
+from splittune.engine.batches import (
+    Partition,
+    concatenate_steps,
+    count_stale_microbatches,
+    list_valid_counts,
+    partition_notes,
+)
 from splittune.engine.codecs import allocate_matrices, view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.kernels import task_graph
@@ -39,8 +45,8 @@ from splittune.protocol.messages import StepPayload
 # A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
 _MAX_SQUARED_NORM = 2.0**100
 _THREAD_EXIT = -4  # Sent through the pipe instead of a tile index.
-# With this many unfinished gradients per thread, a caller has the duration of two tasks to start a round.
-_DRAINING_TILE_COUNT_PER_THREAD = 3
+# With this many unfinished gradients per thread, a caller has time to have its next steps admitted.
+_DRAINING_TILE_COUNT_PER_THREAD = 5
 
 
 @dataclass
@@ -52,6 +58,8 @@ class RoundControl:
     report_draining: Callable[[], object] = lambda: None  # See `ComputeReport.is_draining`.
     truncation_flag: Int64Array = field(default_factory=lambda: np.zeros(1, np.int64))
     report_dropped_steps: Callable[[int], object] = lambda step_count: None  # Called before any gradient.
+    max_stale_step_count: int = 0  # See `ComputeReport`.
+    stale_step_count: int = 0  # The result.
     # By activity (see `task_graph.REPACKING`), summed over the threads.
     nanoseconds: Int64Array = field(default_factory=lambda: np.zeros(task_graph.ACTIVITY_COUNT, np.int64))
 
@@ -107,9 +115,6 @@ class RoundScheduler:
         inputs = Inputs(self._store.table, version, self._store.events.address)
         partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, self.max_chunk_token_count)
         step_stops = np.cumsum([payload.token_count for payload in payloads])
-        truncations = _create_truncations(
-            partition, step_stops, control.truncation_flag, self._settings.thread_count
-        )
         draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(shapes) - 1)
 
         def count_kept_tokens() -> int:
@@ -141,7 +146,21 @@ class RoundScheduler:
                 contextlib.suppress(_PreemptedError),
                 self._resources.acquire_lease(version, control.cancellation) as lease,
             ):
-                for chunk in self._allocate_chunks(partition, truncations, lease):
+                stale_count = 0
+                has_previous_version = (
+                    version > 0 and (self._store.table.packed_versions == version - 1).all()
+                )
+                if has_previous_version and len(partition.microbatch_starts) == 2:
+                    stale_count = count_stale_microbatches(
+                        partition.token_starts, step_stops, control.max_stale_step_count
+                    )
+                control.stale_step_count = int(
+                    np.count_nonzero(step_stops <= partition.token_starts[stale_count])
+                )
+                truncations = self._create_truncations(
+                    partition, step_stops, stale_count, control.truncation_flag
+                )
+                for chunk in self._allocate_chunks(partition, truncations, stale_count, lease):
                     self._run_chunk(inputs, tokens, chunk, views, handle_values, control)
         self._restore_projections(tokens)
         return tokens._replace(results=tokens.results[: count_kept_tokens()])
@@ -165,7 +184,7 @@ class RoundScheduler:
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
 
     def _allocate_chunks(
-        self, partition: Partition, truncations: Sequence[Truncation], lease: RoundLease
+        self, partition: Partition, truncations: Sequence[Truncation], stale_count: int, lease: RoundLease
     ) -> Iterator[Chunk]:
         """Yield the round's chunks. Each reuses the memory of the one before."""
         token_starts, note_starts, microbatch_starts = partition
@@ -194,6 +213,7 @@ class RoundScheduler:
                 note_starts=note_starts[boundaries],
                 saved_addresses=addresses[boundaries] - offsets[chunk.start],
                 private_count=private_count,
+                stale_count=stale_count,
                 lease_number=lease.number,
                 oldest_lease_number=self._resources.oldest_lease_number,
                 vector_gradients=Matrix(
@@ -249,15 +269,14 @@ class RoundScheduler:
         for call in calls:
             call.result()
 
-
-def _create_truncations(
-    partition: Partition, step_stops: Int64Array, flag: Int64Array, thread_count: int
-) -> list[Truncation]:
-    """Return one for each chunk. A round with several chunks drops no microbatch."""
-    microbatch_counts = np.diff(partition.microbatch_starts)
-    if len(microbatch_counts) == 1:
-        return [create_truncation(flag, list_valid_counts(partition.token_starts, step_stops), thread_count)]
-    return [create_truncation(flag, np.array([count]), thread_count) for count in microbatch_counts]
+    def _create_truncations(
+        self, partition: Partition, step_stops: Int64Array, stale_count: int, flag: Int64Array
+    ) -> list[Truncation]:
+        """Return one for each chunk. A round with several chunks drops no microbatch."""
+        valid_counts = list(np.diff(partition.microbatch_starts)[:, None])
+        if len(valid_counts) == 1:
+            valid_counts = [list_valid_counts(partition.token_starts, step_stops, stale_count)]
+        return [create_truncation(flag, counts, self._settings.thread_count) for counts in valid_counts]
 
 
 class _TilePipe:

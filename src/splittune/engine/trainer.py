@@ -93,6 +93,7 @@ class EngineTrainer:
             version,
             report_draining=partial(loop.call_soon_threadsafe, report.is_draining.set),
             truncation_flag=report.truncation_flag,
+            max_stale_step_count=report.max_stale_step_count,
             report_dropped_steps=lambda count: loop.call_soon_threadsafe(
                 report.set_dropped_step_count, count
             ),

@@ -30,6 +30,9 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     snapshot_interval_versions: int = 32
     # Unless an operator pins a checkpoint, one that is 1 to 2 times this old stays pinned. 0 disables that.
     automatic_pin_seconds: float = 86_400.0
+    # Under a backlog, a member computes up to this share of its tokens at the previous version, instead of
+    # waiting for the update (journal/0243).
+    max_stale_fraction: float = 0.15
     # Input type of matrix products. "auto" selects int8 on CPUs with AVX2, and float32 on others.
     precision: Literal["auto", "float32", "bfloat16", "int8"] = "auto"
     # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
@@ -39,13 +42,20 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
-            is_checked = type(value) in (int, float) and name != "max_staleness_versions"
+            is_checked = type(value) in (int, float) and name not in (
+                "max_staleness_versions",
+                "max_stale_fraction",
+            )
             if is_checked and (name, value) != ("automatic_pin_seconds", 0) and not 0 < value < math.inf:
                 raise InvalidInputError(f"pool.{name}={value} must be positive and finite")
         if not 0 <= self.get_max_staleness_versions() <= _MAX_STALENESS_VERSIONS:
             raise InvalidInputError(
                 f"pool.max_staleness_versions={self.get_max_staleness_versions()} must be between 0 and "
                 f"{_MAX_STALENESS_VERSIONS}"
+            )
+        if not 0 <= self.max_stale_fraction <= 0.25:
+            raise InvalidInputError(
+                f"pool.max_stale_fraction={self.max_stale_fraction} must be from 0 to 0.25"
             )
         if self.get_min_round_seconds() > self.target_round_seconds:
             raise InvalidInputError(

@@ -14,7 +14,8 @@ STEP_RECORD_DTYPE = np.dtype(
         ("previous_step_number", "<u8"),  # The same device's preceding step; 0 for its first.
         ("device_key", "<u8"),
         ("scored_version", "<u4"),
-        ("member_rank", "<u4"),  # The rank that computed the step.
+        ("member_rank", "<u2"),  # The rank that computed the step.
+        ("version_lag", "<u2"),  # See `get_parent_versions`. Releases before 0.3.0 stored 0.
         ("sequence", "<u4"),
         ("scalar", "<f4"),
         ("loss", "<f4"),
@@ -35,10 +36,16 @@ def is_uploaded(records: StepRecords) -> npt.NDArray[np.bool_]:
     return records["device_key"] < np.uint64(REHEARSAL_DEVICE_KEYS.start)
 
 
+def get_parent_versions(records: StepRecords) -> npt.NDArray[np.uint32]:
+    """Return the version that each step's round updated. A stale step was scored at the one before."""
+    versions: npt.NDArray[np.uint32] = records["scored_version"] + records["version_lag"]
+    return versions
+
+
 def build_ack(job_id: str, record: np.void) -> Ack:
     """Return the ack of a committed step, identical on every member."""
     fields: Any = record.item()  # Reading each field from record takes three times as long.
-    step_number, _, device_key, scored_version, _, sequence, scalar, _, staleness, _, payload_hash = fields
+    step_number, _, device_key, scored_version, _, _, sequence, scalar, _, staleness, _, payload_hash = fields
     return Ack(
         sequence=sequence,
         step_number=step_number,

@@ -40,6 +40,7 @@ class MemberSettings:
     max_staleness_versions: int
     min_round_seconds: float  # Minimum period between the starts of two rounds.
     target_round_seconds: float = 0.7  # Scales the time limits for slow members.
+    max_stale_fraction: float = 0.0  # See `PoolSettings`.
     access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
     min_member_count: int = 2  # 1 only with --single-server. `PoolRecord` raises it for a large pool.
     snapshot_interval_versions: int = 32

@@ -167,6 +167,7 @@ def _build_member_settings(config: ServerConfig, settings: JobSettings) -> Membe
         max_staleness_versions=settings.pool.get_max_staleness_versions(),
         min_round_seconds=settings.pool.get_min_round_seconds(),
         target_round_seconds=settings.pool.target_round_seconds,
+        max_stale_fraction=settings.pool.max_stale_fraction,
         access_rules=read_access_rules(config.job.path),
         min_member_count=1 if config.is_single_server else 2,
         snapshot_interval_versions=settings.pool.snapshot_interval_versions,

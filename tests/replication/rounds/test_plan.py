@@ -9,11 +9,11 @@ from splittune.replication.interface import MemberSettings, PendingStep
 from splittune.replication.rounds.plan import (
     StepSelection,
     Verdict,
-    build_sessions,
+    build_ledger_update,
     encode_identities,
-    encode_scores,
+    group_steps,
 )
-from splittune.replication.state.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.ledger import Ledger
 
 SETTINGS = MemberSettings(
     job_id="job", token_budget=1000, min_round_count=10, max_staleness_versions=1, min_round_seconds=0
@@ -42,8 +42,8 @@ def get_verdicts(ledger, *proposals):
 
 
 def commit_round(ledger, steps=(), commands=()):
-    scores = encode_scores("job", ledger.version, steps, [StepScore(0.1, 2.0)] * len(steps))
-    ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(build_sessions({0: scores}, ledger), commands)))
+    groups = group_steps("job", ledger.version, 0, steps, [StepScore(0.1, 2.0)] * len(steps))
+    ledger.apply_update(msgspec.msgpack.encode(build_ledger_update(groups, list(commands), ledger)))
 
 
 def test_duplicate_stale_and_out_of_order_steps_are_dropped():
@@ -140,3 +140,21 @@ def test_every_member_refuses_to_record_a_step_twice(device_keys):
 
     with pytest.raises(AssertionError, match="repeats or skips"):
         commit_round(ledger, [create_step(key) for key in device_keys])
+
+
+def test_stale_steps_are_numbered_first_and_belong_to_their_round_after_an_import():
+    ledger, imported = Ledger("job", 1000), Ledger("job", 1000)
+    commit_round(ledger, [create_step(9)])
+    scores = [StepScore(0.1, 2.0, version_lag=1), StepScore(0.2, 2.0)]
+    groups = [
+        group
+        for rank, keys in enumerate([(1, 2), (3, 4)])
+        for group in group_steps("job", 1, rank, list(map(create_step, keys)), scores)
+    ]
+
+    records = ledger.apply_update(msgspec.msgpack.encode(build_ledger_update(groups, [], ledger)))
+    imported.import_state(ledger.export_state())
+
+    fields = ["device_key", "member_rank", "scored_version", "staleness"]
+    assert records[fields].tolist() == [(1, 0, 0, 0), (3, 1, 0, 0), (2, 0, 1, 1), (4, 1, 1, 1)]
+    assert imported.last_records.tobytes() == records.tobytes()

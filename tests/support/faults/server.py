@@ -22,6 +22,7 @@ from splittune.replication.recovery.catch_up import StateTransfer
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.state.log_writer import LogWriter
 from splittune.replication.state.replica import Replica
+from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.checkpoints import CheckpointStore
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
@@ -128,7 +129,13 @@ def inject_round_faults(injector: Injector) -> None:
         scores = await original(trainer, version, payloads, emit_gradient, report)
         if len(scores) < len(payloads):
             injector.record_occurrence("truncation")
+        if scores[0].version_lag:
+            injector.record_occurrence("stale_steps")
         return scores
+
+    @wrap_function(StepScheduler, "has_backlog")
+    def has_backlog(original, scheduler):
+        return injector.faults.has_permanent_backlog or original(scheduler)
 
     @wrap_function(RoundAttempt, "collect_result")
     async def collect_result(original, attempt):

@@ -7,6 +7,9 @@ remaining gradients hide their exchange. A thread sleeps while no task is ready.
 
 Earlier microbatches run ahead of later ones, so dropping the later ones wastes little work. The tasks of a
 dropped microbatch do nothing.
+
+Leading microbatches may be stale: they run on the packed weights of the previous version, while the threads
+would otherwise wait for its updates. No tile is repacked until they have finished (journal/0243).
 """
 
 from typing import NamedTuple
@@ -87,6 +90,7 @@ class Chunk(NamedTuple):
     note_starts: Int64Array
     saved_addresses: Int64Array
     private_count: int  # The later microbatches start only when lease_number is the oldest lease.
+    stale_count: int  # Of the leading microbatches.
     lease_number: int
     oldest_lease_number: Int64Array
     vector_gradients: Matrix  # One row for each microbatch of this and the earlier chunks.
@@ -174,18 +178,20 @@ def _claim_task(
     result, first_gradient_task = _NO_TASK_LEFT, len(progress.claim_counts) - len(tiles)
     microbatch_count = len(chunk.token_starts) - 1
     has_shared_memory = _load_counter(chunk.oldest_lease_number, 0) == chunk.lease_number
+    last_stage = len(progress.stage_completion_counts) - 1
+    can_repack = _load_counter(progress.stage_completion_counts, last_stage) >= chunk.stale_count
     for task in progress.task_order[start:]:
         if _load_counter(progress.claim_counts, task):
             continue
         if task < len(tiles):
-            is_ready = is_tile_available(inputs.weights, inputs.version, tiles[task]["index"])
+            is_ready = can_repack and is_tile_available(inputs.weights, inputs.version, tiles[task]["index"])
         elif task < first_gradient_task:
             stage, index = divmod(task - len(tiles), microbatch_count)
             if stage == 0:
                 is_ready = has_shared_memory or index < chunk.private_count
             else:
                 is_ready = _load_counter(progress.completion_counts, task - microbatch_count) > 0
-            is_ready = is_ready and _load_counter(progress.missing_tile_counts, stage) == 0
+            is_ready &= index < chunk.stale_count or _load_counter(progress.missing_tile_counts, stage) == 0
         else:
             stage = tiles[task - first_gradient_task]["last_stage"]
             is_ready = _load_counter(progress.stage_completion_counts, stage) == microbatch_count
@@ -301,7 +307,8 @@ def run_tasks(
             activity = STAGES
             stage, index = divmod(task - len(tiles), microbatch_count)
             lock_mutex(inputs.events)
-            is_final = update_truncation(chunk.truncation, index + 1 if stage >= first_backward_stage else 0)
+            has_all_tiles = stage >= first_backward_stage and index >= chunk.stale_count
+            is_final = update_truncation(chunk.truncation, index + 1 if has_all_tiles else 0)
             unlock_mutex(inputs.events)
             if is_final and chunk.is_last:
                 _send_value(outputs, KEPT_COUNT_FINAL)

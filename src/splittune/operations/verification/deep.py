@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import numpy.typing as npt
 
 from splittune.engine.interface import RoundProgress
 from splittune.engine.progress import RunningTotals, build_round_progress
@@ -28,7 +29,12 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import StepPayload, WeightKind
-from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, StepRecords, is_uploaded
+from splittune.protocol.step_records import (
+    REHEARSAL_DEVICE_KEYS,
+    StepRecords,
+    get_parent_versions,
+    is_uploaded,
+)
 
 _UNRECORDED_ARITHMETIC = Arithmetic(software="splittune 0.1.0")
 _MAX_DIAGNOSED_STEP_COUNT = 64  # Identifying a faulty step costs two rounds per step of its round.
@@ -46,8 +52,8 @@ class _Round:
     arithmetics: list[Arithmetic]  # See `collapse_arithmetics`.
 
     @property
-    def scored_version(self) -> int:
-        return int(self.steps["scored_version"][0])
+    def parent_version(self) -> int:
+        return int(get_parent_versions(self.steps[:1])[0])
 
 
 class _GeneratedPayloads:
@@ -104,7 +110,8 @@ class RoundChecker:
         previous: _Round | None = None
         wrong_reads: list[ReadRecord] = []
         for current in self._iterate_rounds(reference):
-            scores = reference.score_batches(current.batches)
+            follows_update = previous is not None and previous.parent_version + 1 == current.parent_version
+            scores = reference.score_batches(current.batches, follows_update=follows_update)
             # The losses of a round are a fingerprint of the weights that the preceding round produced.
             is_same_loss = scores.losses == current.steps["loss"]
             is_same_score = is_same_loss & (scores.scalars == current.steps["scalar"])
@@ -139,8 +146,9 @@ class RoundChecker:
             *self.pool.summary.budget_changes,
         ]
         totals, generated = RunningTotals(), _GeneratedPayloads(self.pool)
-        for steps in _split_steps(self.pool.steps, "scored_version"):
-            version = int(steps["scored_version"][0])
+        for steps in _split_steps(self.pool.steps, get_parent_versions(self.pool.steps)):
+            version = int(get_parent_versions(steps[:1])[0])
+            member_steps = steps[np.argsort(steps["member_rank"], kind="stable")]
             budget = [budget for first_version, budget in budgets if first_version <= version][-1]
             token_count = int(steps["token_count"].sum(dtype=np.int64))
             previous_step_numbers = steps["previous_step_number"].tolist()
@@ -149,8 +157,9 @@ class RoundChecker:
                 Batch(
                     _get_step_arithmetic(self.pool, batch[0]),
                     [generated.get_payload(step) or self._load_payload(step) for step in batch],
+                    int(batch["version_lag"].sum()),
                 )
-                for batch in _split_steps(steps, "member_rank")
+                for batch in _split_steps(member_steps, member_steps["member_rank"])
             ]
             progress = build_round_progress(totals, budget, token_count, previous_step_numbers)
             yield _Round(steps, batches, progress, _get_arithmetics(self.pool, version))
@@ -172,7 +181,7 @@ class RoundChecker:
             step = steps[index]
             message = (
                 f"{self.devices.describe_step(step)} has scalar={step['scalar']!s} and "
-                f"loss={step['loss']!s}, but both passes at version {current.scored_version} give "
+                f"loss={step['loss']!s}, but both passes at version {step['scored_version']} give "
                 f"{scores.scalars[index]!s} and {scores.losses[index]!s}"
             )
             self.findings["P2"].add_violation(Violation(message, [int(step["step_number"])]))
@@ -195,7 +204,8 @@ class RoundChecker:
 
         If there is one, the reference keeps the same fault, and the following round's scores are returned.
         """
-        if len(suspect.steps) > _MAX_DIAGNOSED_STEP_COUNT:
+        has_stale_steps = suspect.steps["version_lag"].any() or following.steps["version_lag"].any()
+        if len(suspect.steps) > _MAX_DIAGNOSED_STEP_COUNT or has_stale_steps:
             return None
 
         def repeat_round(batches: list[Batch]) -> None:
@@ -207,7 +217,7 @@ class RoundChecker:
             for copy_count in (0, 2):
                 batches = [
                     Batch(arithmetic, altered_payloads)
-                    for arithmetic, batch in suspect.batches
+                    for arithmetic, batch, _ in suspect.batches
                     if (altered_payloads := _repeat_payload(batch, candidate, copy_count))
                 ]
                 repeat_round(batches)
@@ -242,7 +252,7 @@ class RoundChecker:
                 "servers' CPU type and splittune version"
             )
             return
-        version, step_numbers = last_round.scored_version + 1, last_round.steps["step_number"].tolist()
+        version, step_numbers = last_round.parent_version + 1, last_round.steps["step_number"].tolist()
         message = (
             f"version {version} is the first whose weights differ from those of the acked steps applied "
             f"once each; it added steps {step_numbers[0]} to {step_numbers[-1]}"
@@ -262,7 +272,7 @@ def _get_arithmetics(pool: PoolEvidence, scored_version: int) -> list[Arithmetic
 
 
 def _get_step_arithmetic(pool: PoolEvidence, step: np.void) -> Arithmetic:
-    by_rank = _get_arithmetics(pool, int(step["scored_version"]))
+    by_rank = _get_arithmetics(pool, int(step["scored_version"]) + int(step["version_lag"]))
     return by_rank[int(step["member_rank"]) % len(by_rank)]
 
 
@@ -270,7 +280,6 @@ def _repeat_payload(payloads: list[StepPayload], selected: StepPayload, copy_cou
     return [payload for payload in payloads for _ in range(copy_count if payload is selected else 1)]
 
 
-def _split_steps(steps: StepRecords, field_name: str) -> list[StepRecords]:
-    """Split steps into maximal consecutive groups with one value of field_name."""
-    values = steps[field_name]
+def _split_steps(steps: StepRecords, values: npt.NDArray[np.integer]) -> list[StepRecords]:
+    """Split steps into maximal consecutive groups with equal values."""
     return np.split(steps, np.flatnonzero(values[1:] != values[:-1]) + 1) if len(steps) else []

@@ -14,6 +14,7 @@ from splittune.common.errors import SplittuneError
 from splittune.common.machine import count_usable_cores
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress, StepScore
+from splittune.engine.scheduler import RoundControl
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import StepPayload
@@ -29,11 +30,26 @@ def load_verification_engine(job: JobDirectory) -> Engine:
     return load_engine(job, min(count_usable_cores(), _MAX_THREAD_COUNT))
 
 
-def score_batch(engine: Engine, batch: list[StepPayload]) -> tuple[list[StepScore], dict[int, bytes]]:
-    """Return the scores, and the gradients by tile index."""
+def score_batch(
+    engine: Engine, batch: list[StepPayload], stale_step_count: int = 0
+) -> tuple[list[StepScore], dict[int, bytes]]:
+    """Return the scores, and the gradients by tile index. Stale steps need `repeat_update` first."""
     gradients: dict[int, Buffer] = {}
-    scores = engine.compute_steps(batch, gradients.__setitem__)
+    control = RoundControl(max_stale_step_count=stale_step_count)
+    scores = engine.compute_steps(batch, gradients.__setitem__, control)
     return scores, {index: bytes(gradient) for index, gradient in gradients.items()}
+
+
+def repeat_update(
+    engine: Engine, tiles: Sequence[Buffer], updates: Mapping[int, Buffer], step: StepPayload
+) -> None:
+    """Commit updates on top of tiles, and leave the weights of tiles packed, as a member's last round did."""
+    import_tiles(engine, tiles)
+    engine.store.discard_staged(0)
+    score_batch(engine, [step])
+    for index, update in updates.items():
+        engine.store.stage_update(1, index, update)
+    engine.store.commit_version(1)
 
 
 def reduce_tiles(

@@ -19,6 +19,7 @@ from splittune.operations.verification.executors import (
     ProcessExecutor,
     import_tiles,
     reduce_tiles,
+    repeat_update,
     score_batch,
 )
 from splittune.operations.verification.read_recorder import digest_weights
@@ -32,6 +33,7 @@ class Batch(NamedTuple):
 
     arithmetic: Arithmetic
     payloads: list[StepPayload]
+    stale_step_count: int = 0  # Of the leading steps.
 
 
 @dataclass(frozen=True)
@@ -57,16 +59,27 @@ class Reference:
         }
         self._processes = ExitStack()
         self._previous_tiles: list[bytes] = []
+        self._last_updates: dict[int, bytes] = {}
 
     def close(self) -> None:
         self._processes.close()
 
-    def score_batches(self, batches: Sequence[Batch]) -> Scores:
-        results = [
-            self._get_executor(batch.arithmetic).call_function(score_batch, batch.payloads)
-            for batch in batches
-        ]
-        pairs = [(score.scalar, score.loss) for scores, _ in results for score in scores]
+    def score_batches(self, batches: Sequence[Batch], *, follows_update: bool = True) -> Scores:
+        """The result has the order of step numbers: stale steps first.
+
+        follows_update is False if the previous round had no steps, and so changed no weight.
+        """
+        results = []
+        for arithmetic, payloads, stale_step_count in batches:
+            executor = self._get_executor(arithmetic)
+            if stale_step_count and follows_update:
+                executor.call_function(repeat_update, self._previous_tiles, self._last_updates, payloads[0])
+            results.append(executor.call_function(score_batch, payloads, stale_step_count * follows_update))
+        stale_scores, other_scores = [], []
+        for batch, (scores, _) in zip(batches, results, strict=True):
+            stale_scores += scores[: batch.stale_step_count]
+            other_scores += scores[batch.stale_step_count :]
+        pairs = [(score.scalar, score.loss) for score in stale_scores + other_scores]
         scalars, losses = np.array(pairs, np.float32).reshape(-1, 2).T
         return Scores(scalars, losses, [gradients for _, gradients in results])
 
@@ -79,7 +92,7 @@ class Reference:
         updates: dict[int, bytes] = {}
         for arithmetic, items in gradients.items():
             updates |= self._get_executor(arithmetic).call_function(reduce_tiles, items, progress)
-        self._previous_tiles = self._export_tiles()
+        self._previous_tiles, self._last_updates = self._export_tiles(), updates
         for executor in set(self._executors.values()):
             executor.call_function(Engine.apply_updates, updates)
 

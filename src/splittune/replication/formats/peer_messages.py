@@ -75,10 +75,18 @@ class RoundPlan(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
         return [rank for rank, step_count in self.step_counts.items() if step_count]
 
 
-class MemberScores(msgspec.Struct, frozen=True, array_like=True):
-    state_digest: bytes  # Of the scored version.
-    rows: bytes  # See `plan.encode_scores`.
+class StepGroup(msgspec.Struct, frozen=True, array_like=True):
+    """The steps that one member scored at one version."""
+
+    rank: int
+    version_lag: int
+    rows: bytes  # See `plan.group_steps`.
     observations: bytes  # See `encode_observations`.
+
+
+class MemberScores(msgspec.Struct, frozen=True, array_like=True):
+    state_digest: bytes  # Of the version that the round updates.
+    groups: list[StepGroup]
 
 
 class FetchPart(msgspec.Struct, frozen=True, array_like=True, tag=0):

@@ -1,7 +1,7 @@
 """One member's part in one attempt at a round. Indented steps wait for the step above and for their notes.
 
     take and propose steps          the parent is draining, and has an update unless steps are backlogged
-      compute the admitted ones     each layer waits for its tiles of the parent's update
+      compute the admitted ones     a layer waits for its tiles of the parent's update, but not for stale steps
         report the step count       at the latest when the coordinator asks for a truncation
     receive the plan                a member that is not in it returns its steps
       send gradients to the owners
@@ -31,10 +31,8 @@ from splittune.replication.rounds.commit import RoundAbortedError, RoundResult, 
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.coordinator import RoundCoordinator
 from splittune.replication.rounds.epoch import EpochState, Milestones
-from splittune.replication.rounds.plan import Verdict, build_sessions, encode_identities, encode_scores
+from splittune.replication.rounds.plan import Verdict, build_ledger_update, encode_identities, group_steps
 from splittune.replication.rounds.stragglers import find_late_ranks
-from splittune.replication.state.ledger import LedgerUpdate
-from splittune.replication.state.step_observations import encode_observations
 
 _CONCURRENT_REDUCTION_COUNT = 32
 
@@ -83,18 +81,16 @@ class RoundAttempt:
         if channel.rank in ranks:
             channel.send_message(channel.ranks, Topic.SCORES, value=await self._encode_scores(digest))
         values = await channel.receive_values(Topic.SCORES, ranks)
-        scores = {
-            rank: msgspec.msgpack.decode(v, type=MemberScores) for rank, v in zip(ranks, values, strict=True)
-        }
-        _check_digests(digest, [scores[rank].state_digest for rank in ranks if rank != channel.rank])
-        arithmetics = collapse_arithmetics(list(state.arithmetics))
-        is_recorded = arithmetics == state.ledger.arithmetic_history.get_arithmetics(state.ledger.version)
-        update = LedgerUpdate(
-            sessions=build_sessions({rank: scores[rank].rows for rank in ranks}, state.ledger),
-            commands=plan.commands,
-            observations=[scores[rank].observations for rank in plan.list_computing_ranks()],
-            arithmetics=[] if is_recorded else arithmetics,
+        scores = [msgspec.msgpack.decode(value, type=MemberScores) for value in values]
+        _check_digests(
+            digest, [s.state_digest for rank, s in zip(ranks, scores, strict=True) if rank != channel.rank]
         )
+        update = build_ledger_update(
+            (group for s in scores for group in s.groups), plan.commands, state.ledger
+        )
+        arithmetics = collapse_arithmetics(list(state.arithmetics))
+        if arithmetics != state.ledger.arithmetic_history.get_arithmetics(state.ledger.version):
+            update = msgspec.structs.replace(update, arithmetics=arithmetics)
         self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
         await self.milestones.is_staged.wait()
         self.phase_end_times["reduce"] = get_time()
@@ -126,7 +122,9 @@ class RoundAttempt:
     async def _propose_steps(self) -> None:
         state, channel = self._state, self.channel
         await self._parent.is_draining.wait()
-        if not state.step_source.has_backlog():  # Later steps can still join the round at no cost.
+        if not (
+            has_backlog := state.step_source.has_backlog()
+        ):  # Later steps can still join the round at no cost.
             await self._parent.has_update.wait()
         if Topic.PLAN in channel.mailbox.arrival_times:
             return
@@ -142,20 +140,22 @@ class RoundAttempt:
             message, _ = await channel.receive_message(Topic.VERDICTS)
             self.verdicts = dict(zip(self.verdicts, message.value, strict=True))
         self.phase_end_times["propose"] = get_time()
-        step_count = await self._compute_steps()
+        step_count = await self._compute_steps(state.settings.max_stale_fraction if has_backlog else 0.0)
         if identities:
             value = msgspec.msgpack.encode(step_count)
             channel.send_message([channel.coordinator_rank], Topic.STEP_COUNT, value=value)
 
-    async def _compute_steps(self) -> int:
+    async def _compute_steps(self, stale_fraction: float) -> int:
         """Start computing the admitted steps, and return how many of them remain once that is final."""
         steps = [step for step, verdict in self.verdicts.items() if verdict == Verdict.ADMITTED]
-        if not (self.computation and self.computation.steps == steps):
-            self.computation = (
-                Computation(self._state.trainer, self.channel.version - 1, steps) if steps else None
-            )
-        if not self.computation:
+        if not steps:
+            self.computation = None
             return 0
+        if not (self.computation and self.computation.steps == steps):
+            stale_fraction *= not self._parent.is_staged.is_set()
+            self.computation = Computation(
+                self._state.trainer, self.channel.version - 1, steps, stale_fraction
+            )
         report = self.computation.report
 
         async def truncate_on_request() -> None:
@@ -244,12 +244,13 @@ class RoundAttempt:
         self.milestones.is_staged.set()
 
     async def _encode_scores(self, digest: bytes) -> bytes:
-        rows = observations = b""
+        groups, channel = [], self.channel
         if self.computation:
             scores, steps = await self.computation.get_scores(), self.computation.steps
-            rows = encode_scores(self._state.settings.job_id, self.channel.version - 1, steps, scores)
-            observations = encode_observations(steps, scores)
-        return msgspec.msgpack.encode(MemberScores(digest, rows, observations))
+            groups = group_steps(
+                self._state.settings.job_id, channel.version - 1, channel.rank, steps, scores
+            )
+        return msgspec.msgpack.encode(MemberScores(digest, groups))
 
 
 def _check_digests(digest: bytes, other_digests: list[bytes]) -> None:

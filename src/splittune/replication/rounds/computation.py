@@ -17,9 +17,14 @@ from splittune.replication.rounds.commit import RoundAbortedError
 class Computation:
     """Starts at once, on committed or staged weights. The owner must await `cancel` unless it has ended."""
 
-    def __init__(self, trainer: Trainer, scored_version: int, steps: list[PendingStep]) -> None:
+    def __init__(
+        self, trainer: Trainer, scored_version: int, steps: list[PendingStep], stale_fraction: float
+    ) -> None:
+        """Up to stale_fraction of the tokens may be scored at the version before scored_version."""
         self.scored_version = scored_version
-        self.report = ComputeReport()
+        self.report = ComputeReport(
+            max_stale_step_count=_count_stale_steps(steps, scored_version, stale_fraction)
+        )
         self._steps = steps
         self._tile_count = len(trainer.tile_sizes)
         gradients = self._gradients = list[tuple[int, Buffer]]()
@@ -70,3 +75,13 @@ class Computation:
 
     async def cancel(self) -> None:
         await cancel_tasks([self._task])
+
+
+def _count_stale_steps(steps: list[PendingStep], scored_version: int, stale_fraction: float) -> int:
+    remaining_count = stale_fraction * sum(step.payload.token_count for step in steps)
+    for count, step in enumerate(steps):
+        remaining_count -= step.payload.token_count
+        # No step is scored at a version that its device has seen superseded.
+        if remaining_count < 0 or step.ticket_version >= scored_version:
+            return count
+    return 0

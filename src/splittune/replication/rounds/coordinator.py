@@ -88,7 +88,7 @@ class RoundCoordinator:
         await wait_until(lambda: 2 * len(self._proposals) > len(channel.ranks))
         truncation_time = get_time() + compute_seconds
         await self._parent.is_staged.wait()  # Until then, the members cannot finish a forward pass.
-        truncation_time = max(truncation_time, get_time() + compute_seconds / 2)
+        truncation_time = max(truncation_time, get_time() + compute_seconds / 3)
         await wait_until(lambda: self._expected_ranks <= self._proposals.keys(), get_grace_seconds())
         self._can_admit = True
         self._admit_steps()

@@ -1,19 +1,22 @@
 """Which steps a round admits, and the rows that record them. No I/O."""
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from enum import IntEnum
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, groupby
 
 import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.interface import RoundProgress, StepScore
 from splittune.engine.progress import RunningTotals, build_round_progress
+from splittune.protocol.control import Command
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
+from splittune.replication.formats.peer_messages import StepGroup
 from splittune.replication.interface import MemberSettings, PendingStep
-from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.replication.state.session_table import SESSION_DTYPE
+from splittune.replication.state.step_observations import encode_observations
 
 _HASH = f"V{HASH_SIZE_BYTES}"
 _IDENTITY_DTYPE = np.dtype(
@@ -173,31 +176,37 @@ def _find_indexes(keys: npt.NDArray[np.uint64], selected_keys: Set[int]) -> list
     return [index for index, key in enumerate(keys.tolist()) if key in selected_keys] if selected_keys else []
 
 
-def encode_scores(
-    job_id: str, scored_version: int, steps: Sequence[PendingStep], scores: Sequence[StepScore]
-) -> bytes:
+def group_steps(
+    job_id: str, parent_version: int, rank: int, steps: Sequence[PendingStep], scores: Sequence[StepScore]
+) -> list[StepGroup]:
     """Return the results of one member's steps, each with the device's next chain hash."""
-    rows = [
-        (
-            step.device_key,
-            step.sequence,
-            scored_version - step.ticket_version,
-            step.payload.token_count,
-            score.scalar,
-            score.loss,
-            step.payload_hash,
-            extend_chain_hash(
-                step.chain_hash, derive_seed(job_id, step.device_key, step.sequence), score.scalar
-            ),
-        )
-        for step, score in zip(steps, scores, strict=True)
-    ]
-    return np.array(rows, _SCORE_DTYPE).tobytes()
+    groups = []
+    for lag, pairs in groupby(zip(steps, scores, strict=True), lambda pair: pair[1].version_lag):
+        lag_steps, lag_scores = zip(*pairs, strict=True)
+        rows = [
+            (
+                step.device_key,
+                step.sequence,
+                parent_version - lag - step.ticket_version,
+                step.payload.token_count,
+                score.scalar,
+                score.loss,
+                step.payload_hash,
+                extend_chain_hash(
+                    step.chain_hash, derive_seed(job_id, step.device_key, step.sequence), score.scalar
+                ),
+            )
+            for step, score in zip(lag_steps, lag_scores, strict=True)
+        ]
+        observations = encode_observations(lag_steps, lag_scores)
+        groups.append(StepGroup(rank, lag, np.array(rows, _SCORE_DTYPE).tobytes(), observations))
+    return groups
 
 
-def build_sessions(encoded_scores: Mapping[int, bytes], ledger: Ledger) -> bytes:
-    """Number the steps of the round after ledger, and return their sessions. The keys are ascending ranks."""
-    scores = np.frombuffer(b"".join(encoded_scores.values()), _SCORE_DTYPE)
+def build_ledger_update(groups: Iterable[StepGroup], commands: list[Command], ledger: Ledger) -> LedgerUpdate:
+    """Number the steps of the round after ledger. Stale ones are first, so scored versions never decrease."""
+    groups = sorted(groups, key=lambda group: (-group.version_lag, group.rank))
+    scores = np.frombuffer(b"".join(group.rows for group in groups), _SCORE_DTYPE)
     previous_records = ledger.get_sessions(scores["device_key"])["record"]
     # The coordinator admitted these steps before their parent round committed, and no other member saw that.
     sorted_keys = np.sort(scores["device_key"])
@@ -210,7 +219,8 @@ def build_sessions(encoded_scores: Mapping[int, bytes], ledger: Ledger) -> bytes
         records[name] = scores[name]
     records["step_number"] = ledger.step_count + 1 + np.arange(len(scores))
     records["previous_step_number"] = previous_records["step_number"]
-    records["scored_version"] = ledger.version
-    step_counts = [len(value) // _SCORE_DTYPE.itemsize for value in encoded_scores.values()]
-    records["member_rank"] = np.repeat(list(encoded_scores), step_counts)
-    return sessions.tobytes()
+    step_counts = [len(group.rows) // _SCORE_DTYPE.itemsize for group in groups]
+    records["member_rank"] = np.repeat([group.rank for group in groups], step_counts)
+    records["version_lag"] = np.repeat([group.version_lag for group in groups], step_counts)
+    records["scored_version"] = ledger.version - records["version_lag"].astype(np.int64)
+    return LedgerUpdate(sessions.tobytes(), commands, observations=[group.observations for group in groups])

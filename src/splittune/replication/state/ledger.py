@@ -17,7 +17,7 @@ from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
 from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
 from splittune.protocol.identifiers import derive_device_key, extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
-from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack
+from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack, get_parent_versions
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
@@ -32,7 +32,7 @@ _RAW_SESSION_DTYPE = np.dtype(
 class LedgerUpdate(msgspec.Struct, frozen=True):
     sessions: bytes  # SESSION_DTYPE rows of the round's steps, by step number.
     commands: list[Command]
-    observations: list[bytes] = []  # Each computing member's `encode_observations`, in rank order.
+    observations: list[bytes] = []  # Results of `encode_observations`, in the order of sessions.
     arithmetics: list[Arithmetic] = []  # See `collapse_arithmetics`. Empty if they have not changed.
 
 
@@ -188,7 +188,8 @@ class Ledger:
         self._sessions = SessionTable()
         self._sessions.store_sessions(sessions)
         records = sessions["record"]
-        last_records = records[records["scored_version"] == records["scored_version"].max(initial=0)]
+        versions = get_parent_versions(records)
+        last_records = records[versions == versions.max(initial=0)]
         self.last_records = last_records[np.argsort(last_records["step_number"])]
         self.unflushed_rounds.clear()
         self.unflushed_rounds.extend([self.last_records] if len(records) else [])

@@ -118,7 +118,7 @@ class TrainingStatistics:
         return {site for site, index in self.site_indexes.items() if is_rejected[index]}
 
     def add_round(self, records: StepRecords, encoded_observations: Sequence[bytes]) -> None:
-        """encoded_observations is in rank order. It is empty in the logs of release 0.1.0."""
+        """encoded_observations is in the order of records. It is empty in the logs of release 0.1.0."""
         if not encoded_observations:
             return
         parts = list(map(_decode_observations, encoded_observations))
@@ -127,7 +127,7 @@ class TrainingStatistics:
         if new_count := len(self.site_indexes) + 1 - len(self.sites):
             self.sites = np.concatenate([self.sites, np.zeros(new_count, _SITE_DTYPE)])
         sites, unix_time = self.sites, max(part.unix_time for part in parts)
-        version = int(records["scored_version"][0])
+        version = int(records["scored_version"][-1])
 
         def sum_by_site(values: _Floats | npt.NDArray[np.bool_] | None = None) -> _Floats:
             sums = np.bincount(site_indexes, values, len(sites)).astype(np.float64)
