@@ -1,7 +1,7 @@
 """One member's part in one attempt at a round. Indented steps wait for the step above and for their notes.
 
     take and propose steps          the parent is draining, and has an update unless steps are backlogged
-      compute the admitted ones     a layer waits for its tiles of the parent's update, but not for stale steps
+      compute the admitted ones     except in stale steps, a layer waits for its tiles of the parent's update
         report the step count       at the latest when the coordinator asks for a truncation
     receive the plan                a member that is not in it returns its steps
       send gradients to the owners
