@@ -1,18 +1,21 @@
 """Hundreds of devices in one process, which upload precomputed activations with the production client.
 
-Each device has its own thread, credential, TLS connection, hash chain and event log, so the pool does the
+Each device has its own greenlet, credential, TLS connection, hash chain and event log, so the pool does the
 same work as for a handheld. There is no front: activations come from the base weights, along directions
 that are unrelated to the granted seeds. The load therefore measures capacity, not training quality.
 """
 
 import contextlib
 import functools
-import sys
-import threading
+import time
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 
+import gevent
+import gevent.monkey
+from gevent.pool import Pool
+
+from splittune.common.errors import SplittuneError
 from splittune.device import DeviceOptions, FrontRuntime
 from splittune.device.replay.front import Front
 from splittune.device.state import ComputedStep, DeviceState
@@ -26,9 +29,8 @@ _PAYLOAD_COUNT = 128
 _CANDIDATES_PER_PAYLOAD = 32
 _SAMPLED_DEVICE_COUNT = 16
 _CONCURRENT_CONNECT_COUNT = 16
-# Each thread that waits for the GIL wakes at this interval. At the default of 5 ms, the hundreds that a
-# round's acks release use up the core. A thread that holds the GIL soon releases it for I/O anyway.
-_SWITCH_INTERVAL_SECONDS = 1.0
+# The devices of a process run at this interval, since a batch finds warm caches. It adds to their latency.
+_BATCH_SECONDS = 0.01
 
 
 def precompute_payloads(
@@ -44,12 +46,11 @@ def precompute_payloads(
 
 
 class _PrecomputedState(DeviceState):
-    def __init__(self, payloads: Mapping[Encoding, Sequence[StepPayload]]) -> None:
+    def __init__(self, payloads: Sequence[StepPayload]) -> None:
         self._payloads = payloads
 
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep:
-        payloads = self._payloads[encoding]
-        return ComputedStep(payloads[seed % len(payloads)])
+        return ComputedStep(self._payloads[seed % len(self._payloads)])
 
 
 def run_load_worker(
@@ -59,25 +60,30 @@ def run_load_worker(
     table: WorkerTable,
     worker_index: int,
 ) -> None:
-    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+    gevent.get_hub().NOT_ERROR += (SplittuneError,)  # The shard reports it, without a traceback.
     texts = [text for visits in slot_visits[:_SAMPLED_DEVICE_COUNT] for text in visits[0].load_notes()]
-    payloads = {
-        encoding: precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index, encoding)
-        for encoding in Encoding
-    }
+    payloads = precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index, Encoding.INT8)
     states = defaultdict[str, DeviceState](functools.partial(_PrecomputedState, payloads))
-    count_lock = threading.Lock()
-
-    def record_ack() -> None:
-        with count_lock:
-            table.record_ack(worker_index)
-
+    record_ack = functools.partial(table.record_ack, worker_index)
     with contextlib.ExitStack() as stack:
         slots = [
             stack.enter_context(contextlib.closing(Slot(settings, runtime, visits, DeviceOptions(), states)))
             for visits in slot_visits
         ]
-        with ThreadPoolExecutor(_CONCURRENT_CONNECT_COUNT) as executor:
-            list(executor.map(Slot.connect_early, slots))
-        with table.join_run(worker_index) as start_time, ThreadPoolExecutor(len(slots)) as executor:
-            list(executor.map(lambda slot: slot.follow_schedule(start_time, record_ack), slots))
+        Pool(_CONCURRENT_CONNECT_COUNT).map(Slot.connect_early, slots)
+        with table.join_run(worker_index) as start_time:
+            stack.callback(gevent.spawn(_batch_events).kill)
+            greenlets = [gevent.spawn(slot.follow_schedule, start_time, record_ack) for slot in slots]
+            gevent.joinall(greenlets)  # The other devices continue if one fails.
+            for greenlet in greenlets:
+                greenlet.get()
+
+
+def _batch_events() -> None:
+    """Forever: block all greenlets for the unused part of each batch interval."""
+    sleep_blocking = gevent.monkey.get_original("time", "sleep")
+    while True:
+        end_time = time.monotonic() + _BATCH_SECONDS
+        gevent.idle()
+        sleep_blocking(max(end_time - time.monotonic(), 0))
+        gevent.sleep(1e-9)  # Unlike a sleep of 0, this polls the sockets.

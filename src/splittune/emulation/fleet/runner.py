@@ -16,6 +16,7 @@ ShardMessage = int | str | ShardReport  # The number of acked steps so far, a fa
 
 # Thread pools do not survive a fork, and hundreds of devices share a few cores.
 _SHARD_ENVIRONMENT = {
+    "GEVENT_RESOLVER": "block",
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "ORT_DISABLE_TELEMETRY": "1",
@@ -34,9 +35,11 @@ def run_fleet(
     report_progress receives the number of acked steps several times a second; an exception that it raises
     kills the devices, which lose no acked step.
     """
+    # gevent makes the client's blocking calls cooperative, and must start before `ssl` is imported.
+    launcher = ("gevent.monkey", "--module") if settings.load_source == "precomputed_activations" else ()
     with ProcessGroup() as group:
         process = group.start_process(
-            [sys.executable, "-m", "splittune.emulation.fleet.shard"],
+            [sys.executable, "-m", *launcher, "splittune.emulation.fleet.shard"],
             cores=cores,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
