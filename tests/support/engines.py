@@ -108,10 +108,13 @@ def generate_payloads(
     encoding: Encoding = Encoding.FLOAT16,
     perturbation: float = 0.05,
 ) -> list[StepPayload]:
-    rng, payloads = np.random.default_rng(seed), []
+    rng, start_rng, payloads = np.random.default_rng(seed), np.random.default_rng([seed, 1]), []
     for _ in range(step_count):
         note_lengths = rng.integers(1, max_note_length + 1, rng.integers(1, 4))
         center, direction = rng.normal(size=(2, note_lengths.sum(), architecture.hidden_size))
+        # As on a device, most notes start with the same token.
+        starts = (note_lengths.cumsum() - note_lengths)[start_rng.random(len(note_lengths)) < 0.8]
+        center[starts], direction[starts] = center[0], direction[0]
         plus, minus = encode_passes(
             np.stack([center + perturbation * direction, center - perturbation * direction]), encoding
         )

@@ -10,7 +10,7 @@ import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.clipping import SEGMENT_LENGTH
-from splittune.engine.kernels.interpreter import RESULT_COUNT
+from splittune.engine.kernels.losses import RESULT_COUNT
 from splittune.engine.kernels.matrices import round_up
 from splittune.engine.kernels.task_graph import Int64Array, Tokens
 from splittune.engine.kernels.uploads import IS_INT8
@@ -31,7 +31,11 @@ _TOKENS_PER_STALE_TOKEN = 3  # At least, also after a truncation.
 
 
 def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture, clip_count: int) -> Tokens:
-    """Return the tokens of payloads, which must outlive the result: their activations are not copied."""
+    """Return the tokens of payloads, which must outlive the result: their activations are not copied.
+
+    A note's start token attends to nothing else, so its values are the same in all notes of a step. The notes
+    of a segment that upload the same start token therefore share one, which has the labels of all of them.
+    """
     note_lengths, token_counts, row_sizes = _check_sizes(payloads, architecture)
     labels = np.frombuffer(b"".join([step.labels for step in payloads]), "<i4")
     if (labels.view("<u4") >= architecture.vocabulary_size).any():
@@ -43,26 +47,43 @@ def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architectur
     upload_addresses = np.column_stack([addresses, is_int8]).repeat(token_counts, axis=0)
     rows = np.arange(len(labels)) - (token_counts.cumsum() - token_counts).repeat(token_counts)
     upload_addresses[:, :IS_INT8] += (rows * row_sizes.repeat(token_counts))[:, None]
+
+    note_starts = note_lengths.cumsum(dtype=np.int64) - note_lengths
+    # A segment is the notes that start in one block of SEGMENT_LENGTH rows, so it depends on its step alone.
+    is_first = (rows[note_starts] == 0) | (np.diff(rows[note_starts] // SEGMENT_LENGTH, prepend=0) != 0)
+    first_starts = note_starts[is_first][is_first.cumsum() - 1]  # By note: the start of its segment.
+    step_stops, shares_start = token_counts.cumsum(), ~is_first & (note_lengths > 1)
+    starts = note_starts[shares_start]
+    step_indexes = step_stops.searchsorted(starts, "right")
+    comparisons = step_indexes, rows[starts], rows[first_starts[shares_start]], row_sizes[step_indexes]
+    shares_start[shares_start] = [
+        _are_rows_equal(payloads[index], first, second, size_bytes)
+        for index, first, second, size_bytes in np.transpose(comparisons).tolist()
+    ]
+    is_kept = np.ones(len(labels), bool)
+    is_kept[note_starts[shares_start]] = False
+    token_indexes = is_kept.cumsum() - 1  # By label.
+    step_stops, segment_starts = token_indexes[step_stops - 1] + 1, token_indexes[note_starts[is_first]]
+    token_indexes[~is_kept] = token_indexes[first_starts[shares_start]]
+    segment_lengths = np.diff(segment_starts, append=step_stops[-1])
+    label_order = np.argsort(token_indexes, kind="stable")
     return Tokens(
-        note_lengths,
-        labels,
-        upload_addresses,
+        note_lengths=note_lengths - shares_start,
+        shares_start=shares_start,
+        step_stops=step_stops,
+        upload_addresses=upload_addresses[is_kept],
+        segment_lengths=segment_lengths.repeat(segment_lengths),
+        gradient_sizes=np.zeros((step_stops[-1], clip_count)),
+        label_starts=np.append(0, np.bincount(token_indexes).cumsum()),
+        label_order=label_order,
+        labels=labels,
         results=np.zeros((len(labels), RESULT_COUNT)),
-        segment_lengths=_compute_segment_lengths(note_lengths, rows),
-        gradient_sizes=np.zeros((len(labels), clip_count)),
     )
 
 
-def _compute_segment_lengths(note_lengths: npt.NDArray[np.uint16], rows: Int64Array) -> Int64Array:
-    """Return the length of each token's segment, given each token's row within its step.
-
-    A segment is the notes that start in one block of SEGMENT_LENGTH rows, so it depends on its step alone.
-    """
-    token_starts = note_lengths.cumsum(dtype=np.int64) - note_lengths
-    note_rows = rows[token_starts]
-    is_first_note = (note_rows == 0) | (np.diff(note_rows // SEGMENT_LENGTH, prepend=0) != 0)
-    lengths: Int64Array = np.diff(token_starts[is_first_note], append=len(rows))
-    return lengths.repeat(lengths)
+def _are_rows_equal(payload: StepPayload, first_row: int, second_row: int, size_bytes: int) -> bool:
+    first, second = (slice(row * size_bytes, (row + 1) * size_bytes) for row in (first_row, second_row))
+    return payload.plus[first] == payload.plus[second] and payload.minus[first] == payload.minus[second]
 
 
 def _check_sizes(

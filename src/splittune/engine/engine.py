@@ -15,7 +15,7 @@ from splittune.engine.codecs import build_update, view_update
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
-from splittune.engine.kernels.interpreter import IS_CORRECT, MINUS_LOSS, PLUS_LOSS, PROJECTION
+from splittune.engine.kernels.losses import IS_CORRECT, MINUS_LOSS, PLUS_LOSS, PROJECTION
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.optimizer import compute_update
 from splittune.engine.outliers import compute_outlier_loss

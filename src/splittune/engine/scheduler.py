@@ -28,8 +28,8 @@ from splittune.engine.codecs import allocate_matrices, view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.kernels import task_graph
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
-from splittune.engine.kernels.interpreter import PROJECTION
 from splittune.engine.kernels.layouts import get_row_capacity
+from splittune.engine.kernels.losses import PROJECTION
 from splittune.engine.kernels.matrices import Matrix, ThreadArena, build_table
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
@@ -114,7 +114,7 @@ class RoundScheduler:
         version = self._store.version if control.version is None else control.version
         inputs = Inputs(self._store.table, version, self._store.events.address)
         partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, self.max_chunk_token_count)
-        step_stops = np.cumsum([payload.token_count for payload in payloads])
+        step_stops = tokens.step_stops
         draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(shapes) - 1)
 
         def count_kept_tokens() -> int:
@@ -163,13 +163,14 @@ class RoundScheduler:
                 for chunk in self._allocate_chunks(partition, truncations, stale_count, lease):
                     self._run_chunk(inputs, tokens, chunk, views, handle_values, control)
         self._restore_projections(tokens)
-        return tokens._replace(results=tokens.results[: count_kept_tokens()])
+        return tokens._replace(results=tokens.results[: tokens.label_starts[count_kept_tokens()]])
 
     def _restore_projections(self, tokens: Tokens) -> None:
         """Undo the effect of clipping on the projections, which give scalars in the midpoint mode."""
         with np.errstate(all="ignore"):
             gains = np.fmax(tokens.gradient_sizes / self.max_gradient_sizes, 1)
-            tokens.results[:, PROJECTION] *= gains[:, self._trace.is_clip_propagated].prod(axis=1)
+            indexes = tokens.label_order[tokens.label_starts[:-1]]
+            tokens.results[indexes, PROJECTION] *= gains[:, self._trace.is_clip_propagated].prod(axis=1)
 
     def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
         if tile.kind is TileKind.VECTOR:
@@ -242,7 +243,9 @@ class RoundScheduler:
             self._tile_table, len(code.stage_starts) - 1, len(token_counts), self._settings.thread_count
         )
         scratch_bytes = task_graph.get_scratch_size(
-            code, int(token_counts.max()), int(tokens.note_lengths.max())
+            code,
+            int(token_counts.max()),
+            int(tokens.note_lengths.max()) + 1,  # With a shared start token.
         )
 
         def run_thread() -> None:

@@ -6,11 +6,17 @@ changes with the smallest rounding of any earlier layer. The sensitivity of one 
 
     norm of the gradient of its dot products * norm of its query / norm of the gradient of its context.
 
+A note that shares its segment's start token has no row for it, and borrows the row before its own. The
+notes run from the last to the first, so each overwrites what the next one left in that row of the outputs.
+
 The memory of the operands must extend 4 rows past the note; see `attention_products`.
 """
 
 import math
 from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
 
 from splittune.engine.kernels.attention_products import (
     BLOCK_SIZE,
@@ -23,12 +29,17 @@ from splittune.engine.kernels.attention_products import (
     transpose_scores,
 )
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.elements import FLOAT32_BYTES
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.matrices import (
     Matrix,
+    add_rows,
+    clear_matrix,
     load_vector,
     prefetch_wide,
+    round_up,
     slice_columns,
+    slice_rows,
+    store_vector,
 )
 from splittune.engine.kernels.memory import load_float32, load_full_vector, store_float32, store_full_vector
 from splittune.engine.kernels.vectors import (
@@ -48,6 +59,13 @@ MAX_SCORE_SENSITIVITY = 8.0
 _PROBABILITIES, _SCORE_GRADIENTS, _TRANSPOSED_PROBABILITIES, _TRANSPOSED_GRADIENTS, _TEMPORARY_COUNT = range(
     5
 )
+
+
+class Notes(NamedTuple):
+    """The notes of one segment."""
+
+    lengths: npt.NDArray[np.uint16]  # In rows.
+    shares_start: npt.NDArray[np.bool_]
 
 
 class Heads(NamedTuple):
@@ -75,9 +93,9 @@ def _get_temporary_offset(index: int, token_count: int) -> int:
     return index * _count_blocks(token_count) * _get_temporary_stride(token_count)
 
 
-def get_workspace_size(max_note_length: int) -> int:
-    """Return the number of bytes that attention needs."""
-    return _get_temporary_offset(_TEMPORARY_COUNT, max_note_length)
+def get_workspace_size(max_note_length: int, row_bytes: int) -> int:
+    """Return the number of bytes that attention needs, for operands with rows of up to row_bytes."""
+    return 2 * round_up(row_bytes, VECTOR_BYTES) + _get_temporary_offset(_TEMPORARY_COUNT, max_note_length)
 
 
 @compile_inline
@@ -157,8 +175,7 @@ def _count_heads(projections: Matrix, context: Matrix, heads: Heads) -> tuple[in
 
 
 @compile_kernel
-def apply_attention(projections: Matrix, context: Matrix, heads: Heads) -> None:
-    """Set one note's context from its queries, keys and values. Rotates the first two in place."""
+def _apply_to_note(projections: Matrix, context: Matrix, heads: Heads) -> None:
     head_count, group_count = _count_heads(projections, context, heads)
     group_size, stride = head_count // group_count, _get_temporary_stride(projections.row_count)
     for head in range(head_count):
@@ -215,10 +232,9 @@ def _backpropagate_softmax(
 
 
 @compile_kernel
-def backpropagate_attention(
+def _backpropagate_note(
     projections: Matrix, context_gradients: Matrix, gradients: Matrix, heads: Heads, max_sensitivity: float
 ) -> None:
-    """Set the gradients of one note's projections, given them as apply_attention left them."""
     head_count, group_count = _count_heads(projections, context_gradients, heads)
     group_size, length, workspace = head_count // group_count, projections.row_count, heads.workspace
     stride, score_gradients = (
@@ -243,3 +259,64 @@ def backpropagate_attention(
         _rotate_head(_get_head(gradients, head, heads), heads, -1.0)
         if (head + 1) % group_size == 0:
             _rotate_head(_get_head(gradients, key_index, heads), heads, -1.0)
+
+
+@compile_kernel
+def _swap_rows(first: Matrix, second: Matrix) -> None:
+    """Exchange the first rows of both matrices."""
+    for column in range(0, first.column_count, LANE_COUNT):
+        first_value, second_value = load_vector(first, 0, column), load_vector(second, 0, column)
+        store_vector(first, 0, column, second_value)
+        store_vector(second, 0, column, first_value)
+
+
+@compile_kernel
+def apply_attention(projections: Matrix, context: Matrix, notes: Notes, heads: Heads) -> None:
+    """Set one segment's context from its queries, keys and values. Rotates the first two in place."""
+    stop = projections.row_count
+    for index in range(len(notes.lengths) - 1, -1, -1):
+        length = notes.lengths[index] + notes.shares_start[index]
+        note = slice_rows(projections, stop - length, length)
+        if notes.shares_start[index]:  # The rotation of a start token is the identity.
+            _swap_rows(note, projections)
+        _apply_to_note(note, slice_rows(context, stop - length, length), heads)
+        if notes.shares_start[index]:
+            _swap_rows(note, projections)
+        stop -= notes.lengths[index]
+
+
+@compile_kernel
+def backpropagate_attention(
+    projections: Matrix,
+    context_gradients: Matrix,
+    gradients: Matrix,
+    notes: Notes,
+    heads: Heads,
+    max_sensitivity: float,
+) -> None:
+    """Set the gradients of one segment's projections, given them as apply_attention left them."""
+    stop, row_bytes = projections.row_count, round_up(gradients.column_count * FLOAT32_BYTES, VECTOR_BYTES)
+    start_gradient = Matrix(heads.workspace, 0, 1, gradients.column_count, ElementType.FLOAT32)
+    zeros = Matrix(heads.workspace + row_bytes, 0, 1, context_gradients.column_count, ElementType.FLOAT32)
+    heads = Heads(heads.head_size, heads.cosines, heads.sines, heads.workspace + 2 * row_bytes)
+    clear_matrix(start_gradient)
+    clear_matrix(zeros)
+    for index in range(len(notes.lengths) - 1, -1, -1):
+        length = notes.lengths[index] + notes.shares_start[index]
+        note = slice_rows(projections, stop - length, length)
+        note_context, note_gradients = (
+            slice_rows(context_gradients, stop - length, length),
+            slice_rows(gradients, stop - length, length),
+        )
+        if notes.shares_start[
+            index
+        ]:  # Only the first note passes on the gradient of the start token's context.
+            _swap_rows(note, projections)
+            _swap_rows(note_context, zeros)
+        _backpropagate_note(note, note_context, note_gradients, heads, max_sensitivity)
+        if notes.shares_start[index]:
+            _swap_rows(note, projections)
+            _swap_rows(note_context, zeros)
+            add_rows(slice_rows(note_gradients, 0, 1), start_gradient)
+        stop -= notes.lengths[index]
+    add_rows(start_gradient, gradients)

@@ -10,9 +10,6 @@ covers tokens that repeat one gradient, whose weight gradients add up linearly.
 
 import math
 
-import numpy as np
-import numpy.typing as npt
-
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.matrices import (
@@ -54,27 +51,15 @@ def _compute_size(segment: Matrix, row_weights: Matrix) -> float:
 
 
 @compile_kernel
-def clip_gradients(
-    gradients: Matrix,
-    row_weights: Matrix,
-    clipped: Matrix,
-    segment_lengths: npt.NDArray[np.int64],
-    max_size: float,
-    sizes: npt.NDArray[np.float64],
-) -> None:
-    """Set clipped, which may be gradients, to the segments scaled down to at most max_size.
+def clip_gradients(gradients: Matrix, row_weights: Matrix, clipped: Matrix, max_size: float) -> float:
+    """Set clipped, which may be gradients, to one segment scaled down to at most max_size.
 
-    The size counts each row times its optional row weight. Sets each token's element of sizes to its
-    segment's original size.
+    The size counts each row times its optional row weight. Returns the original size.
     """
-    start = 0
-    while start < gradients.row_count:
-        length = segment_lengths[start]
-        size = _compute_size(slice_rows(gradients, start, length), slice_rows(row_weights, start, length))
+    size = _compute_size(gradients, row_weights)
+    if size > max_size or clipped.address != gradients.address:
         factor = max_size / size if size > max_size else 1.0
-        for row in range(start, start + length):
-            sizes[row] = size
-            if size > max_size or clipped.address != gradients.address:
-                for column in range(0, gradients.column_count, WIDE_LANE_COUNT):
-                    store_vector(clipped, row, column, load_wide(gradients, row, column) * factor)
-        start += length
+        for row in range(gradients.row_count):
+            for column in range(0, gradients.column_count, WIDE_LANE_COUNT):
+                store_vector(clipped, row, column, load_wide(gradients, row, column) * factor)
+    return size

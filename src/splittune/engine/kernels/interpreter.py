@@ -11,6 +11,7 @@ from splittune.engine.kernels import (
     clipping,
     head_norms,
     int8_products,
+    losses,
     products,
     quantization,
     rowwise,
@@ -21,9 +22,7 @@ from splittune.engine.kernels.elements import cast_element_type, has_byte_codes
 from splittune.engine.kernels.layouts import get_row_capacity
 from splittune.engine.kernels.matrices import Matrix, add_rows, clear_matrix, copy_matrix
 
-# The columns of a token's results. The projection is dot(gradient of the summed losses, plus - minus).
-# IS_CORRECT is 1 if no logit of the plus pass exceeds that of the label, and otherwise 0.
-PLUS_LOSS, MINUS_LOSS, PROJECTION, IS_CORRECT, RESULT_COUNT = range(5)
+_STRIP_HEIGHT = 8
 MAX_OPERAND_COUNT = 8
 OPERAND_DTYPE = np.dtype(
     [
@@ -36,7 +35,7 @@ OPERAND_DTYPE = np.dtype(
 class Opcode(IntEnum):
     """Each comment lists the operands; brackets mark optional ones."""
 
-    # These work on one note at a time.
+    # These work on each row by itself.
     LOAD = auto()  # plus or midpoint, [minus - plus]
     ADD = auto()  # source, totals
     SUM = auto()  # two terms, their sum
@@ -49,18 +48,19 @@ class Opcode(IntEnum):
     HEAD_NORM_BACKWARD = auto()  # projections, weight, gradients, weight gradient
     ACTIVATION = auto()  # inputs, outputs, [derivatives]
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
-    ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
-    ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
     PLUS_LOSS = auto()  # logits, which become their gradients
     MINUS_LOSS = auto()  # logits
     PROJECT_DIFFERENCE = auto()  # gradients at the cut
+    # These work on one segment at a time.
+    ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
+    ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
+    CLIP = auto()  # gradients, [row weights], clipped gradients (may be the first)
     # These work on the whole microbatch.
     MULTIPLY = (
         auto()
     )  # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference]
     PACK_INPUTS = auto()  # source, packed
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
-    CLIP = auto()  # gradients, [row weights], clipped gradients (may be the first)
 
 
 class Region(IntEnum):
@@ -93,12 +93,12 @@ class Code(NamedTuple):
 class Microbatch(NamedTuple):
     """Consecutive segments that one thread computes together."""
 
-    note_lengths: npt.NDArray[np.uint16]
-    labels: npt.NDArray[np.int32]
+    note_lengths: npt.NDArray[np.uint16]  # Without a shared start token.
+    shares_start: npt.NDArray[np.bool_]  # By note: whether its start token is the first of its segment.
     upload_addresses: npt.NDArray[np.int64]  # [token_count, uploads.UPLOAD_FIELD_COUNT]
-    results: npt.NDArray[np.float64]  # [token_count, RESULT_COUNT]
     segment_lengths: npt.NDArray[np.int64]  # For each token, of its segment.
     gradient_sizes: npt.NDArray[np.float64]  # [token_count, clip index], before clipping.
+    labels: losses.Labels
     saved_address: int
     vector_gradients: Matrix
 
@@ -110,6 +110,7 @@ class _Rows(NamedTuple):
     capacity: int
     start: int
     stop: int
+    notes: attention.Notes  # Valid if the rows are a segment.
 
 
 @compile_inline
@@ -169,17 +170,17 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode in (Opcode.ATTENTION, Opcode.ATTENTION_BACKWARD):
         heads = attention.Heads(code.head_size, first, second, workspace)
         if opcode == Opcode.ATTENTION:
-            attention.apply_attention(third, fourth, heads)
+            attention.apply_attention(third, fourth, rows.notes, heads)
         else:
-            attention.backpropagate_attention(third, fourth, fifth, heads, code.max_score_sensitivity)
+            attention.backpropagate_attention(
+                third, fourth, fifth, rows.notes, heads, code.max_score_sensitivity
+            )
     elif opcode in (Opcode.PLUS_LOSS, Opcode.MINUS_LOSS):
-        is_plus, results = opcode == Opcode.PLUS_LOSS, microbatch.results[tokens]
-        losses = results[:, PLUS_LOSS if is_plus else MINUS_LOSS]
-        rowwise.compute_losses(first, is_plus, microbatch.labels[tokens], losses, results[:, IS_CORRECT])
+        labels = losses.slice_labels(microbatch.labels, rows.start, rows.stop)
+        losses.compute_losses(first, opcode == Opcode.PLUS_LOSS, labels)
     elif opcode == Opcode.PROJECT_DIFFERENCE:
-        uploads.project_difference(
-            first, microbatch.upload_addresses[tokens], microbatch.results[tokens, PROJECTION]
-        )
+        labels = losses.slice_labels(microbatch.labels, rows.start, rows.stop)
+        uploads.project_difference(first, microbatch.upload_addresses[tokens], labels)
     elif opcode == Opcode.MULTIPLY:
         operands, plus = code.operands[index], int8_products.PassOperands(third, fourth, fifth)
         difference = int8_products.PassOperands(
@@ -197,8 +198,8 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
                 )
     elif opcode == Opcode.CLIP:
         clip_index = code.clip_indexes[index]
-        max_size, sizes = code.max_gradient_sizes[clip_index], microbatch.gradient_sizes[:, clip_index]
-        clipping.clip_gradients(first, second, third, microbatch.segment_lengths, max_size, sizes)
+        size = clipping.clip_gradients(first, second, third, code.max_gradient_sizes[clip_index])
+        microbatch.gradient_sizes[tokens, clip_index] = size
     elif has_byte_codes(second.element_type):
         quantization.pack_columns(
             first, second.address, second.element_type, opcode == Opcode.PACK_GRADIENTS, third
@@ -209,13 +210,30 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             add_rows(first, third)
 
 
+@compile_inline
+def _run_instructions(
+    code: Code, start: int, stop: int, microbatch: Microbatch, rows: _Rows, workspace: int
+) -> None:
+    """Execute the instructions from start to stop. Those for single rows run together on each strip."""
+    while start < stop:
+        strip_stop, is_rowwise = start + 1, code.opcodes[start] < Opcode.ATTENTION
+        while is_rowwise and strip_stop < stop and code.opcodes[strip_stop] < Opcode.ATTENTION:
+            strip_stop += 1
+        height = _STRIP_HEIGHT if is_rowwise else rows.stop - rows.start
+        for row in range(rows.start, rows.stop, height):
+            strip = _Rows(rows.region_addresses, rows.capacity, row, min(row + height, rows.stop), rows.notes)
+            for index in range(start, strip_stop):
+                _run_instruction(code, index, microbatch, strip, workspace)
+        start = strip_stop
+
+
 @compile_kernel
 def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> None:
     """Execute one stage. scratch is the address of `task_graph.get_scratch_size` bytes.
 
-    Consecutive instructions that work on notes run together on each note, so their operands stay cached.
+    Consecutive instructions that need not see all rows run together on a few, so their operands stay cached.
     """
-    row_count, capacity = len(microbatch.labels), get_row_capacity(len(microbatch.labels))
+    row_count, capacity = len(microbatch.segment_lengths), get_row_capacity(len(microbatch.segment_lengths))
     regions = (
         0,
         scratch,
@@ -228,13 +246,19 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
         clear_matrix(microbatch.vector_gradients)
     start, stage_stop = code.stage_starts[stage], code.stage_starts[stage + 1]
     while start < stage_stop:
-        stop, works_on_notes = start + 1, code.opcodes[start] < Opcode.MULTIPLY
-        while works_on_notes and stop < stage_stop and code.opcodes[stop] < Opcode.MULTIPLY:
+        stop, is_whole = start + 1, code.opcodes[start] >= Opcode.MULTIPLY
+        while not is_whole and stop < stage_stop and code.opcodes[stop] < Opcode.MULTIPLY:
             stop += 1
-        row = 0
-        for note_index in range(len(microbatch.note_lengths) if works_on_notes else 1):
-            next_row = row + microbatch.note_lengths[note_index] if works_on_notes else row_count
-            for index in range(start, stop):
-                _run_instruction(code, index, microbatch, _Rows(regions, capacity, row, next_row), workspace)
-            row = next_row
+        row = note_stop = 0
+        while row < row_count:
+            note_start, row_stop = note_stop, row_count if is_whole else row
+            while not is_whole and row_stop < row + microbatch.segment_lengths[row]:
+                row_stop, note_stop = row_stop + microbatch.note_lengths[note_stop], note_stop + 1
+            notes = attention.Notes(
+                microbatch.note_lengths[note_start:note_stop], microbatch.shares_start[note_start:note_stop]
+            )
+            _run_instructions(
+                code, start, stop, microbatch, _Rows(regions, capacity, row, row_stop, notes), workspace
+            )
+            row = row_stop
         start = stop

@@ -72,7 +72,7 @@ def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
 
     allocators, follows_barrier = {Region.SCRATCH: _Allocator(), Region.SAVED: _Allocator()}, False
     for index, (_, instruction) in enumerate(instructions):
-        # Instructions that work on notes are interleaved, so none may reuse memory that another one reads.
+        # Instructions on parts of the rows are interleaved, so none may reuse memory that another reads.
         is_barrier = instruction.opcode >= Opcode.MULTIPLY
         if is_barrier or follows_barrier:
             for allocator in allocators.values():

@@ -1,16 +1,13 @@
-"""Kernels that treat each token separately: norms, activations, the loss and element-wise arithmetic."""
+"""Kernels that treat each token separately: norms, activations and element-wise arithmetic."""
 
 import math
 
 import numpy as np
-import numpy.typing as npt
 
-from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
     Matrix,
-    get_address,
     load_wide,
     load_wide_converted,
     prefetch_wide,
@@ -27,7 +24,6 @@ from splittune.engine.kernels.vectors import (
     compute_magnitude,
     keep_lanes,
     multiply_add,
-    reduce_maximum,
     reduce_sum,
     select_less,
     select_maximum,
@@ -204,38 +200,3 @@ def backpropagate_activation(derivatives: Matrix, output_gradients: Matrix, inpu
                 prefetch_wide(output_gradients, row + 1, column)
                 product = load_wide(output_gradients, row, column) * load_wide_converted(factors, row, column)
                 store_vector(targets, row, column, product)
-
-
-@compile_kernel
-def compute_losses(
-    logits: Matrix,
-    is_plus: bool,
-    labels: npt.NDArray[np.int32],
-    losses: npt.NDArray[np.float64],
-    is_correct: npt.NDArray[np.float64],
-) -> None:
-    """Set each token's cross-entropy and, if is_plus, overwrite logits with their gradients."""
-    width = logits.column_count
-    for row in range(logits.row_count):
-        label = labels[row]
-        label_logit = memory.load_scalar(get_address(logits, row, label))
-        maxima, totals = broadcast_wide(label_logit), broadcast_wide(0.0)
-        for column in range(0, width, WIDE_LANE_COUNT):
-            maxima = select_maximum(
-                maxima, keep_lanes(load_wide(logits, row, column), width - column, label_logit)
-            )
-        maximum = reduce_maximum(maxima)
-        for column in range(0, width, WIDE_LANE_COUNT):
-            exponential = compute_exponential(load_wide(logits, row, column) - maximum)
-            prefetch_wide(logits, row + 1, column)
-            if is_plus:
-                store_vector(logits, row, column, exponential)
-            totals += keep_lanes(exponential, width - column, 0.0)
-        total = np.float64(reduce_sum(totals))
-        losses[row] = math.log(total) + maximum - label_logit
-        if is_plus:
-            is_correct[row] = label_logit == maximum
-            address = get_address(logits, row, label)
-            memory.store_float32(address, 1, memory.load_scalar(address) - total)
-            for column in range(0, width, WIDE_LANE_COUNT):
-                store_vector(logits, row, column, load_wide(logits, row, column) * (1 / total))

@@ -23,6 +23,7 @@ from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_e
 from splittune.engine.kernels.encodings import encode_rows
 from splittune.engine.kernels.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size, get_row_capacity
+from splittune.engine.kernels.losses import Labels
 from splittune.engine.kernels.matrices import (
     Matrix,
     add_rows,
@@ -76,11 +77,15 @@ class Tokens(NamedTuple):
     """The inputs and results of a round. See `Microbatch` for the fields."""
 
     note_lengths: npt.NDArray[np.uint16]
-    labels: npt.NDArray[np.int32]
+    shares_start: npt.NDArray[np.bool_]
+    step_stops: Int64Array  # The end of each step's tokens.
     upload_addresses: Int64Array
-    results: npt.NDArray[np.float64]
     segment_lengths: Int64Array
     gradient_sizes: npt.NDArray[np.float64]
+    label_starts: Int64Array
+    label_order: Int64Array
+    labels: npt.NDArray[np.int32]
+    results: npt.NDArray[np.float64]
 
 
 class Chunk(NamedTuple):
@@ -151,11 +156,13 @@ def create_progress(
 
 def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> int:
     """Return the number of bytes that each thread needs, for microbatches of up to max_token_count tokens."""
+    max_row_bytes = int(code.operands["row_stride"].max())
     buffer_bytes = get_row_capacity(max_token_count) * code.scratch_bytes_per_row
     return max(
         ACCUMULATOR_BYTES,
         REPACKING_SCRATCH_BYTES,
-        buffer_bytes + max(attention.get_workspace_size(max_note_length), quantization.ROW_WORKSPACE_BYTES),
+        buffer_bytes
+        + max(attention.get_workspace_size(max_note_length, max_row_bytes), quantization.ROW_WORKSPACE_BYTES),
     )
 
 
@@ -205,13 +212,14 @@ def _claim_task(
 @compile_inline
 def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
     start, stop, vectors = chunk.token_starts[index], chunk.token_starts[index + 1], chunk.vector_gradients
+    notes = slice(chunk.note_starts[index], chunk.note_starts[index + 1])
     return Microbatch(
-        tokens.note_lengths[chunk.note_starts[index] : chunk.note_starts[index + 1]],
-        tokens.labels[start:stop],
+        tokens.note_lengths[notes],
+        tokens.shares_start[notes],
         tokens.upload_addresses[start:stop],
-        tokens.results[start:stop],
         tokens.segment_lengths[start:stop],
         tokens.gradient_sizes[start:stop],
+        Labels(tokens.label_starts[start : stop + 1], tokens.label_order, tokens.labels, tokens.results),
         chunk.saved_addresses[index],
         slice_rows(vectors, vectors.row_count - (len(chunk.token_starts) - 1) + index, 1),
     )

@@ -6,6 +6,7 @@ import numpy.typing as npt
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.elements import FLOAT32_BYTES
+from splittune.engine.kernels.losses import PROJECTION, Labels
 from splittune.engine.kernels.matrices import Matrix, load_vector, store_vector
 from splittune.engine.kernels.vectors import LANE_COUNT, Vector, broadcast_scalar, multiply_add, reduce_sum
 from splittune.protocol.activations import GROUP_SIZE
@@ -46,11 +47,11 @@ def load_uploads(uploads: Uploads, plus: Matrix, differences: Matrix) -> None:
 
 
 @compile_kernel
-def project_difference(gradients: Matrix, uploads: Uploads, results: npt.NDArray[np.float64]) -> None:
-    """Set each token's result to dot(gradient, plus - minus)."""
+def project_difference(gradients: Matrix, uploads: Uploads, labels: Labels) -> None:
+    """Set each token's projection to dot(gradient, plus - minus)."""
     for row in range(gradients.row_count):
         total = broadcast_scalar(0.0)
         for column in range(0, gradients.column_count, LANE_COUNT):
             _, difference = _load_passes(uploads, row, column, gradients.column_count)
             total = multiply_add(load_vector(gradients, row, column), difference, total)
-        results[row] = -reduce_sum(total)
+        labels.results[labels.order[labels.starts[row]], PROJECTION] = -reduce_sum(total)
