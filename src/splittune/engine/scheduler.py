@@ -251,8 +251,9 @@ class RoundScheduler:
         def run_thread() -> None:
             try:
                 scratch = self._scratch.reserve_bytes(scratch_bytes)
+                operands = np.empty((len(token_counts), 3), np.int64)
                 task_graph.run_tasks(
-                    code, self._tile_table, inputs, tokens, chunk, outputs, progress, scratch
+                    code, self._tile_table, inputs, tokens, chunk, outputs, progress, scratch, operands
                 )
             finally:
                 pipe.report_exit()

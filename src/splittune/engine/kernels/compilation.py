@@ -26,7 +26,8 @@ HAS_VNNI = "+avx512vnni" in TARGET_FEATURES or ("+avxvnni" in TARGET_FEATURES an
 HAS_SEPARATE_ADDERS = "+avx512vnni" in TARGET_FEATURES and "+sse4a" in TARGET_FEATURES
 HAS_NATIVE_BFLOAT16 = "+avx512bf16" in TARGET_FEATURES
 
-_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}
+# Without Numba's runtime, kernels cannot allocate, and threads do not contend for arrays' reference counts.
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
 
 
 def compile_entry_point(function: Function) -> Function:

@@ -226,7 +226,7 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
 
 
 @compile_kernel
-def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix) -> None:
+def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix, operands: Int64Array) -> None:
     kept_count = get_kept_count(chunk.truncation)
     if tile["is_vector"]:
         clear_matrix(total)
@@ -235,7 +235,7 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix) -> None:
         terms = slice_columns(rows, tile["column"], total.column_count)
         add_rows(terms, Matrix(total.address, 0, 1, total.column_count, ElementType.FLOAT32))
         return
-    operands, element_type = np.empty((kept_count, 3), np.int64), cast_element_type(tile["element_type"])
+    operands, element_type = operands[:kept_count], cast_element_type(tile["element_type"])
     for index in range(len(operands)):
         token_count = chunk.token_starts[index + 1] - chunk.token_starts[index]
         address, row_capacity = chunk.saved_addresses[index], get_row_capacity(token_count)
@@ -259,13 +259,15 @@ def _send_value(outputs: Outputs, value: int) -> None:
 
 
 @compile_kernel
-def _compute_gradient(tile: np.void, chunk: Chunk, outputs: Outputs, scratch: int) -> None:
+def _compute_gradient(
+    tile: np.void, chunk: Chunk, outputs: Outputs, scratch: int, operands: Int64Array
+) -> None:
     index = tile["index"]
     gradient = read_matrix(outputs.gradients, index, 0)
     address = chunk.accumulators + index * ACCUMULATOR_BYTES if chunk.accumulators else scratch
     row_stride = round_up(gradient.column_count, PANEL_WIDTH) * FLOAT32_BYTES + VECTOR_BYTES
     total = Matrix(address, row_stride, gradient.row_count, gradient.column_count, ElementType.FLOAT32)
-    _sum_gradient(tile, chunk, total)
+    _sum_gradient(tile, chunk, total, operands)
     if chunk.is_last:
         encode_rows(total, gradient)
         outputs.squared_norms[index] = compute_squared_norm(total)
@@ -282,8 +284,12 @@ def run_tasks(
     outputs: Outputs,
     progress: Progress,
     scratch: int,
+    operands: Int64Array,
 ) -> None:
-    """Run tasks until all have started. Threads call this together, each with its own scratch address."""
+    """Run tasks until all have started.
+
+    Threads call this together, each with its own scratch address and uninitialized operands [microbatch, 3].
+    """
     microbatch_count = len(chunk.token_starts) - 1
     first_gradient_task = len(progress.claim_counts) - len(tiles)
     first_backward_stage = len(progress.stage_completion_counts)
@@ -329,5 +335,5 @@ def run_tasks(
                 _send_value(outputs, WEIGHTS_RELEASED)
         else:
             activity = GRADIENTS
-            _compute_gradient(tiles[task - first_gradient_task], chunk, outputs, scratch)
+            _compute_gradient(tiles[task - first_gradient_task], chunk, outputs, scratch, operands)
         _add_to_counter(progress.nanoseconds, activity, read_nanoseconds() - start_time)
