@@ -1,7 +1,10 @@
 import numpy as np
 import pytest
 
-from splittune.engine.batches import partition_notes
+from splittune.engine.batches import concatenate_steps, partition_notes
+from splittune.protocol.activations import encode_passes
+from splittune.protocol.messages import Encoding, StepPayload
+from tests.support.engines import ARCHITECTURES
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -23,3 +26,29 @@ def test_partition_covers_all_notes_in_nonempty_parts_and_bounds_chunks(seed):
     assert token_starts.tolist() == [note_lengths[:start].sum() for start in note_starts]
     assert np.diff(token_starts[microbatch_starts]).max() <= max_token_count + lengths.max()
     assert set(note_starts[:-1]) <= set(segment_starts)
+
+
+def test_notes_of_a_segment_share_equal_start_tokens():
+    architecture, note_lengths = (
+        ARCHITECTURES["neox"],
+        [3, 2, 2, 2, 1, 60, 4, 2],
+    )  # The last two are a segment.
+    starts = np.cumsum([0, *note_lengths[:-1]])
+    passes = np.random.default_rng(0).normal(size=(2, sum(note_lengths), architecture.hidden_size))
+    passes[:, starts] = passes[:, :1]
+    passes[0, starts[2], -1] += 1
+    passes[1, starts[3], -1] += 1
+    plus, minus = encode_passes(passes, Encoding.FLOAT16)
+    step = StepPayload(
+        note_lengths=np.array(note_lengths, "<u2").tobytes(),
+        labels=bytes(4 * sum(note_lengths)),
+        plus=plus,
+        minus=minus,
+    )
+
+    tokens = concatenate_steps([step, step], architecture, clip_count=1)
+
+    assert tokens.note_lengths.tolist() == [3, 1, 2, 2, 1, 59, 4, 1] * 2
+    assert tokens.step_stops.tolist() == [73, 146]
+    assert tokens.segment_lengths.tolist() == ([68] * 68 + [5] * 5) * 2
+    assert tokens.label_order[: tokens.label_starts[1]].tolist() == [0, starts[1], starts[5]]
