@@ -55,3 +55,12 @@ def test_at_most_a_quarter_is_demoted_and_a_small_pool_keeps_all_steps():
 
     assert [len(policy.get_ranks_with(Demotion.NO_TILES)) for policy in policies.values()] == [0, 1, 2]
     assert [len(policy.get_ranks_with(Demotion.NO_STEPS)) for policy in policies.values()] == [0, 0, 2]
+
+
+def test_member_that_is_always_late_replaces_one_that_was_late_twice():
+    policy = create_policy(4)
+    add_rounds(policy, 2, [1])
+
+    add_rounds(policy, 4, [3])
+
+    assert policy.get_ranks_with(Demotion.NO_TILES) == {3}

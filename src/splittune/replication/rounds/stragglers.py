@@ -24,7 +24,8 @@ class Demotion(IntEnum):
     NO_STEPS = 2  # It also sends its devices to other members, and no round waits for its proposal.
 
 
-_MAX_LATE_SCORES = {Demotion.NONE: 1.5, Demotion.NO_TILES: 3.5}  # Until the next demotion.
+_MAX_LATE_SCORE = 3.5
+_DEMOTION_SCORES = {Demotion.NONE: 1.5, Demotion.NO_TILES: _MAX_LATE_SCORE}  # That cause the next demotion.
 
 
 def find_late_ranks(
@@ -72,16 +73,26 @@ class DemotionPolicy:
         for rank, state in enumerate(self._states):
             if rank in late_ranks:
                 state.late_score, state.timely_round_count = state.late_score + 1, 0
-                if self._can_demote(state) and state.late_score >= _MAX_LATE_SCORES[state.demotion]:
+                if not state.demotion and state.late_score >= _MAX_LATE_SCORE:
+                    self._promote_timely_member()
+                if self._can_demote(state) and state.late_score >= _DEMOTION_SCORES[state.demotion]:
                     state.demotion, state.late_score = Demotion(state.demotion + 1), 0.0
                     _logger.warning("%s delays the rounds; demotion=%s", state.member_id, state.demotion.name)
-                state.late_score = min(state.late_score, max(_MAX_LATE_SCORES.values()))
+                state.late_score = min(state.late_score, _MAX_LATE_SCORE)
             else:
                 state.late_score = max(0.0, state.late_score - 0.25)
                 state.timely_round_count += 1
                 if state.demotion and state.timely_round_count >= _HOLD_ROUND_COUNT:
                     state.demotion, state.timely_round_count = Demotion(state.demotion - 1), 0
                     _logger.info("%s regains duties; demotion=%s", state.member_id, state.demotion.name)
+
+    def _promote_timely_member(self) -> None:
+        """Let a member that is late in every round replace one that was only occasionally late."""
+        states = [s for s in self._states if s.demotion is Demotion.NO_TILES and s.timely_round_count]
+        if states:
+            state = max(states, key=lambda state: state.timely_round_count)
+            state.demotion = Demotion.NONE
+            _logger.info("%s regains its duties, because another member is slower", state.member_id)
 
     def _can_demote(self, state: _MemberTiming) -> bool:
         max_count = len(self._states) // _MEMBERS_PER_DEMOTION
