@@ -3,13 +3,14 @@
 set -eu
 
 prefix=$PWD/.venv/arm64 launcher=$PWD/.venv/bin/python-arm64
-[ -e "$launcher" ] && exit
+[ "$launcher" -nt pyproject.toml ] && exit
 if ! conda=$(command -v micromamba || command -v mamba || command -v conda) ||
     ! emulator=$(command -v qemu-aarch64-static); then
     echo "warning: the ARM64 test needs micromamba and qemu-aarch64-static" >&2
     exit
 fi
 
+rm -rf "$prefix"
 CONDA_SUBDIR=linux-aarch64 CONDA_OVERRIDE_GLIBC=2.28 "$conda" create --yes --quiet --prefix "$prefix" \
     --override-channels --channel conda-forge python=3.11 sysroot_linux-aarch64=2.28 libstdcxx
 python -c 'import tomllib; print(*tomllib.load(open("pyproject.toml", "rb"))["project"]["dependencies"], sep="\n")' |

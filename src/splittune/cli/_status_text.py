@@ -29,7 +29,17 @@ _SERVER_COLUMNS = (
     "MEMORY",
 )
 _SITE_COLUMNS = ("SITE", "LIMIT", "STEPS/S", "ACKED", "REFUSED", "ACK P99", "STALENESS P99")
-_QUALITY_COLUMNS = ("SITE", "TOKENS", "LOSS", "AGE", "FIRST-PASS LOSS", "BEST", "ACCURACY", "FIRST-PASS AGE")
+_QUALITY_COLUMNS = (
+    "SITE",
+    "TOKENS",
+    "INITIAL LOSS",
+    "LOSS",
+    "AGE",
+    "FIRST-PASS LOSS",
+    "BEST",
+    "ACCURACY",
+    "FIRST-PASS AGE",
+)
 _OUTLIER_COLUMNS = ("OUTLYING DEVICE", "SITE", "OUTLYING STEPS", "LOSS", "AGE")
 _ACK_COLUMNS = ("SEQUENCE", "STEP", "SEED", "SCALAR", "SCORED VERSION", "STALENESS")
 
@@ -124,7 +134,7 @@ def _format_site(site: SiteStatus) -> list[object]:
 
 
 def _format_quality(site: SiteStatus) -> list[object]:
-    row: list[object] = [site.site or "-", f"{site.acked_token_count:,}"]
+    row: list[object] = [site.site or "-", f"{site.acked_token_count:,}", _format_number(site.initial_loss)]
     row += [_format_number(site.recent_loss), _format_age(site.loss_age_seconds)]
     if figures := site.first_pass:
         row += [_format_number(figures.loss), _format_number(figures.best_loss), f"{figures.accuracy:.1f}%"]
