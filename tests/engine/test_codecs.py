@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from splittune.common.errors import InvalidInputError
+from splittune.engine.kernels.elements import ElementType
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from tests.support.engines import decode_values, encode_values, open_engine
 
@@ -65,7 +66,7 @@ def test_int4_is_rejected_for_tensors_with_outliers(name):
         TrainingSettings(**{name: TensorEncoding.INT4})
 
 
-@pytest.mark.parametrize("encoding", TensorEncoding)
+@pytest.mark.parametrize("encoding", [*TensorEncoding, ElementType.LEVELS_4])
 def test_update_is_one_float32_addition_within_its_tile(encoding):
     with open_engine("opt") as engine:
         expected = [bytes(engine.export_tile(index)) for index in range(len(engine.tiles))]
@@ -80,7 +81,7 @@ def test_update_is_one_float32_addition_within_its_tile(encoding):
 
 
 @pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize("encoding", [TensorEncoding.INT8, TensorEncoding.INT4])
+@pytest.mark.parametrize("encoding", [TensorEncoding.INT8, TensorEncoding.INT4, ElementType.LEVELS_4])
 def test_integer_products_are_exact_so_fused_multiply_add_cannot_change_them(encoding, seed):
     matrix = generate_matrix(seed)
     products = decode_values(encode_values(matrix, encoding), matrix.shape)
@@ -97,6 +98,7 @@ def test_invalid_update_is_rejected_before_weights_change():
         for invalid in [
             *truncations,
             update + bytes(4),
+            encode_values(np.ones(engine.tiles[1].shape, "f4"), ElementType.LOW_RANK_LEVELS_4),
             b"\x09" + update[1:],
             update[:2] + b"\x09" + update[3:],
         ]:

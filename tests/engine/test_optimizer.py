@@ -6,6 +6,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from splittune.engine.codecs import select_element_type
 from splittune.engine.kernels import tile_update
 from splittune.engine.kernels.elements import ElementType, get_element_size
 from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind, compute_update
@@ -18,7 +19,7 @@ SETTINGS = TrainingSettings(
     update_encoding=FLOAT32, state_encoding=FLOAT32, momentum=0.9, matrix_momentum=0, linear_round_tokens=1
 )
 FACTOR = -compute_learning_rate_factor(PROGRESS, SETTINGS)
-SHAPES = [(512, 512), (256, 40), (48, 300), (19, 7), (1, 1000)]
+SHAPES = [(512, 512), (131, 200), (256, 40), (48, 300), (19, 7), (1, 1000)]
 
 
 def generate_inputs(shape):
@@ -28,18 +29,27 @@ def generate_inputs(shape):
     return [encode_values(first, FLOAT32), encode_values(second, FLOAT32)], total, momentum * total.std()
 
 
-def compute_muon_direction(values):
+def compute_preconditioner(values):
+    """Return the matrix that shrinks the dominant input directions."""
+    if min(values.shape) < 128:
+        return np.eye(values.shape[1])
+    sums = np.stack([values[index::16].sum(0, np.float64) for index in range(16)], 1)
+    directions, triangle = np.linalg.qr(values.T @ np.linalg.qr(values @ np.linalg.qr(sums).Q).Q)
+    scales = np.sqrt(abs(triangle.diagonal()).min() / abs(triangle.diagonal())).clip(1 / 16)
+    return np.eye(values.shape[1]) + directions * (scales - 1) @ directions.T
+
+
+def compute_muon_direction(values, block_row_count=SETTINGS.muon_block_rows):
     """Normalize the columns, then apply the Newton-Schulz polynomial to each block's singular values."""
     linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
-    blocks = []
-    for block in (
-        torch.from_numpy(values / np.linalg.norm(values, axis=0)).double().split(SETTINGS.muon_block_rows)
-    ):
+    blocks, preconditioner = [], compute_preconditioner(values)
+    values = values @ preconditioner
+    for block in torch.from_numpy(values / np.linalg.norm(values, axis=0)).split(block_row_count):
         left, singular_values, right = torch.linalg.svd(block / block.norm(), full_matrices=False)
         for _ in range(SETTINGS.muon_iteration_count):
             singular_values *= linear + cubic * singular_values**2 + quintic * singular_values**4
         blocks.append(left * singular_values @ right)
-    return torch.cat(blocks).numpy() * math.sqrt(max(blocks[0].shape))
+    return torch.cat(blocks).numpy() @ preconditioner * math.sqrt(max(blocks[0].shape))
 
 
 def compute_relative_error(buffer, expected):
@@ -81,16 +91,19 @@ def test_muon_uses_nesterov_momentum(shape, kind):
 
 
 @pytest.mark.parametrize("kind", TileKind)
-@pytest.mark.parametrize("scale", [0, 1e-30, 1e-12, 2.0**40])
-def test_update_is_bounded_at_any_gradient_scale_and_zero_for_unused_inputs(kind, scale):
-    gradient = (scale * np.random.default_rng(0).normal(size=(64, 64))).astype(np.float32)
+@pytest.mark.parametrize("scale", [0, 1e-30, 1e-20, 1e-12, 2.0**40])
+@pytest.mark.parametrize(("side", "rank"), [(64, 64), (128, 128), (128, 1)])
+def test_update_is_bounded_at_any_gradient_scale_and_zero_for_unused_inputs(kind, scale, side, rank):
+    left, right = np.random.default_rng(0).normal(size=(2, rank, side))
+    gradient = (scale * left.T @ right / math.sqrt(rank)).astype(np.float32)
     gradient[:, 3] = 0
+    encoding = select_element_type(TensorEncoding.INT8, gradient.shape, ElementType.LOW_RANK_LEVELS_6)
 
     update, _ = compute_update(
-        kind, (64, 64), [encode_values(gradient, FLOAT32)], b"", PROGRESS, TrainingSettings()
+        kind, gradient.shape, [encode_values(gradient, encoding)], b"", PROGRESS, TrainingSettings()
     )
 
-    values = decode_values(update, (64, 64))
+    values = decode_values(update, gradient.shape)
     assert np.abs(values).max() < 0.01
     assert not values[:, 3].any()
 
@@ -120,7 +133,7 @@ def test_adam_matches_pytorch(shape, kind):
 
 @pytest.mark.parametrize("optimizer", MatrixOptimizer)
 @pytest.mark.parametrize("kind", TileKind)
-def test_int4_halves_only_muon_updates(kind, optimizer):
+def test_int4_setting_quarters_only_muon_updates(kind, optimizer):
     shape, settings = (512, 512), replace(SETTINGS, matrix_optimizer=optimizer)
     gradients, _, _ = generate_inputs(shape)
 
@@ -132,8 +145,8 @@ def test_int4_halves_only_muon_updates(kind, optimizer):
     if kind is TileKind.VECTOR or optimizer is MatrixOptimizer.ADAMW:
         assert int4_update == int8_update
     else:
-        assert len(int4_update) < 0.51 * len(int8_update)
-        assert compute_relative_error(int4_update, decode_values(int8_update, shape)) < 0.118
+        assert len(int4_update) < 0.26 * len(int8_update)
+        assert compute_relative_error(int4_update, decode_values(int8_update, shape)) < 0.35
 
 
 @pytest.mark.parametrize("flushes_denormals", [False, True])
@@ -190,3 +203,45 @@ def test_non_finite_state_that_would_freeze_a_tile_is_not_returned():
 
     with pytest.raises(AssertionError, match="max_state=nan"):
         compute_update(TileKind.VECTOR, shape, [gradient], b"", PROGRESS, TrainingSettings())
+
+
+@pytest.mark.parametrize(("token_count", "block_row_count"), [(16_383, 128), (16_384, 256), (300_000, 512)])
+def test_larger_round_orthogonalizes_larger_blocks(token_count, block_row_count):
+    (gradients, total, _), progress = (
+        generate_inputs((512, 512)),
+        replace(PROGRESS, round_token_count=token_count),
+    )
+
+    update, _ = compute_update(TileKind.MATRIX, total.shape, gradients, b"", progress, SETTINGS)
+
+    factor = -SETTINGS.learning_rate * compute_learning_rate_factor(progress, SETTINGS)
+    assert compute_relative_error(update, factor * compute_muon_direction(total, block_row_count)) < 1e-3
+
+
+def test_update_is_small_along_the_dominant_input_direction():
+    noise = np.random.default_rng(0).normal(size=(257, 256))
+    gradient = (noise[1:] + 100 * noise[0][:, None]).astype(np.float32)  # The inputs have a large mean.
+
+    update, _ = compute_update(
+        TileKind.MATRIX, (256, 256), [encode_values(gradient, FLOAT32)], b"", PROGRESS, SETTINGS
+    )
+
+    values = decode_values(update, (256, 256))
+    assert np.linalg.norm(values.sum(1) / 16) < 0.1 * np.median(np.linalg.svd(values, compute_uv=False))
+
+
+@pytest.mark.parametrize(("token_count", "max_bits_per_weight"), [(33, 7.2), (300_000, 5.2)])
+@pytest.mark.parametrize("stored_encoding", [TensorEncoding.INT8, TensorEncoding.BFLOAT16])
+def test_state_of_an_earlier_release_continues_in_few_bits(token_count, max_bits_per_weight, stored_encoding):
+    gradients, total, momentum = generate_inputs((512, 512))
+    progress, settings = (
+        replace(PROGRESS, round_token_count=token_count),
+        TrainingSettings(linear_round_tokens=1),
+    )
+    scale = math.sqrt(token_count / PROGRESS.round_token_count)
+    state = encode_values(scale * momentum, stored_encoding)
+
+    update, state = compute_update(TileKind.HEAD, total.shape, gradients, state, progress, settings)
+
+    assert 8 * (len(update) + len(state)) < max_bits_per_weight * total.size
+    assert compute_relative_error(state, scale * (0.9 * momentum + 0.1 * total)) < 0.35

@@ -15,8 +15,10 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress, StepScore
 from splittune.engine.kernels.compilation import compile_entry_point
+from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.encodings import encode_rows
-from splittune.engine.kernels.matrices import view_array
+from splittune.engine.kernels.low_rank import get_factors_size
+from splittune.engine.kernels.matrices import Arena, view_array
 from splittune.engine.tiles import TiledTensors
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding
@@ -28,6 +30,8 @@ from splittune.protocol.messages import Encoding, StepPayload
 
 PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)
 
+# By the header's encoding index: rank, level count, and values a byte.
+_COMPRESSED_FORMATS = {4: (0, 4, 4), 5: (16, 4, 4), 6: (16, 6, 3), 7: (16, 16, 2)}
 _encode_rows = compile_entry_point(encode_rows)
 _NEOX = Architecture(
     vocabulary_size=600,
@@ -159,15 +163,19 @@ def compute_reference(
     return scores, {name: leaf.grad.float() for name, leaf in leaves.items()}
 
 
-def encode_values(matrix: np.ndarray, encoding: TensorEncoding) -> bytes:
+def encode_values(matrix: np.ndarray, encoding: TensorEncoding | ElementType) -> bytes:
     """Return a float32 matrix in the format of `engine.codecs`."""
-    buffer = allocate_matrices(matrix.shape, 1, encoding)
-    _encode_rows(view_array(matrix), *view_matrices(buffer, matrix.shape, 1))
+    buffer, workspace = allocate_matrices(matrix.shape, 1, ElementType[encoding.name]), Arena()
+    padded = np.pad(matrix, (0, 16), constant_values=np.nan)[:-16, :-16]
+    address = workspace.reserve_bytes(get_factors_size(*matrix.shape))
+    _encode_rows(view_array(padded), *view_matrices(buffer, matrix.shape, 1), address)
     return bytes(buffer)
 
 
 def decode_values(buffer: Buffer, shape: tuple[int, int]) -> np.ndarray:
     """Decode the first matrix of buffer to float64, without the kernels."""
+    if buffer[2] in _COMPRESSED_FORMATS:
+        return _decode_compressed(buffer, shape, *_COMPRESSED_FORMATS[buffer[2]])
     encoding, size = list(TensorEncoding)[buffer[2]], shape[0] * shape[1]
     if encoding in (TensorEncoding.INT8, TensorEncoding.INT4):
         scales = np.frombuffer(buffer, "<f4", shape[0], offset=4).astype(np.float64)[:, None]
@@ -178,3 +186,14 @@ def decode_values(buffer: Buffer, shape: tuple[int, int]) -> np.ndarray:
         return scales * np.concatenate([biased_low - 8, high], 2).reshape(shape[0], -1)[:, : shape[1]]
     dtype = torch.bfloat16 if encoding is TensorEncoding.BFLOAT16 else torch.float32
     return torch.frombuffer(bytearray(buffer), dtype=dtype, count=size, offset=4).double().view(shape).numpy()
+
+
+def _decode_compressed(buffer, shape, rank, level_count, values_per_byte):
+    count = (1 + rank) * sum(shape)
+    prefix = (np.frombuffer(buffer, "<u2", count, 4).astype("<u4") << 16).view("<f4").astype(np.float64)
+    left, right = (part.reshape(1 + rank, -1) for part in np.split(prefix, [(1 + rank) * shape[0]]))
+    group_count = -(-shape[1] // (16 * values_per_byte))
+    codes = np.frombuffer(buffer, np.int8, shape[0] * group_count * 16, 4 + 2 * count).astype(int) + 128
+    levels = codes.reshape(-1, 1, 16) // level_count ** np.arange(values_per_byte)[:, None] % level_count
+    values = levels.reshape(shape[0], -1)[:, : shape[1]] - (level_count - 1) / 2
+    return values * np.outer(left[0], right[0]) + left[1:].T @ right[1:]

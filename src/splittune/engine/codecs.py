@@ -1,7 +1,8 @@
 """The byte format of tile updates and optimizer state.
 
 A buffer is a sequence of matrices of known shapes. Each has a 4-byte header (format version, encoding),
-for int8 and int4 one float32 scale per row, then the row-major values, padded to a multiple of 4 bytes.
+any scales and factors (see `kernels.encodings` and `kernels.compression`), then the row-major values, padded
+to a multiple of 4 bytes.
 
 An update is one matrix. 12 bytes may precede it: format version 2, two zero bytes, and the float32 average
 weight and decay fraction. Without them those are 1 and 0: the average equals the weights, which do not decay.
@@ -17,6 +18,7 @@ import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
+from splittune.engine.kernels import compression
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
 from splittune.engine.kernels.encodings import INT4_GROUP_SIZE
 from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, round_up
@@ -31,20 +33,41 @@ _UPDATE_PREFIX = _HEADER.pack(2, 0)
 _UPDATE_HEADER = struct.Struct("<4sff")
 _STATEFUL_PREFIX = _HEADER.pack(3, 0)
 _STATEFUL_HEADER = struct.Struct("<4sffI")
-_ELEMENT_TYPES = {
-    TensorEncoding.INT8: ElementType.INT8,
-    TensorEncoding.BFLOAT16: ElementType.BFLOAT16,
-    TensorEncoding.FLOAT32: ElementType.FLOAT32,
-    TensorEncoding.INT4: ElementType.INT4,
-}
-_ENCODINGS = tuple(_ELEMENT_TYPES)  # The header stores an index into this tuple.
+# The header stores an index into this tuple.
+ELEMENT_TYPES = (
+    ElementType.INT8,
+    ElementType.BFLOAT16,
+    ElementType.FLOAT32,
+    ElementType.INT4,
+    ElementType.LEVELS_4,
+    ElementType.LOW_RANK_LEVELS_4,
+    ElementType.LOW_RANK_LEVELS_6,
+    ElementType.LOW_RANK_LEVELS_16,
+)
+_MIN_COMPRESSED_SIDE = 128  # The factors of a narrower matrix would take most of the bytes that they save.
 
 
-def allocate_matrices(shape: MatrixShape, matrix_count: int, encoding: TensorEncoding) -> Buffer:
+def is_compressible(shape: MatrixShape) -> bool:
+    return min(shape) >= _MIN_COMPRESSED_SIDE
+
+
+def select_element_type(
+    encoding: TensorEncoding, shape: MatrixShape, compressed_type: ElementType
+) -> ElementType:
+    """Return the type of a gradient or momentum: compressed_type replaces int8, except in a narrow matrix."""
+    is_compressed = encoding is TensorEncoding.INT8 and is_compressible(shape)
+    return compressed_type if is_compressed else ElementType[encoding.name]
+
+
+def allocate_gradient(shape: MatrixShape, encoding: TensorEncoding) -> Buffer:
+    return allocate_matrices(shape, 1, select_element_type(encoding, shape, ElementType.LOW_RANK_LEVELS_6))
+
+
+def allocate_matrices(shape: MatrixShape, matrix_count: int, element_type: ElementType) -> Buffer:
     """Return a buffer with headers and uninitialized values, for `kernels.encodings` to fill."""
-    rows = np.empty((matrix_count, _get_layout(shape, _ELEMENT_TYPES[encoding])[-1]), np.uint8)
+    rows = np.empty((matrix_count, _get_layout(shape, element_type)[-1]), np.uint8)
     rows[:, -3:] = 0  # Covers the padding.
-    rows[:, : _HEADER.size] = list(_HEADER.pack(FORMAT_VERSION, _ENCODINGS.index(encoding)))
+    rows[:, : _HEADER.size] = list(_HEADER.pack(FORMAT_VERSION, ELEMENT_TYPES.index(element_type)))
     return rows.reshape(-1).data
 
 
@@ -53,9 +76,9 @@ def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list
     address, offset, matrices = np.frombuffer(buffer, np.uint8).ctypes.data, 0, list[Matrix]()
     while len(matrices) < matrix_count and offset + _HEADER.size <= len(buffer):
         format_version, encoding_index = _HEADER.unpack_from(buffer, offset)
-        if format_version != FORMAT_VERSION or encoding_index >= len(_ENCODINGS):
+        if format_version != FORMAT_VERSION or encoding_index >= len(ELEMENT_TYPES):
             raise InvalidInputError(f"unsupported tensor {format_version=}, {encoding_index=}")
-        element_type = _ELEMENT_TYPES[_ENCODINGS[encoding_index]]
+        element_type = ELEMENT_TYPES[encoding_index]
         values_offset, row_stride, size_bytes = _get_layout(shape, element_type)
         matrices.append(Matrix(address + offset + values_offset, row_stride, *shape, element_type))
         offset += size_bytes
@@ -65,15 +88,17 @@ def view_matrices(buffer: Buffer, shape: MatrixShape, matrix_count: int) -> list
 
 
 def compute_max_magnitude(buffer: Buffer, shape: MatrixShape) -> float:
-    """Return the largest magnitude among the row scales of quantized matrices, and the values of others.
+    """Return the largest magnitude among quantized matrices' scales and factors, and others' values.
 
     The result is NaN if one of those is.
     """
     maximum, offset = np.float32(0), 0
     while offset < len(buffer):
-        element_type = _ELEMENT_TYPES[_ENCODINGS[_HEADER.unpack_from(buffer, offset)[1]]]
+        element_type = ELEMENT_TYPES[_HEADER.unpack_from(buffer, offset)[1]]
         start, value_count = offset + _HEADER.size, shape[0] * shape[1]
-        if element_type == ElementType.BFLOAT16:
+        if compression.is_compressed(element_type):
+            value_count = compression.get_prefix_size(*shape, element_type) // 2
+        if element_type == ElementType.BFLOAT16 or compression.is_compressed(element_type):
             values = (np.frombuffer(buffer, "<u2", value_count, start).astype("<u4") << 16).view("<f4")
         else:
             values = np.frombuffer(
@@ -122,16 +147,20 @@ def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     if not (0 <= average_weight <= 1 and 0 <= decay_fraction <= 1):
         raise InvalidInputError(f"{average_weight=} and {decay_fraction=} must be from 0 to 1")
     view = view_matrices(matrix, shape, 1)[0] if len(matrix) else ABSENT_MATRIX
+    if compression.get_format(view.element_type).rank:
+        raise InvalidInputError(f"an update cannot have the encoding {view.element_type.name}")
     return UpdateView(view, average_weight, decay_fraction, update, state)
 
 
 def _get_layout(shape: MatrixShape, element_type: ElementType) -> tuple[int, int, int]:
     """Return the offset of the values in one encoded matrix, their row stride, and its size in bytes."""
-    is_int4 = element_type == ElementType.INT4
-    values_offset = _HEADER.size + (
-        shape[0] * FLOAT32_BYTES if is_int4 or element_type == ElementType.INT8 else 0
-    )
-    row_stride = (
-        round_up(shape[1], INT4_GROUP_SIZE) // 2 if is_int4 else shape[1] * get_element_size(element_type)
-    )
-    return values_offset, row_stride, values_offset + round_up(shape[0] * row_stride, 4)
+    prefix_bytes, row_stride = 0, shape[1] * get_element_size(element_type)
+    if compression.is_compressed(element_type):
+        prefix_bytes = compression.get_prefix_size(*shape, element_type)
+        row_stride = compression.get_row_size(shape[1], element_type)
+    elif element_type == ElementType.INT4:
+        prefix_bytes, row_stride = shape[0] * FLOAT32_BYTES, round_up(shape[1], INT4_GROUP_SIZE) // 2
+    elif element_type == ElementType.INT8:
+        prefix_bytes = shape[0] * FLOAT32_BYTES
+    values_offset = _HEADER.size + prefix_bytes
+    return values_offset, row_stride, round_up(values_offset + shape[0] * row_stride, 4)

@@ -10,18 +10,29 @@ from enum import StrEnum
 import numpy as np
 
 from splittune.common.buffers import Buffer
-from splittune.engine.codecs import MatrixShape, allocate_matrices, compute_max_magnitude, view_matrices
+from splittune.engine.codecs import (
+    MatrixShape,
+    allocate_matrices,
+    compute_max_magnitude,
+    is_compressible,
+    select_element_type,
+    view_matrices,
+)
 from splittune.engine.interface import RoundProgress
 from splittune.engine.kernels import tile_update
 from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.matrices import ThreadArena, build_table
 from splittune.engine.schedule import compute_learning_rate_factor, compute_round_fraction
-from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
+from splittune.job.training_settings import MatrixOptimizer, TrainingSettings
 
 _SECOND_MOMENT_DECAY = 0.95
 NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
 # Far above any step that leaves a usable model, and far below one whose top exponent bit has flipped.
 _MAX_UPDATE_MAGNITUDE = 1e6
+_MIN_DIRECTION_SCALE = 1 / 16
+_BLOCK_ROUND_TOKENS = 4096  # The round size for which muon_block_rows holds (journal/0262).
+# From this size, the exchange and the log limit a pool, so the momentum gets fewer bits (journal/0260).
+_LARGE_ROUND_TOKENS = 4096
 _WORKSPACE = ThreadArena()
 
 
@@ -48,7 +59,7 @@ def compute_update(
     would corrupt the tile permanently, as after a hardware fault (journal/0222).
     """
     uses_muon = kind is not TileKind.VECTOR and settings.matrix_optimizer is MatrixOptimizer.MUON
-    block_row_count = min(shape[0], settings.muon_block_rows)
+    block_row_count = min(shape[0], _count_block_rows(progress, settings))
     learning_rate, momentum = {
         TileKind.MATRIX: (
             settings.learning_rate,
@@ -72,19 +83,18 @@ def compute_update(
         key_factor=float(settings.key_learning_rate_fraction),
         key_start=key_rows.start,
         key_stop=key_rows.stop,
+        min_direction_scale=_MIN_DIRECTION_SCALE if is_compressible(shape) else 1.0,
         block_row_count=block_row_count,
         coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
         element_type=element_type,
     )
 
-    moment_count, state_encoding = (
-        (int(momentum > 0), settings.state_encoding) if uses_muon else (2, TensorEncoding.BFLOAT16)
+    moment_count = int(momentum > 0) if uses_muon else 2
+    update_type, state_type = _select_element_types(shape, progress, settings, uses_muon=uses_muon)
+    update, new_state = (
+        allocate_matrices(shape, 1, update_type),
+        allocate_matrices(shape, moment_count, state_type),
     )
-    update_encoding = settings.update_encoding
-    if update_encoding is TensorEncoding.INT4 and not uses_muon:
-        update_encoding = TensorEncoding.INT8  # Only Muon's rows are close to normally distributed.
-    update = allocate_matrices(shape, 1, update_encoding)
-    new_state = allocate_matrices(shape, moment_count, state_encoding)
     [update_view] = view_matrices(update, shape, 1)
     tile_update.compute_tile_update(
         build_table([view_matrices(gradient, shape, 1)[0] for gradient in gradients]),
@@ -100,3 +110,23 @@ def compute_update(
     if not (max_update <= _MAX_UPDATE_MAGNITUDE and math.isfinite(max_state)):
         raise AssertionError(f"the optimizer computed {max_update=:g} and {max_state=:g} for a {kind} tile")
     return update, new_state
+
+
+def _count_block_rows(progress: RoundProgress, settings: TrainingSettings) -> int:
+    """Larger blocks learn more and cost more, so their size doubles when the round's size quadruples."""
+    doubling_count = math.floor(math.log2(max(progress.round_token_count / _BLOCK_ROUND_TOKENS, 1)) / 2)
+    return settings.muon_block_rows << doubling_count
+
+
+def _select_element_types(
+    shape: MatrixShape, progress: RoundProgress, settings: TrainingSettings, *, uses_muon: bool
+) -> tuple[ElementType, ElementType]:
+    """Return the types of the update and of the state."""
+    update_type = ElementType[settings.update_encoding.name]
+    if not uses_muon:  # Only Muon's rows are close to normally distributed.
+        return ElementType.INT8 if update_type == ElementType.INT4 else update_type, ElementType.BFLOAT16
+    if update_type == ElementType.INT4 and is_compressible(shape):
+        update_type = ElementType.LEVELS_4
+    is_large_round = progress.round_token_count >= _LARGE_ROUND_TOKENS
+    state_type = ElementType.LOW_RANK_LEVELS_4 if is_large_round else ElementType.LOW_RANK_LEVELS_16
+    return update_type, select_element_type(settings.state_encoding, shape, state_type)

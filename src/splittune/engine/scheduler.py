@@ -24,7 +24,7 @@ from splittune.engine.batches import (
     list_valid_counts,
     partition_notes,
 )
-from splittune.engine.codecs import allocate_matrices, view_matrices
+from splittune.engine.codecs import allocate_gradient, view_matrices
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.kernels import task_graph
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
@@ -109,7 +109,7 @@ class RoundScheduler:
         """
         tokens = concatenate_steps(payloads, self._settings.architecture, len(self.max_gradient_sizes))
         shapes, encoding = [tile.shape for tile in self._tiles], self._settings.gradient_encoding
-        gradients = {index: allocate_matrices(shape, 1, encoding) for index, shape in enumerate(shapes)}
+        gradients = {index: allocate_gradient(shape, encoding) for index, shape in enumerate(shapes)}
         views = build_table([view_matrices(gradients[index], shapes[index], 1)[0] for index in gradients])
         version = self._store.version if control.version is None else control.version
         inputs = Inputs(self._store.table, version, self._store.events.address)

@@ -22,10 +22,12 @@ class MatrixOptimizer(StrEnum):
 
 
 class TensorEncoding(StrEnum):
-    INT8 = "int8"  # One scale per row.
+    """The widest format of a tensor. The engine may choose a narrower one, by the tile's shape."""
+
+    INT8 = "int8"  # One scale per row. Most gradients and momenta are compressed to 3 to 5 bits instead.
     BFLOAT16 = "bfloat16"
     FLOAT32 = "float32"
-    INT4 = "int4"  # One scale per row, with clipping. Only for Muon's updates; other updates then use int8.
+    INT4 = "int4"  # Only for Muon's updates, most of which get 2 bits instead. Other updates use int8.
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -61,18 +63,18 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     warmup_fraction: float = 0.05
     final_learning_rate_fraction: float = 0.02
 
-    # For block matrices and the head. AdamW takes less CPU time but loses 1 point or more; use it only to
-    # reproduce that comparison (journal/0025).
+    # For block matrices and the head. AdamW loses a point, so only stored jobs have it (journal/0025).
     matrix_optimizer: MatrixOptimizer = MatrixOptimizer.MUON
     momentum: float = 0.9  # Of the head, and of every tile that uses AdamW.
-    # Of Muon on block matrices. 0 removes their state, which is 43% of the log's bytes, and loses up
-    # to 2.5 points in small rounds; use it if disks limit a pool with only large rounds (journal/0025).
+    # Of Muon on block matrices. 0 removes their state, which is half of the log's bytes, and loses 2.5
+    # points or more; use it only if disks limit a pool (journal/0025, 0260).
     matrix_momentum: float = 0.85
     muon_iteration_count: int = 5
     # Muon orthogonalizes each group of this many rows of a tile separately; its cost is proportional.
+    # The groups double at 16,384 tokens a round, and again at 65,536.
     muon_block_rows: int = 128
 
-    # Wider formats than these defaults gave no measurable gain in accuracy (journal/0026).
+    # Wider formats than these defaults gain little accuracy (journal/0026, 0260, 0261).
     gradient_encoding: TensorEncoding = TensorEncoding.INT8
     update_encoding: TensorEncoding = TensorEncoding.INT4
     state_encoding: TensorEncoding = TensorEncoding.INT8
@@ -111,6 +113,24 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         for name in ("gradient_encoding", "state_encoding"):
             if getattr(self, name) is TensorEncoding.INT4:
                 raise InvalidInputError(f"training.{name}=int4 must be int8, bfloat16 or float32")
+
+    def check_new_job(self) -> None:
+        """Reject the values that remain only so that stored jobs can continue."""
+        for name, expected in (("schedule", Schedule.OPEN_ENDED), ("matrix_optimizer", MatrixOptimizer.MUON)):
+            if (value := getattr(self, name)) is not expected:
+                raise InvalidInputError(
+                    f"training.{name}={value} only continues an existing job; a new one needs {expected}"
+                )
+
+    def build_successor(self) -> "TrainingSettings":
+        """Return the defaults of a new job that follows this one."""
+        settings = msgspec.structs.replace(self, matrix_optimizer=MatrixOptimizer.MUON)
+        if self.schedule is Schedule.OPEN_ENDED:
+            return settings
+        reference_tokens = TrainingSettings().reference_round_tokens
+        return msgspec.structs.replace(
+            settings, schedule=Schedule.OPEN_ENDED, reference_round_tokens=reference_tokens
+        )
 
     def get_token_budget(self) -> int:
         return UNLIMITED_TOKEN_BUDGET if self.token_budget is UNSET else self.token_budget

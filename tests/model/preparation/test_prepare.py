@@ -11,13 +11,15 @@ from tokenizers import Tokenizer
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.replay.front import replay_front
-from splittune.job.settings import JobDirectory
+from splittune.job.settings import JobDirectory, apply_overrides
+from splittune.job.training_settings import TrainingSettings
 from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.preparation import prepare
 from splittune.model.preparation.device_cost import estimate_device_cost
 from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
+from splittune.model.preparation.settings_files import write_settings
 from splittune.model.transformer import TorchOperations, build_positions, run_model
 from splittune.protocol.access import AccessRules
 from tests.support.jobs import copy_tiny_job
@@ -133,6 +135,24 @@ def test_successor_inherits_settings_and_credentials_under_a_new_id(tmp_path, mo
     assert stat.S_IMODE(second.secrets_directory.stat().st_mode) == 0o700
 
 
+def test_successor_of_a_job_with_retired_settings_gets_the_current_ones(tmp_path, model_directory):
+    first = prepare_job(PrepareOptions(model=model_directory), tmp_path / "a")
+    training = {
+        "schedule": "linear",
+        "token_budget": 9,
+        "reference_round_tokens": 8192,
+        "matrix_optimizer": "adamw",
+    }
+    write_settings(first, apply_overrides(first.load_settings(), {"training": training}))
+    access_rules = AccessRules(source_job_id=first.load_settings().job_id)
+
+    second = prepare_job(
+        PrepareOptions(model=model_directory, previous_job=first, access_rules=access_rules), tmp_path / "b"
+    )
+
+    assert second.load_settings().training == TrainingSettings(token_budget=9)
+
+
 def test_existing_job_is_never_overwritten(tmp_path, model_directory):
     job = copy_tiny_job(tmp_path)
     expected = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
@@ -194,6 +214,8 @@ def test_device_memory_refusal_names_the_largest_cut(tmp_path, model_directory):
         ({"device_memory_bytes": 10**6}, "no cut fits"),
         ({"overrides": {"device": {"max_step_tokens": 300}}}, "max_position_count=256"),
         ({"overrides": {"training": {"token_buget": 1}}}, "token_buget"),
+        ({"overrides": {"training": {"matrix_optimizer": "adamw"}}}, "adamw only continues an existing job"),
+        ({"overrides": {"training": {"schedule": "linear", "token_budget": 9}}}, "linear only continues"),
         ({"overrides": {"architecture": {"hidden_size": 1}}}, "architecture"),
     ],
 )

@@ -19,6 +19,11 @@ class ElementType(IntEnum):
     INT8 = auto()
     INT4 = auto()
     INT7 = auto()  # Bytes with half the range of INT8, which `int8_microkernel` multiplies faster.
+    # See `compression`.
+    LEVELS_4 = auto()
+    LOW_RANK_LEVELS_4 = auto()
+    LOW_RANK_LEVELS_6 = auto()
+    LOW_RANK_LEVELS_16 = auto()
 
 
 @compile_inline

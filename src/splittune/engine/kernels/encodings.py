@@ -7,7 +7,7 @@ padded to groups of 32 values within +-7. A group's signed byte i is `values[i] 
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels import memory
+from splittune.engine.kernels import compression, memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.matrices import (
@@ -111,7 +111,11 @@ def _add_int4(encoded: Matrix, total: Matrix) -> None:
 
 
 @compile_kernel
-def encode_rows(source: Matrix, encoded: Matrix) -> None:
+def encode_rows(source: Matrix, encoded: Matrix, workspace: int) -> None:
+    """See `compression.compress_matrix` for the requirements of the compressed types."""
+    if compression.is_compressed(encoded.element_type):
+        compression.compress_matrix(source, encoded, workspace)
+        return
     if encoded.element_type == ElementType.INT4:
         _encode_int4(source, encoded)
         return
@@ -127,11 +131,14 @@ def encode_rows(source: Matrix, encoded: Matrix) -> None:
 
 @compile_kernel
 def add_encoded(encoded: Matrix, total: Matrix) -> None:
-    """Add encoded, unless it is absent, to total.
+    """Add encoded, unless it is absent, to total. A low-rank product is omitted.
 
     Decoding is exact, so each value gets one rounding with or without fused multiply-add: the result has
     the same bits on every CPU.
     """
+    if compression.is_compressed(encoded.element_type):
+        compression.add_levels(encoded, total)
+        return
     if encoded.element_type == ElementType.INT4:
         _add_int4(encoded, total)
         return
@@ -146,8 +153,10 @@ def add_encoded(encoded: Matrix, total: Matrix) -> None:
 
 
 @compile_kernel
-def sum_encoded(terms: npt.NDArray[np.int64], start: int, stop: int, total: Matrix) -> None:
+def sum_encoded(terms: npt.NDArray[np.int64], start: int, stop: int, total: Matrix, workspace: int) -> None:
     """Set total to the sum, in order, of the matrices whose fields are terms[start:stop]."""
     clear_matrix(total)
     for index in range(start, min(stop, len(terms))):
-        add_encoded(read_matrix(terms, index, 0), total)
+        term = read_matrix(terms, index, 0)
+        add_encoded(term, total)
+        compression.add_product(term, total, 1.0, workspace)

@@ -24,6 +24,7 @@ from splittune.engine.kernels.encodings import encode_rows
 from splittune.engine.kernels.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size, get_row_capacity
 from splittune.engine.kernels.losses import Labels
+from splittune.engine.kernels.low_rank import get_factors_size
 from splittune.engine.kernels.matrices import (
     Matrix,
     add_rows,
@@ -159,7 +160,7 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
     max_row_bytes = int(code.operands["row_stride"].max())
     buffer_bytes = get_row_capacity(max_token_count) * code.scratch_bytes_per_row
     return max(
-        ACCUMULATOR_BYTES,
+        ACCUMULATOR_BYTES + get_factors_size(DEPTH_BLOCK_SIZE, DEPTH_BLOCK_SIZE),
         REPACKING_SCRATCH_BYTES,
         buffer_bytes
         + max(attention.get_workspace_size(max_note_length, max_row_bytes), quantization.ROW_WORKSPACE_BYTES),
@@ -269,8 +270,8 @@ def _compute_gradient(
     total = Matrix(address, row_stride, gradient.row_count, gradient.column_count, ElementType.FLOAT32)
     _sum_gradient(tile, chunk, total, operands)
     if chunk.is_last:
-        encode_rows(total, gradient)
         outputs.squared_norms[index] = compute_squared_norm(total)
+        encode_rows(total, gradient, scratch + ACCUMULATOR_BYTES)
         _send_value(outputs, index)
 
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels import newton_schulz
+from splittune.engine.kernels import low_rank, newton_schulz
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.encodings import encode_rows, sum_encoded
@@ -17,7 +17,14 @@ from splittune.engine.kernels.matrices import (
     slice_rows,
     store_vector,
 )
-from splittune.engine.kernels.vectors import LANE_COUNT, broadcast_scalar, compute_square_root, multiply_add
+from splittune.engine.kernels.vectors import (
+    LANE_COUNT,
+    broadcast_scalar,
+    compute_square_root,
+    multiply_add,
+    reduce_maximum,
+    select_maximum,
+)
 
 _DIRECTION, _FIRST_MOMENT, _SECOND_MOMENT, _TEMPORARY_COUNT = range(4)
 _MIN_SQUARED_NORM = 1e-30
@@ -31,21 +38,30 @@ class Hyperparameters(NamedTuple):
     key_factor: float  # and times key_factor in the rows from key_start to key_stop.
     key_start: int
     key_stop: int
+    min_direction_scale: float  # See `_orthogonalize_direction`. 1 disables the scaling.
     block_row_count: int
     coefficients: npt.NDArray[np.float64]  # See `newton_schulz.orthogonalize_rows`.
     element_type: ElementType  # Of the operands of Muon's products.
 
 
 @compile_inline
+def _get_row_capacity(update: Matrix) -> int:
+    return round_up(update.row_count, LANE_COUNT) if update.row_count > 1 else 1
+
+
+@compile_inline
 def _get_temporary(workspace: int, index: int, update: Matrix) -> Matrix:
-    row_stride = round_up(update.column_count, LANE_COUNT) * FLOAT32_BYTES
-    address = workspace + index * update.row_count * row_stride
+    # An extra cache line keeps a column's values in different cache sets.
+    row_stride = (round_up(update.column_count, LANE_COUNT) + LANE_COUNT) * FLOAT32_BYTES
+    address = workspace + index * _get_row_capacity(update) * row_stride
     return Matrix(address, row_stride, update.row_count, update.column_count, ElementType.FLOAT32)
 
 
 def get_workspace_size(update: Matrix, block_row_count: int | None) -> int:
     """Return the number of bytes that compute_tile_update needs. block_row_count is None for Adam."""
-    own_bytes = _get_temporary(0, _TEMPORARY_COUNT, update).address
+    own_bytes = _get_temporary(0, _TEMPORARY_COUNT, update).address + low_rank.get_factors_size(
+        update.row_count, update.column_count
+    )
     return own_bytes + (newton_schulz.get_workspace_size(update, block_row_count) if block_row_count else 0)
 
 
@@ -90,6 +106,33 @@ def _normalize_columns(matrix: Matrix, scales: Matrix) -> None:
             )
 
 
+@compile_kernel
+def _orthogonalize_direction(
+    direction: Matrix, factors: low_rank.Factors, scratch: Matrix, settings: Hyperparameters
+) -> None:
+    """Apply Muon, and shrink the dominant input directions before and after it.
+
+    The layer's inputs are largest along those, so an update of the usual size would overshoot (journal/0262).
+    """
+    scales = broadcast_scalar(1.0)
+    if settings.min_direction_scale < 1:
+        reciprocals = low_rank.find_directions(direction, factors)
+        scales = compute_square_root(reciprocals / reduce_maximum(reciprocals))
+        scales = select_maximum(scales, settings.min_direction_scale)
+        low_rank.scale_directions(direction, factors, scales)
+    _normalize_columns(direction, scratch)
+    newton_schulz.orthogonalize_rows(
+        direction,
+        settings.block_row_count,
+        settings.coefficients,
+        settings.factor,
+        settings.element_type,
+        scratch.address,
+    )
+    if settings.min_direction_scale < 1:
+        low_rank.scale_directions(direction, factors, scales)
+
+
 @compile_entry_point
 def compute_tile_update(
     gradients: npt.NDArray[np.int64],
@@ -103,30 +146,26 @@ def compute_tile_update(
 
     A row of the arrays holds the fields of an encoded Matrix. Missing rows of old_moments count as zeros.
     """
+    factors_address = workspace
+    workspace += low_rank.get_factors_size(update.row_count, update.column_count)
     direction, uses_adam = _get_temporary(workspace, _DIRECTION, update), len(new_moments) == 2
     first, second = (
         _get_temporary(workspace, _FIRST_MOMENT, update),
         _get_temporary(workspace, _SECOND_MOMENT, update),
     )
-    sum_encoded(gradients, 0, len(gradients), direction)
+    sum_encoded(gradients, 0, len(gradients), direction, factors_address)
     for index in range(len(new_moments)):
-        sum_encoded(old_moments, index, index + 1, second if index else first)
+        sum_encoded(old_moments, index, index + 1, second if index else first, factors_address)
     if len(new_moments):
         _update_moments(direction, first, second, uses_adam, settings)
     for index in range(len(new_moments)):
-        encode_rows(second if index else first, read_matrix(new_moments, index, 0))
+        encode_rows(second if index else first, read_matrix(new_moments, index, 0), factors_address)
     if uses_adam:
         newton_schulz.scale_matrix(direction, direction, settings.factor)
     else:
-        _normalize_columns(direction, first)
-        newton_schulz.orthogonalize_rows(
-            direction,
-            settings.block_row_count,
-            settings.coefficients,
-            settings.factor,
-            settings.element_type,
-            first.address,
+        _orthogonalize_direction(
+            direction, low_rank.view_factors(direction, factors_address), first, settings
         )
     keys = slice_rows(direction, settings.key_start, settings.key_stop - settings.key_start)
     newton_schulz.scale_matrix(keys, keys, settings.key_factor)
-    encode_rows(direction, update)
+    encode_rows(direction, update, factors_address)

@@ -68,6 +68,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     source_model.adapt_config(config, generation_options, source)
     architecture = read_architecture(config)
     sections = apply_overrides(_get_default_sections(previous, architecture, cut_layer), options.overrides)
+    sections.training.check_new_job()
     validate_split(architecture, cut_layer, sections.device)
     if options.device_memory_bytes is not None:
         check_device_memory(architecture, cut_layer, sections.device, options.device_memory_bytes)
@@ -147,7 +148,8 @@ def _get_default_sections(
     previous: JobSettings | None, architecture: Architecture, cut_layer: int
 ) -> TunableSettings:
     if previous is not None:
-        return TunableSettings(training=previous.training, device=previous.device, pool=previous.pool)
+        training = previous.training.build_successor()
+        return TunableSettings(training=training, device=previous.device, pool=previous.pool)
     # A round's fixed costs (exchange, optimizer and log) are proportional to the size of the back, but the
     # memory of the activations limits a large model's round to fewer tokens (journal/0292).
     size_ratio = count_parameters(architecture.get_back_shapes(cut_layer)) / _REFERENCE_BACK_SIZE

@@ -1,0 +1,71 @@
+import numpy as np
+import pytest
+
+from splittune.engine.codecs import allocate_gradient, view_matrices
+from splittune.engine.kernels.compilation import compile_entry_point
+from splittune.engine.kernels.elements import ElementType
+from splittune.engine.kernels.encodings import sum_encoded
+from splittune.engine.kernels.low_rank import get_factors_size
+from splittune.engine.kernels.matrices import Arena, build_table, view_array
+from splittune.job.training_settings import TensorEncoding
+from tests.support.engines import decode_values, encode_values
+
+# Slightly above the least relative error of equally spaced levels on normally distributed values.
+MAX_ERRORS = {
+    ElementType.LOW_RANK_LEVELS_4: 0.36,
+    ElementType.LOW_RANK_LEVELS_6: 0.26,
+    ElementType.LOW_RANK_LEVELS_16: 0.13,
+}
+SHAPES = [(512, 512), (131, 200), (300, 129)]
+
+sum_matrices = compile_entry_point(sum_encoded)
+
+
+def generate_gradient(seed, shape):
+    """Return noise plus five directions that have 100 times its norm, and the noise alone."""
+    rng = np.random.default_rng(seed)
+    noise = rng.normal(size=shape)
+    gradient = noise + 45 * rng.normal(size=(shape[0], 5)) @ rng.normal(size=(5, shape[1]))
+    return gradient.astype(np.float32), noise
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("element_type", MAX_ERRORS)
+def test_dominant_directions_do_not_add_to_the_error(element_type, shape):
+    gradient, noise = generate_gradient(0, shape)
+    error = decode_values(encode_values(gradient, element_type), shape) - gradient
+    assert np.linalg.norm(error) < MAX_ERRORS[element_type] * np.linalg.norm(noise)
+
+
+@pytest.mark.parametrize("element_type", [ElementType.LEVELS_4, *MAX_ERRORS])
+def test_small_and_zero_rows_and_columns_keep_their_own_scale(element_type):
+    matrix = np.random.default_rng(0).normal(size=(256, 256)).astype(np.float32)
+    matrix[0], matrix[:, 0] = 0, 0
+    matrix[1] *= 1e-6
+    matrix[:, 1] *= 1e-6
+
+    errors = decode_values(encode_values(matrix, element_type), matrix.shape) - matrix
+
+    for axis in (0, 1):
+        assert (np.linalg.norm(errors, axis=axis) <= 0.5 * np.linalg.norm(matrix, axis=axis)).all()
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_kernel_sums_gradients_of_mixed_types(shape):
+    buffers = [
+        encode_values(generate_gradient(seed, shape)[0], element_type)
+        for seed, element_type in enumerate([ElementType.INT8, ElementType.LEVELS_4, *MAX_ERRORS])
+    ]
+    total, workspace = np.full(np.add(shape, 16), np.nan, np.float32)[:-16, :-16], Arena()
+    terms = build_table([view_matrices(buffer, shape, 1)[0] for buffer in buffers])
+
+    sum_matrices(terms, 0, len(terms), view_array(total), workspace.reserve_bytes(get_factors_size(*shape)))
+
+    np.testing.assert_allclose(total, sum(decode_values(buffer, shape) for buffer in buffers), atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("shape", "max_bits_per_weight"), [((512, 512), 3.82), ((512, 64), 8.6), ((1, 9000), 8.1)]
+)
+def test_gradient_size(shape, max_bits_per_weight):
+    assert 8 * len(allocate_gradient(shape, TensorEncoding.INT8)) < max_bits_per_weight * np.prod(shape)
