@@ -23,9 +23,11 @@ import numpy as np
 import torch
 from safetensors.numpy import save_file
 
+from splittune.common.buffers import Buffer
 from splittune.device.notes.packer import TokenIds
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.interface import RoundProgress, StepScore
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.evaluation.corpus import read_corpus
 from splittune.evaluation.prefix_operations import PrefixOperations
@@ -89,12 +91,30 @@ class RoundSource:
         return np.split(rows, np.cumsum([len(note) for note in inputs])[:-1], axis=1)
 
 
+def train_round(
+    engine: Engine, payloads: Sequence[StepPayload], progress: RoundProgress, member_count: int
+) -> list[StepScore]:
+    """Run a round as a pool of member_count members does."""
+    gradients, scores = [{} for _ in range(member_count)], []
+    for member_gradients, indexes in zip(
+        gradients, np.array_split(range(len(payloads)), member_count), strict=True
+    ):
+        scores += engine.compute_steps([payloads[index] for index in indexes], member_gradients.__setitem__)
+
+    def reduce_tile(index: int) -> Buffer:
+        return engine.reduce_tile(engine.store.version, index, [item[index] for item in gradients], progress)
+
+    engine.apply_updates(dict(enumerate(engine.workers.run_tasks(reduce_tile, range(len(engine.tiles))))))
+    return scores
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name in ("--job-directory", "--train", "--heldout", "--output-directory"):
         parser.add_argument(name, type=Path, required=True)
-    parser.add_argument("--round-steps", type=int, default=6000)
+    parser.add_argument("--round-steps", type=int, default=8000)
     parser.add_argument("--reads", type=int, nargs="+", required=True, help="token counts, ascending")
+    parser.add_argument("--members", type=int, default=24, help="each compresses its own share's gradient")
     parser.add_argument("--threads", type=int, default=4)
     arguments = parser.parse_args()
 
@@ -121,7 +141,7 @@ def main() -> None:
                 progress = build_round_progress(
                     totals, settings.training.get_token_budget(), sum(token_counts), step_numbers
                 )
-                scores = engine.train_round(payloads, progress)
+                scores = train_round(engine, payloads, progress, arguments.members)
                 totals.add_round(sum(token_counts), step_numbers)
                 loss = np.average([score.loss for score in scores], weights=token_counts)
                 seconds = time.monotonic() - start_time
@@ -130,10 +150,8 @@ def main() -> None:
                 weights = {**front_weights, **engine.copy_weights(is_averaged=name == "average")}
                 weights = {name: np.ascontiguousarray(weight) for name, weight in weights.items()}
                 save_file(weights, arguments.output_directory / f"{name}-{read_token_count}.safetensors")
-            score = msgspec.structs.asdict(scorer.compute_score(weights))
-            print(
-                json.dumps({"tokens": totals.token_count, "rounds": totals.update_count} | score), flush=True
-            )
+                row = {"tokens": totals.token_count, "rounds": totals.update_count, "weights": name}
+                print(json.dumps(row | msgspec.structs.asdict(scorer.compute_score(weights))), flush=True)
 
 
 if __name__ == "__main__":
