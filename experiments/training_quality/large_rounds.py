@@ -9,6 +9,7 @@ import argparse
 import dataclasses
 import itertools
 import json
+import math
 import random
 import sys
 import time
@@ -91,21 +92,42 @@ class RoundSource:
         return np.split(rows, np.cumsum([len(note) for note in inputs])[:-1], axis=1)
 
 
-def train_round(
-    engine: Engine, payloads: Sequence[StepPayload], progress: RoundProgress, member_count: int
-) -> list[StepScore]:
-    """Run a round as a pool of member_count members does."""
-    gradients, scores = [{} for _ in range(member_count)], []
-    for member_gradients, indexes in zip(
-        gradients, np.array_split(range(len(payloads)), member_count), strict=True
-    ):
-        scores += engine.compute_steps([payloads[index] for index in indexes], member_gradients.__setitem__)
+class SimulatedPool:
+    """Each member compresses its own gradient. The stale steps go to members that are one version behind."""
 
-    def reduce_tile(index: int) -> Buffer:
-        return engine.reduce_tile(engine.store.version, index, [item[index] for item in gradients], progress)
+    def __init__(self, job: JobDirectory, member_count: int, thread_count: int) -> None:
+        settings = job.load_settings()
+        engine_settings = EngineSettings.from_job(settings, thread_count)
+        engine_settings = dataclasses.replace(engine_settings, uses_midpoint_gradient=True)
+        self.engine, self._stale_engine = (Engine(engine_settings, load_base_arrays(job)) for _ in range(2))
+        self._member_count, self._stale_fraction = member_count, settings.pool.max_stale_fraction
+        self._updates: dict[int, Buffer] = {}
 
-    engine.apply_updates(dict(enumerate(engine.workers.run_tasks(reduce_tile, range(len(engine.tiles))))))
-    return scores
+    def close(self) -> None:
+        self.engine.close()
+        self._stale_engine.close()
+
+    def train_round(self, payloads: Sequence[StepPayload], progress: RoundProgress) -> list[StepScore]:
+        engine, gradients, scores = self.engine, [[] for _ in self.engine.tiles], []
+        stale_count = round(self._stale_fraction * len(payloads))
+        stale_member_count = math.ceil(self._stale_fraction * self._member_count)
+        for member_engine, steps, member_count in (
+            (self._stale_engine, payloads[:stale_count], stale_member_count),
+            (engine, payloads[stale_count:], max(self._member_count - stale_member_count, 1)),
+        ):
+            for rank in range(member_count):
+                share = steps[rank::member_count]
+                scores += member_engine.compute_steps(
+                    share, lambda index, item: gradients[index].append(item)
+                )
+
+        def reduce_tile(index: int) -> Buffer:
+            return engine.reduce_tile(engine.store.version, index, gradients[index], progress)
+
+        self._stale_engine.apply_updates(self._updates)
+        self._updates = dict(enumerate(engine.workers.run_tasks(reduce_tile, range(len(engine.tiles)))))
+        engine.apply_updates(self._updates)
+        return scores
 
 
 def main() -> None:
@@ -114,7 +136,7 @@ def main() -> None:
         parser.add_argument(name, type=Path, required=True)
     parser.add_argument("--round-steps", type=int, default=8000)
     parser.add_argument("--reads", type=int, nargs="+", required=True, help="token counts, ascending")
-    parser.add_argument("--members", type=int, default=24, help="each compresses its own share's gradient")
+    parser.add_argument("--members", type=int, default=24)
     parser.add_argument("--threads", type=int, default=4)
     arguments = parser.parse_args()
 
@@ -126,10 +148,9 @@ def main() -> None:
     scorer = NoteScorer.from_job(job, texts, 2)
     source = RoundSource(job, arguments.train, ThreadPoolExecutor(2))
     generate_round = partial(source.generate_round, arguments.round_steps)
-    engine_settings = EngineSettings.from_job(settings, arguments.threads)
-    engine = Engine(dataclasses.replace(engine_settings, uses_midpoint_gradient=True), load_base_arrays(job))
+    pool = SimulatedPool(job, arguments.members, arguments.threads)
     totals, start_time = RunningTotals(), time.monotonic()
-    with closing(engine), ThreadPoolExecutor(1) as executor:
+    with closing(pool), ThreadPoolExecutor(1) as executor:
         next_round = executor.submit(generate_round)
         for read_token_count in arguments.reads:
             while totals.token_count < read_token_count:
@@ -141,13 +162,13 @@ def main() -> None:
                 progress = build_round_progress(
                     totals, settings.training.get_token_budget(), sum(token_counts), step_numbers
                 )
-                scores = train_round(engine, payloads, progress, arguments.members)
+                scores = pool.train_round(payloads, progress)
                 totals.add_round(sum(token_counts), step_numbers)
-                loss = np.average([score.loss for score in scores], weights=token_counts)
+                loss = np.mean([score.loss for score in scores])
                 seconds = time.monotonic() - start_time
                 print(f"{totals.token_count:,} tokens, {seconds:.0f} s, loss {loss:.4f}", file=sys.stderr)
             for name in ("live", "average"):
-                weights = {**front_weights, **engine.copy_weights(is_averaged=name == "average")}
+                weights = {**front_weights, **pool.engine.copy_weights(is_averaged=name == "average")}
                 weights = {name: np.ascontiguousarray(weight) for name, weight in weights.items()}
                 save_file(weights, arguments.output_directory / f"{name}-{read_token_count}.safetensors")
                 row = {"tokens": totals.token_count, "rounds": totals.update_count, "weights": name}
