@@ -143,7 +143,7 @@ def main() -> None:
     torch.set_num_threads(1)
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     job = JobDirectory(arguments.job_directory)
-    settings, front_weights = job.load_settings(), load_front_arrays(job)
+    training, front_weights = job.load_settings().training, load_front_arrays(job)
     texts = [note.text for note in read_corpus(arguments.heldout)]
     scorer = NoteScorer.from_job(job, texts, 2)
     source = RoundSource(job, arguments.train, ThreadPoolExecutor(2))
@@ -160,7 +160,7 @@ def main() -> None:
                     [0] * len(payloads),
                 )
                 progress = build_round_progress(
-                    totals, settings.training.get_token_budget(), sum(token_counts), step_numbers
+                    training.schedule, totals, training.get_token_budget(), sum(token_counts), step_numbers
                 )
                 scores = pool.train_round(payloads, progress)
                 totals.add_round(sum(token_counts), step_numbers)

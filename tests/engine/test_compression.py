@@ -69,3 +69,16 @@ def test_kernel_sums_gradients_of_mixed_types(shape):
 )
 def test_gradient_size(shape, max_bits_per_weight):
     assert 8 * len(allocate_gradient(shape, TensorEncoding.INT8)) < max_bits_per_weight * np.prod(shape)
+
+
+@pytest.mark.parametrize("axis", [0, 1])
+@pytest.mark.parametrize("count", [1, 3, 15])
+def test_matrix_with_fewer_nonzero_rows_or_columns_than_the_rank_is_almost_exact(count, axis):
+    """The head's gradient for a few tokens has such rows."""
+    matrix = np.zeros((256, 256), np.float32)
+    matrix[:count] = np.random.default_rng(0).normal(size=(count, 256))
+    matrix = np.ascontiguousarray(np.swapaxes(matrix, 0, axis))
+
+    errors = decode_values(encode_values(matrix, ElementType.LOW_RANK_LEVELS_4), matrix.shape) - matrix
+
+    assert np.linalg.norm(errors) < 0.01 * np.linalg.norm(matrix)

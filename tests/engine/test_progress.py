@@ -1,6 +1,7 @@
 import pytest
 
-from splittune.engine.progress import compute_device_diversity
+from splittune.engine.progress import RunningTotals, build_round_progress
+from splittune.job.training_settings import Schedule
 
 
 @pytest.mark.parametrize(
@@ -16,4 +17,12 @@ from splittune.engine.progress import compute_device_diversity
     ],
 )
 def test_diversity(previous_step_numbers, step_count, device_count, expected):
-    assert compute_device_diversity(previous_step_numbers, step_count, device_count) == expected
+    arguments = (
+        RunningTotals(step_count=step_count, device_count=device_count),
+        10**6,
+        32,
+        previous_step_numbers,
+    )
+
+    assert build_round_progress(Schedule.LINEAR, *arguments).device_diversity == expected
+    assert build_round_progress(Schedule.OPEN_ENDED, *arguments).device_diversity == 1

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from splittune.engine.interface import RoundProgress
+from splittune.job.training_settings import Schedule
 
 _MAX_WINDOW_STEPS = 32
 
@@ -42,17 +43,22 @@ class RunningTotals:
 
 
 def build_round_progress(
-    totals: TrainingTotals, token_budget: int, round_token_count: int, previous_step_numbers: Sequence[int]
+    schedule: Schedule,
+    totals: TrainingTotals,
+    token_budget: int,
+    round_token_count: int,
+    previous_step_numbers: Sequence[int],
 ) -> RoundProgress:
     """previous_step_numbers has, for each step of the round, its device's preceding step, or 0 for none."""
+    diversity = 1.0
+    if schedule is Schedule.LINEAR:
+        diversity = compute_device_diversity(previous_step_numbers, totals.step_count, totals.device_count)
     return RoundProgress(
         round_token_count=round_token_count,
         trained_token_count=totals.token_count,
         token_budget=token_budget,
         update_count=totals.update_count,
-        device_diversity=compute_device_diversity(
-            previous_step_numbers, totals.step_count, totals.device_count
-        ),
+        device_diversity=diversity,
     )
 
 

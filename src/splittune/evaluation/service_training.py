@@ -145,8 +145,9 @@ class ServiceTraining:
         payloads += self._generate_payloads()
         token_count = sum(payload.token_count for payload in payloads)
         previous_step_numbers = [self._last_step_numbers.get(index, 0) for index in steps]
+        training = self._settings.training
         progress = build_round_progress(
-            self.totals, self._settings.training.get_token_budget(), token_count, previous_step_numbers
+            training.schedule, self.totals, training.get_token_budget(), token_count, previous_step_numbers
         )
         scores = self._engine.train_round(payloads, progress)
         for offset, (index, step) in enumerate(steps.items()):

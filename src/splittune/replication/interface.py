@@ -9,6 +9,7 @@ from typing import Protocol
 import msgspec
 
 from splittune.common.errors import SplittuneError
+from splittune.job.training_settings import Schedule
 from splittune.protocol.access import AccessRules
 from splittune.protocol.messages import Ack, RefusalCause, Rejection, StepPayload
 from splittune.protocol.step_records import StepRecords
@@ -41,6 +42,7 @@ class MemberSettings:
     min_round_seconds: float  # Minimum period between the starts of two rounds.
     target_round_seconds: float = 0.7  # Scales the time limits for slow members.
     max_stale_fraction: float = 0.0  # See `PoolSettings`.
+    schedule: Schedule = Schedule.OPEN_ENDED
     access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
     min_member_count: int = 2  # 1 only with --single-server. `PoolRecord` raises it for a large pool.
     snapshot_interval_versions: int = 32

@@ -164,6 +164,7 @@ def _build_member_settings(config: ServerConfig, settings: JobSettings) -> Membe
         job_id=settings.job_id,
         token_budget=settings.training.get_token_budget(),
         min_round_count=settings.training.min_round_count,
+        schedule=settings.training.schedule,
         max_staleness_versions=settings.pool.get_max_staleness_versions(),
         min_round_seconds=settings.pool.get_min_round_seconds(),
         target_round_seconds=settings.pool.target_round_seconds,

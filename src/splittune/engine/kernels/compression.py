@@ -39,12 +39,12 @@ from splittune.engine.kernels.vectors import (
     compute_square_root,
     multiply_add,
     reduce_sum,
+    round_to_integer,
     select_less,
     select_maximum,
 )
 
 _BYTE_OFFSET = 128.0
-_ROUNDING_OFFSET = 1.5 * 2**23  # A float32 sum with it has no fractional bits.
 _MIN_SCALE = 2.0**-50  # A smaller scale becomes 0, so that flush-to-zero modes do not change any product.
 _PREFETCH_ROW_COUNT = 4
 
@@ -88,24 +88,12 @@ def get_row_size(column_count: int, element_type: ElementType) -> int:
 @compile_inline
 def _view_prefix(compressed: Matrix) -> tuple[Matrix, Matrix]:
     """Return the row scales above the left factor, and the column scales above the right factor."""
-    row_count, column_count, element_type = (
-        compressed.row_count,
-        compressed.column_count,
-        compressed.element_type,
-    )
-    address, height = (
-        compressed.address - get_prefix_size(row_count, column_count, element_type),
-        1 + get_format(element_type).rank,
-    )
+    _, _, row_count, column_count, element_type = compressed
+    address = compressed.address - get_prefix_size(row_count, column_count, element_type)
+    height = 1 + get_format(element_type).rank
     left = Matrix(address, 2 * row_count, height, row_count, ElementType.BFLOAT16)
-    return left, Matrix(
-        get_address(left, height, 0), 2 * column_count, height, column_count, ElementType.BFLOAT16
-    )
-
-
-@compile_inline
-def _round_to_integer(value: Vector) -> Vector:
-    return (value + _ROUNDING_OFFSET) - _ROUNDING_OFFSET
+    right = Matrix(get_address(left, height, 0), 2 * column_count, height, column_count, ElementType.BFLOAT16)
+    return left, right
 
 
 @compile_inline
@@ -143,7 +131,7 @@ def _encode_levels(source: Matrix, compressed: Matrix, scratch: int) -> None:
             for column in range(start + (values_per_byte - 1) * LANE_COUNT, start - 1, -LANE_COUNT):
                 value = load_vector(source, row, column) * load_vector(reciprocals, 0, column)
                 level = select_maximum(multiply_add(value, reciprocal, max_level / 2), 0.0)
-                level = _round_to_integer(select_less(level, max_level, level, max_level))
+                level = round_to_integer(select_less(level, max_level, level, max_level))
                 code = multiply_add(code, level_count, level)
             memory.store_int8(get_address(compressed, row, 0) + offset, LANE_COUNT, code - _BYTE_OFFSET)
 
@@ -159,11 +147,10 @@ def add_levels(compressed: Matrix, total: Matrix) -> None:
         for offset in range(0, compressed.row_stride, LANE_COUNT):
             code = memory.load_int8(get_address(compressed, row, 0) + offset, LANE_COUNT) + _BYTE_OFFSET
             start = offset * values_per_byte
-            for column in range(
-                start, min(start + values_per_byte * LANE_COUNT, total.column_count), LANE_COUNT
-            ):
+            stop = min(start + values_per_byte * LANE_COUNT, total.column_count)
+            for column in range(start, stop, LANE_COUNT):
                 centered = code - middle_level
-                code = _round_to_integer(centered * reciprocal)
+                code = round_to_integer(centered * reciprocal)
                 value = multiply_add(code, -level_count, centered) * load_converted(column_scales, 0, column)
                 memory.prefetch_line(get_address(total, row + _PREFETCH_ROW_COUNT, column))
                 store_vector(

@@ -1,4 +1,4 @@
-"""Conversions between float32 matrices and their float32, bfloat16, int8 or int4 encodings.
+"""Conversions between float32 matrices and their encodings. `compression` has the compressed ones.
 
 The values of an int8 or int4 matrix directly follow one float32 scale for each of its rows. An int4 row is
 padded to groups of 32 values within +-7. A group's signed byte i is `values[i] + 16 * values[16 + i]`.
@@ -28,6 +28,7 @@ from splittune.engine.kernels.vectors import (
     multiply_add,
     reduce_maximum,
     reduce_sum,
+    round_to_integer,
     select_less,
     select_maximum,
 )
@@ -38,7 +39,6 @@ _INT4_MAX = 7.0
 _INT4_RADIX = 16.0
 # Clipping at 2.7 times the root mean square about minimizes the squared error of normally distributed values.
 _INT4_SCALE_PER_RMS = 2.7 / (_INT4_MAX + 0.5)
-_ROUNDING_OFFSET = 1.5 * 2**23  # A float32 sum with it has no fractional bits.
 _MIN_SCALE = 2.0**-100  # Keeps products normal, so that flush-to-zero modes do not change them.
 _PREFETCH_ROW_COUNT = 4
 
@@ -66,13 +66,8 @@ def _store_scale(encoded: Matrix, row: int, scale: Vector) -> Vector:
 
 
 @compile_inline
-def _round_to_integer(value: Vector) -> Vector:
-    return (value + _ROUNDING_OFFSET) - _ROUNDING_OFFSET
-
-
-@compile_inline
 def _round_to_int4(value: Vector) -> Vector:
-    return _round_to_integer(select_maximum(select_less(_INT4_MAX, value, _INT4_MAX, value), -_INT4_MAX))
+    return round_to_integer(select_maximum(select_less(_INT4_MAX, value, _INT4_MAX, value), -_INT4_MAX))
 
 
 @compile_kernel
@@ -105,7 +100,7 @@ def _add_int4(encoded: Matrix, total: Matrix) -> None:
         scale = memory.load_scalar(_get_scale_address(encoded, row))
         for column in range(0, total.column_count, INT4_GROUP_SIZE):
             pairs = memory.load_int8(get_address(encoded, row, 0) + column // 2, LANE_COUNT)
-            high = _round_to_integer(pairs / _INT4_RADIX)
+            high = round_to_integer(pairs / _INT4_RADIX)
             _add_scaled(total, row, column, pairs - high * _INT4_RADIX, scale)
             _add_scaled(total, row, column + LANE_COUNT, high, scale)
 

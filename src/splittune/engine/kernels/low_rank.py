@@ -32,6 +32,7 @@ from splittune.engine.kernels.vectors import (
 
 RANK = LANE_COUNT
 
+_MAX_SECOND_SCALE = 1000.0
 _BLOCK_HEIGHT = 8 if HAS_AVX512 else 4
 
 _multiply_block = build_microkernel(_BLOCK_HEIGHT, LANE_COUNT)
@@ -85,12 +86,13 @@ def _multiply_matrices(left: tuple[int, int, int], right: Matrix, output: Matrix
 def _orthonormalize_rows(matrix: Matrix) -> Vector:
     """Apply Gram-Schmidt, and return the factor that scaled each row, in that row's lane.
 
-    The second pass keeps the rows orthogonal if the matrix has a lower rank.
+    The second pass removes the first one's rounding errors. A row that it cancels too depends on the earlier
+    rows, and becomes zero.
     """
     scales = broadcast_scalar(0.0)
     for row in range(matrix.row_count):
         row_scale = 1.0
-        for _ in range(2):
+        for pass_index in range(2):
             for other in range(row):
                 products = broadcast_scalar(0.0)
                 for column in range(0, matrix.column_count, LANE_COUNT):
@@ -104,7 +106,7 @@ def _orthonormalize_rows(matrix: Matrix) -> Vector:
                     )
             vector = slice_rows(matrix, row, 1)
             scale = compute_inverse_norm(vector)
-            scale_matrix(vector, vector, scale)
+            scale_matrix(vector, vector, 0.0 if pass_index and scale > _MAX_SECOND_SCALE else scale)
             row_scale *= scale
         scales = keep_lanes(scales, row, row_scale)
     return scales
@@ -127,7 +129,7 @@ def _project_rows(matrix: Matrix, factors: Factors, scales: Vector) -> None:
 def factorize_matrix(matrix: Matrix, factors: Factors) -> None:
     """Approximate the matrix's dominant directions, by one pass of subspace iteration from sums of its rows.
 
-    The rows of factors.left are orthonormal or shorter, and factors.right is factors.left @ matrix.
+    The rows of factors.left are orthonormal or zero, and factors.right is factors.left @ matrix.
     """
     left, right = factors.left, factors.right
     clear_matrix(right)

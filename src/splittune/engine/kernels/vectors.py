@@ -201,6 +201,12 @@ def _shift_into_exponent(builder: Any, value: Vector) -> Vector:
 
 
 @compile_inline
+def round_to_integer(value: Vector) -> Vector:
+    """Round half to even, for magnitudes below 2 ** 22."""
+    return (value + 1.5 * 2**23) - 1.5 * 2**23  # That float32 sum has no fractional bits.
+
+
+@compile_inline
 def compute_exponential(value: Vector) -> Vector:
     """Return exp(value) within 3e-7 relative, with value clamped to +-50. NaN stays NaN."""
     value = select_maximum(select_less(_MAX_EXPONENT, value, _MAX_EXPONENT, value), -_MAX_EXPONENT)

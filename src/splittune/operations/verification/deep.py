@@ -141,10 +141,8 @@ class RoundChecker:
 
     def _iterate_rounds(self, reference: Reference) -> Iterator[_Round]:
         """The caller applies each round to reference before it takes the next."""
-        budgets = [
-            (0, self.job.load_settings().training.get_token_budget()),
-            *self.pool.summary.budget_changes,
-        ]
+        training = self.job.load_settings().training
+        budgets = [(0, training.get_token_budget()), *self.pool.summary.budget_changes]
         totals, generated = RunningTotals(), _GeneratedPayloads(self.pool)
         for steps in _split_steps(self.pool.steps, get_parent_versions(self.pool.steps)):
             version = int(get_parent_versions(steps[:1])[0])
@@ -161,7 +159,9 @@ class RoundChecker:
                 )
                 for batch in _split_steps(member_steps, member_steps["member_rank"])
             ]
-            progress = build_round_progress(totals, budget, token_count, previous_step_numbers)
+            progress = build_round_progress(
+                training.schedule, totals, budget, token_count, previous_step_numbers
+            )
             yield _Round(steps, batches, progress, _get_arithmetics(self.pool, version))
             totals.add_round(token_count, previous_step_numbers)
 

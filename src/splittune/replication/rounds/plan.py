@@ -129,6 +129,7 @@ class StepSelection:
         sessions = self._ledger.get_sessions(np.fromiter(self._device_keys, np.uint64))
         self._previous_step_numbers = sessions["record"]["step_number"].tolist()
         return build_round_progress(
+            self._settings.schedule,
             self._sum_totals(earlier),
             self._ledger.control.token_budget,
             sum(self.token_counts.values()),

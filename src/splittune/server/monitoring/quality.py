@@ -127,7 +127,9 @@ def _compute_learning_rate(ledger: Ledger, settings: TrainingSettings) -> float 
     if not len(records):
         return None
     token_count, previous_steps = int(records["token_count"].sum()), records["previous_step_number"].tolist()
-    progress = build_round_progress(ledger, ledger.control.token_budget, token_count, previous_steps)
+    progress = build_round_progress(
+        settings.schedule, ledger, ledger.control.token_budget, token_count, previous_steps
+    )
     return settings.learning_rate * compute_learning_rate_factor(progress, settings)
 
 
