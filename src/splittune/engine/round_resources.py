@@ -17,7 +17,7 @@ from splittune.engine.kernels.vectors import VECTOR_BYTES
 
 CANCELLATION_POLL_SECONDS = 0.02
 
-_PRIVATE_FRACTION = 1 / 48  # Of max_activation_bytes. By default it holds about one microbatch per thread.
+_PRIVATE_FRACTION = 1 / 40  # Of max_activation_bytes. By default it holds about one microbatch per thread.
 
 
 @dataclass(eq=False)

@@ -24,13 +24,13 @@ from splittune.engine.batches import (
     list_valid_counts,
     partition_notes,
 )
-from splittune.engine.codecs import allocate_gradient, view_matrices
 from splittune.engine.engine_settings import EngineSettings
+from splittune.engine.gradient_buffers import GradientBuffers
 from splittune.engine.kernels import task_graph
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.layouts import get_row_capacity
 from splittune.engine.kernels.losses import PROJECTION
-from splittune.engine.kernels.matrices import Matrix, ThreadArena, build_table
+from splittune.engine.kernels.matrices import Matrix, ThreadArena
 from splittune.engine.kernels.packed_weights import PackedWeights
 from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
 from splittune.engine.kernels.tracing import Trace
@@ -82,6 +82,7 @@ class RoundScheduler:
         self._tile_table = np.array(rows, task_graph.TILE_DTYPE)
         self._threads = ThreadPoolExecutor(settings.thread_count, "compute", lower_thread_priority)
         self._scratch = ThreadArena()
+        self._gradient_buffers = GradientBuffers([tile.shape for tile in tiles], settings.gradient_encoding)
         self._resources = RoundResources(settings.max_activation_bytes, store.events)
 
     @property
@@ -108,14 +109,13 @@ class RoundScheduler:
         The results omit dropped steps. Raises FloatingPointError or CancelledError.
         """
         tokens = concatenate_steps(payloads, self._settings.architecture, len(self.max_gradient_sizes))
-        shapes, encoding = [tile.shape for tile in self._tiles], self._settings.gradient_encoding
-        gradients = {index: allocate_gradient(shape, encoding) for index, shape in enumerate(shapes)}
-        views = build_table([view_matrices(gradients[index], shapes[index], 1)[0] for index in gradients])
+        buffers, views = self._gradient_buffers.acquire_buffers()  # They outlive the threads.
+        gradients = dict(enumerate(buffers))
         version = self._store.version if control.version is None else control.version
         inputs = Inputs(self._store.table, version, self._store.events.address)
         partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, self.max_chunk_token_count)
         step_stops = tokens.step_stops
-        draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(shapes) - 1)
+        draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(buffers) - 1)
 
         def count_kept_tokens() -> int:
             last_chunk_start = partition.microbatch_starts[-2]
@@ -138,7 +138,7 @@ class RoundScheduler:
             if control.cancellation.is_set():
                 raise CancelledError
             # This version's updates may depend on the result of that round.
-            if len(gradients) == len(shapes) and self._resources.has_earlier_waiter(version):
+            if len(gradients) == len(buffers) and self._resources.has_earlier_waiter(version):
                 raise _PreemptedError
 
         while gradients:

@@ -7,23 +7,26 @@ import msgspec
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import TensorEncoding
 
-# The activations of one round. A server takes no more tokens than fit: 4,200 with Pythia-1.4b.
-MAX_ACTIVATION_BYTES = 6 << 30
+# The activations of one round. A server takes no more tokens than fit: 3,500 with Pythia-1.4b.
+MAX_ACTIVATION_BYTES = 5 << 30
 LARGE_POOL_SERVER_COUNT = 24
 
-_PROCESS_BYTES = 600 << 20  # The server and its front end, without a model.
+_PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
 _ROUND_TOKEN_COUNT = 4096
 _ACTIVATION_BYTES_PER_FEATURE = 2  # For each token, and each input or output of a matrix.
+_ACTIVATION_PADDING = 1.2
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
 _PACKED_BYTES = {"auto": 2, "int8": 2, "bfloat16": 4, "float32": 8}
-_ENCODED_BYTES = {
-    TensorEncoding.INT4: 0.5,
+_GRADIENT_BYTES = {TensorEncoding.INT8: 0.5, TensorEncoding.BFLOAT16: 2, TensorEncoding.FLOAT32: 4}
+_MOMENTUM_BYTES = {TensorEncoding.INT8: 0.6, TensorEncoding.BFLOAT16: 2, TensorEncoding.FLOAT32: 4}
+_UPDATE_BYTES = {
+    TensorEncoding.INT4: 0.3,
     TensorEncoding.INT8: 1,
     TensorEncoding.BFLOAT16: 2,
     TensorEncoding.FLOAT32: 4,
 }
-_GRADIENT_COPY_COUNT = 2  # Of overlapping rounds.
-_UPDATE_COPY_COUNT = 6  # The last, two staged ones, and three that a checkpoint defers.
+_GRADIENT_COPY_COUNT = 3  # Of overlapping rounds.
+_UPDATE_COPY_COUNT = 4  # The last one, staged ones, and those that a checkpoint defers.
 _EXPORT_BYTES = 12  # The temporary file of a backup, and the space that it must leave.
 _HOLDER_COUNT = 4  # Of each tile.
 _TRUNCATION_DELAY_ROUNDS = 4  # From the start of a short snapshot until it replaces the rounds before it.
@@ -54,17 +57,19 @@ def estimate_server_cost(settings: JobSettings) -> ServerCost:
     weight_count = sum(map(math.prod, shapes))
     token_bytes = _ACTIVATION_BYTES_PER_FEATURE * sum(sum(shape) for shape in shapes if len(shape) == 2)
     is_float32 = settings.pool.precision == "float32"
-    gradient_bytes = _ENCODED_BYTES[
+    gradient_bytes = _GRADIENT_BYTES[
         TensorEncoding.FLOAT32 if is_float32 else settings.training.gradient_encoding
     ]
-    update_bytes = _ENCODED_BYTES[settings.training.update_encoding]
+    update_bytes = (
+        _UPDATE_BYTES[settings.training.update_encoding] + _MOMENTUM_BYTES[settings.training.state_encoding]
+    )
     weight_bytes = (
         _STATE_BYTES
         + _PACKED_BYTES[settings.pool.precision]
         + _GRADIENT_COPY_COUNT * gradient_bytes
         + _UPDATE_COPY_COUNT * update_bytes
     )
-    activation_bytes = min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
+    activation_bytes = _ACTIVATION_PADDING * min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
     # A snapshot is deleted only once the next one is complete.
     round_count = settings.pool.snapshot_interval_versions + _TRUNCATION_DELAY_ROUNDS
     log_bytes = 2 * (_STATE_BYTES + update_bytes) + round_count * update_bytes

@@ -34,6 +34,9 @@ from splittune.protocol.access import AccessRules, read_access_rules, write_acce
 DEFAULT_CUT_LAYER = 2
 _REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default round time was chosen.
 _ROUND_TIME_POWER = 0.8
+# A large model's rounds are so long that snapshots cost little, and a restart must read all rounds since one.
+_LARGE_SIZE_RATIO = 10
+_LARGE_SNAPSHOT_INTERVAL_VERSIONS = 12
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -154,7 +157,10 @@ def _get_default_sections(
     # memory of the activations limits a large model's round to fewer tokens (journal/0292).
     size_ratio = count_parameters(architecture.get_back_shapes(cut_layer)) / _REFERENCE_BACK_SIZE
     round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio) ** _ROUND_TIME_POWER, 1)
-    return TunableSettings(pool=PoolSettings(target_round_seconds=round_seconds))
+    pool = PoolSettings(target_round_seconds=round_seconds)
+    if size_ratio > _LARGE_SIZE_RATIO:
+        pool = msgspec.structs.replace(pool, snapshot_interval_versions=_LARGE_SNAPSHOT_INTERVAL_VERSIONS)
+    return TunableSettings(pool=pool)
 
 
 def _compute_base_digest(bundle_directory: Path) -> str:

@@ -35,6 +35,7 @@ from splittune.replication.rounds.plan import Verdict, build_ledger_update, enco
 from splittune.replication.rounds.stragglers import find_late_ranks
 
 _CONCURRENT_REDUCTION_COUNT = 32
+_TILES_PER_YIELD = 256
 
 
 class RoundAttempt:
@@ -240,6 +241,8 @@ class RoundAttempt:
             self._state.trainer.stage_update(channel.version, index, update)
             self.updates[index] = update
             self.milestones.has_update.set()
+            if len(self.updates) % _TILES_PER_YIELD == 0:  # Updates that have arrived are received at once.
+                await asyncio.sleep(0)
         await self._parent.is_staged.wait()
         self.milestones.is_staged.set()
 
