@@ -86,19 +86,20 @@ class HttpsListener:
             while True:
                 loop.add_reader(self._socket, self._accept_connections, server)
                 await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
-                self._collect_closed_connections()
+                await self._collect_closed_connections()
         finally:
             loop.remove_reader(self._socket)
             for connection in [*self._anonymous, *self._authenticated]:
                 self._abort_connection(connection)
 
-    def _collect_closed_connections(self) -> None:
+    async def _collect_closed_connections(self) -> None:
         """A closed connection can remain in a reference cycle, with its buffers (journal/0311).
 
         A collection takes time in proportion to the open connections, so it waits until as many have closed.
         """
         if self._closed_count >= max(self.count_connections(), _MIN_COLLECTED_CONNECTION_COUNT):
             self._closed_count = 0
+            await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)  # Their handlers end first.
             gc.collect()
             release_free_memory()
 
