@@ -3,7 +3,7 @@
 import pytest
 
 from splittune.cli.main import main
-from splittune.operations.verification.report import CheckResult, Report
+from splittune.operations.verification.report import PromiseOutcome, Report
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.events import AckFields
 from tests.support.faults.deployment import TIMEOUT_SECONDS, Deployment
@@ -39,7 +39,9 @@ def wait_for_faulty_ack(deployment: Deployment) -> AckFields:
 
 def get_named_steps(report: Report, promise: str) -> set[int]:
     """Assert that promise is the only one that failed, and return the steps that its violations name."""
-    expected_verdicts = dict.fromkeys(report.verdicts, CheckResult.PASSED) | {promise: CheckResult.VIOLATED}
+    expected_verdicts = dict.fromkeys(report.verdicts, PromiseOutcome.PASSED) | {
+        promise: PromiseOutcome.VIOLATED
+    }
     assert report.verdicts == expected_verdicts, report.format_text()
     return {number for violation in report.promises[promise].violations for number in violation.step_numbers}
 

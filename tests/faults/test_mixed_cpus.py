@@ -12,7 +12,7 @@ from splittune.operations.verification.pool_evidence import (
     write_pool_evidence,
 )
 from splittune.operations.verification.read_recorder import digest_weights
-from splittune.operations.verification.report import CheckResult
+from splittune.operations.verification.report import PromiseOutcome
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetPaused
 from tests.faults.test_injected_bugs import get_named_steps, wait_for_faulty_ack
@@ -67,7 +67,7 @@ def test_servers_of_different_instruction_levels_hold_identical_weights_and_veri
         deployment.directory, deployment.job.path, is_deep=True, replay_seconds=TIMEOUT_SECONDS
     )
     assert not report.has_violation, report.format_text()
-    assert report.verdicts["P1"] == report.verdicts["P2"] == CheckResult.UNVERIFIED
+    assert report.verdicts["P1"] == report.verdicts["P2"] == PromiseOutcome.UNVERIFIED
     assert "riscv64" in report.format_text()
 
 

@@ -31,7 +31,7 @@ def sample_connection(round_seconds, second_write):
         view = PoolView(
             SimpleNamespace(get_prefix=get_prefix, compare_and_swap=put), info, ChangeSignal(), round_seconds
         )
-        view.record, connectivity = RECORD, Connectivity(heard_member_ids=frozenset(), is_healthy=False)
+        view.record, connectivity = RECORD, Connectivity(reachable_member_ids=frozenset(), is_healthy=False)
         task = asyncio.create_task(view.poll_forever(lambda: connectivity))
         samples = []
         for _ in range(20):

@@ -17,7 +17,7 @@ from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence
-from splittune.operations.verification.report import Verdict
+from splittune.operations.verification.report import PromiseOutcome
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetRevoked, SetSiteLimit
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
@@ -73,7 +73,7 @@ def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repe
         assert client.get_status().device_count == 4
         report = verify_run(tmp_path, job.path, client=client, is_deep=True)
 
-    assert set(report.verdicts.values()) == {Verdict.PASSED}, report
+    assert set(report.verdicts.values()) == {PromiseOutcome.PASSED}, report
 
 
 @pytest.mark.parametrize("has_defect", [False, True])

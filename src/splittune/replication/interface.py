@@ -119,7 +119,7 @@ class MemberState(StrEnum):
     CATCHING_UP = "catching_up"
     COPYING_HISTORY = "copying_history"  # The step history or the pinned checkpoint, before it may join.
     JOINING = "joining"
-    REGROUPING = "regrouping"
+    RECONFIGURING = "regrouping"
     SERVING = "serving"
     LEFT = "left"
 

@@ -145,7 +145,7 @@ class Member:
         elif self.is_serving and record.commit_epoch == record.epoch:
             state = MemberState.SERVING
         else:
-            state = MemberState.REGROUPING
+            state = MemberState.RECONFIGURING
         return MemberStatus(
             member_id=context.info.member_id,
             pool_id=record.pool_id,

@@ -22,8 +22,8 @@ from splittune.server.frontend.link import (
     DescribeCall,
     Failure,
     FrontEndMessage,
+    FrontEndReport,
     Link,
-    Report,
     Result,
     Start,
     SubmitCall,
@@ -145,7 +145,7 @@ class FrontEndSupervisor:
         self._inactive_seconds = 0.0
         result: Awaitable[Result]
         match message:
-            case Report():
+            case FrontEndReport():
                 self._has_reported, self._connection_count = True, message.connection_count
                 backend.statistics.counters.upload_bytes += message.upload_bytes
                 return

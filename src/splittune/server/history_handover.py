@@ -30,7 +30,7 @@ async def wait_for_history_copies(services: Services) -> None:
             for server in servers
             if server.figures
             and server.member_id != services.info.member_id
-            and server.state in (MemberState.SERVING, MemberState.REGROUPING)
+            and server.state in (MemberState.SERVING, MemberState.RECONFIGURING)
         }
         zones = {server.member_id: server.zone for server in servers if server.member_id in has_copy_by_id}
         holder_zones = [zone for member_id, zone in zones.items() if has_copy_by_id[member_id]]

@@ -9,7 +9,7 @@ from splittune.cli.main import main
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobDirectory
 from splittune.operations.verification import device_evidence
-from splittune.operations.verification.report import CheckResult, Report
+from splittune.operations.verification.report import PromiseOutcome, Report
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.events import AckEvent, DigestEvent, RefusalEvent, StartEvent, SubmitEvent
 from splittune.protocol.messages import RefusalCause
@@ -52,7 +52,7 @@ def remove_events(run: SyntheticRun, event_type: type) -> None:
 
 
 def assert_step_is_named(report: Report, promise: str, step_number: int) -> None:
-    assert report.verdicts[promise] is CheckResult.VIOLATED
+    assert report.verdicts[promise] is PromiseOutcome.VIOLATED
     assert any(step_number in violation.step_numbers for violation in report.promises[promise].violations)
 
 
@@ -119,7 +119,7 @@ def test_acked_step_that_the_pool_lost_is_named(run: SyntheticRun, build_report)
     report = build_report()
     assert_step_is_named(report, "P1", 24)
     assert "step 24 (device device-3, sequence 6) was acked" in report.format_text()
-    assert report.verdicts["P3"] is CheckResult.VIOLATED
+    assert report.verdicts["P3"] is PromiseOutcome.VIOLATED
 
 
 @pytest.mark.parametrize(
@@ -136,7 +136,7 @@ def test_acked_step_that_the_pool_lost_is_named(run: SyntheticRun, build_report)
 def test_wrong_read_violates_p4(run: SyntheticRun, build_report, changes, message: str) -> None:
     run.reads.insert(0, replace(run.reads[2], **changes))
     report = build_report()
-    assert report.verdicts["P4"] is CheckResult.VIOLATED
+    assert report.verdicts["P4"] is PromiseOutcome.VIOLATED
     assert message in report.format_text()
 
 
@@ -146,7 +146,7 @@ def test_refusal_without_retry_after_violates_p5(run: SyntheticRun, build_report
     run.events[0].append(
         RefusalEvent(**fields, **times, cause=RefusalCause.OVERLOADED, retry_after_seconds=0)
     )
-    assert build_report().verdicts["P5"] is CheckResult.VIOLATED
+    assert build_report().verdicts["P5"] is PromiseOutcome.VIOLATED
 
 
 def test_upload_row_lost_in_a_power_loss_is_no_violation(run: SyntheticRun, build_report) -> None:
@@ -170,7 +170,7 @@ def test_promise_without_evidence_is_unverified(run, build_report, event_type, p
     run.reads = [replace(read, acked_step_number=0) for read in run.reads]
     report = build_report()
     assert {
-        name for name, verdict in report.verdicts.items() if verdict is CheckResult.UNVERIFIED
+        name for name, verdict in report.verdicts.items() if verdict is PromiseOutcome.UNVERIFIED
     } == promises | {"P4"}
     assert not report.is_passed
     assert not report.has_violation
@@ -178,7 +178,7 @@ def test_promise_without_evidence_is_unverified(run, build_report, event_type, p
 
 def test_deep_mode_without_payloads_is_unverified(build_report) -> None:
     report = build_report(is_deep=True)
-    assert report.verdicts["P1"] is report.verdicts["P2"] is CheckResult.UNVERIFIED
+    assert report.verdicts["P1"] is report.verdicts["P2"] is PromiseOutcome.UNVERIFIED
     assert "--keep-payloads" in report.format_text()
 
 

@@ -29,6 +29,7 @@ def list_warning_kinds(
         state=state,
         health=health,
         servers=servers,
+        serving_server_count=len(servers),
         sites=sites,
         recent=SimpleNamespace(ack_seconds=SimpleNamespace(count=100)),
         pinned_checkpoint=None,

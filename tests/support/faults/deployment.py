@@ -15,8 +15,8 @@ from splittune.emulation.pool.processes import ProcessGroup
 from splittune.operations.client import OperatorClient
 from splittune.operations.verification.pool_evidence import save_pool_evidence
 from splittune.operations.verification.read_recorder import (
-    PoolReader,
     ReadRecorder,
+    RecordingReader,
     append_read,
     create_read_log,
 )
@@ -232,7 +232,7 @@ class Deployment:
             for index, server in enumerate(self.pool.servers):
                 if server.process:
                     with self.create_client([index]) as server_client:
-                        read = PoolReader(server_client, self.directory).read_pool(is_checkpoint=True)
+                        read = RecordingReader(server_client, self.directory).read_pool(is_checkpoint=True)
                     append_read(read_log_path, read)
             save_pool_evidence(client, self.directory)
         return verify_run(self.directory, self.job.path, is_deep=True, replay_seconds=TIMEOUT_SECONDS)

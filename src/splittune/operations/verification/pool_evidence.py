@@ -10,7 +10,7 @@ import numpy as np
 from splittune.common.errors import InvalidInputError
 from splittune.operations.client import OperatorClient
 from splittune.operations.verification.read_recorder import (
-    PoolReader,
+    RecordingReader,
     append_read,
     create_read_log,
     get_pool_evidence_path,
@@ -50,7 +50,7 @@ def fetch_pool_evidence(client: OperatorClient) -> PoolEvidence:
 
 def save_pool_evidence(client: OperatorClient, run_directory: Path) -> None:
     """Save a last checkpoint read and the step history. Call it after devices and recorders have stopped."""
-    read = PoolReader(client, run_directory).read_pool(is_checkpoint=True)
+    read = RecordingReader(client, run_directory).read_pool(is_checkpoint=True)
     append_read(create_read_log(run_directory), read)
     write_pool_evidence(fetch_pool_evidence(client), run_directory)
 

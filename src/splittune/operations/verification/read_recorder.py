@@ -56,7 +56,7 @@ def digest_weights(weights: Mapping[str, npt.NDArray[np.generic]]) -> str:
     return digest.hexdigest()
 
 
-class PoolReader:
+class RecordingReader:
     """Performs reads, each with the lower bound that earlier acks and earlier reads impose on it."""
 
     def __init__(self, client: OperatorClient, run_directory: Path) -> None:
@@ -109,7 +109,7 @@ class ReadRecorder:
         checkpoint_interval_seconds: float = 20.0,
         first_checkpoint_seconds: float = 0.0,
     ) -> None:
-        self._reader = PoolReader(client, run_directory)
+        self._reader = RecordingReader(client, run_directory)
         self._run_directory = run_directory
         self._interval_seconds = interval_seconds
         self._checkpoint_interval_seconds = checkpoint_interval_seconds

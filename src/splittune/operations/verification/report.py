@@ -17,7 +17,7 @@ PROMISE_TITLES = {
 }
 
 
-class CheckResult(StrEnum):
+class PromiseOutcome(StrEnum):
     PASSED = "passed"
     VIOLATED = "violated"
     UNVERIFIED = "unverified"
@@ -29,7 +29,7 @@ class Violation(msgspec.Struct, frozen=True):
 
 
 class PromiseReport(msgspec.Struct, frozen=True, kw_only=True):
-    verdict: CheckResult
+    verdict: PromiseOutcome
     evidence: dict[str, int]  # What was checked, and how many of each.
     notes: list[str]  # What was not checked, and why.
     violation_count: int
@@ -72,11 +72,11 @@ class Findings:
 
     def build_report(self) -> PromiseReport:
         if self._violation_count:
-            verdict = CheckResult.VIOLATED
+            verdict = PromiseOutcome.VIOLATED
         elif self._is_incomplete or not self._evidence:
-            verdict = CheckResult.UNVERIFIED
+            verdict = PromiseOutcome.UNVERIFIED
         else:
-            verdict = CheckResult.PASSED
+            verdict = PromiseOutcome.PASSED
         return PromiseReport(
             verdict=verdict,
             evidence=self._evidence,
@@ -91,16 +91,16 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     promises: dict[str, PromiseReport]
 
     @property
-    def verdicts(self) -> dict[str, CheckResult]:
+    def verdicts(self) -> dict[str, PromiseOutcome]:
         return {name: promise.verdict for name, promise in self.promises.items()}
 
     @property
     def is_passed(self) -> bool:
-        return set(self.verdicts.values()) == {CheckResult.PASSED}
+        return set(self.verdicts.values()) == {PromiseOutcome.PASSED}
 
     @property
     def has_violation(self) -> bool:
-        return CheckResult.VIOLATED in self.verdicts.values()
+        return PromiseOutcome.VIOLATED in self.verdicts.values()
 
     def format_text(self) -> str:
         lines = []

@@ -13,7 +13,7 @@ from splittune.operations.verification.device_evidence import (
 )
 from splittune.operations.verification.fronts import check_fronts
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence, load_pool_evidence
-from splittune.operations.verification.read_recorder import PoolReader, load_reads
+from splittune.operations.verification.read_recorder import RecordingReader, load_reads
 from splittune.operations.verification.report import PROMISE_TITLES, Findings, Report
 
 
@@ -40,7 +40,7 @@ def verify_run(
     devices = load_device_evidence(list_event_logs(run_directory), settings.job_id)
     reads = load_reads(run_directory, settings.job_id)
     if client:
-        reads.append(PoolReader(client, run_directory).read_pool(is_checkpoint=True))
+        reads.append(RecordingReader(client, run_directory).read_pool(is_checkpoint=True))
     pool = fetch_pool_evidence(client) if client else load_pool_evidence(run_directory)
     if pool.summary.job_id != settings.job_id:
         raise InvalidInputError(

@@ -117,7 +117,7 @@ class StepHistory:
         return [
             heartbeat.info
             for heartbeat in self._peers.get_heartbeats().values()
-            if heartbeat.is_eligible and self._info.member_id in heartbeat.heard_member_ids
+            if heartbeat.is_eligible and self._info.member_id in heartbeat.reachable_member_ids
         ]
 
     async def read_steps(self, first_step_number: int, count: int) -> StepRecords:

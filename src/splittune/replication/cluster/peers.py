@@ -152,7 +152,7 @@ class Peers:
         self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
         if (
             is_new
-            or heartbeat.heard_member_ids != previous.heard_member_ids
+            or heartbeat.reachable_member_ids != previous.reachable_member_ids
             or heartbeat.failed_epoch != previous.failed_epoch
         ):
             self.membership_signal.notify()

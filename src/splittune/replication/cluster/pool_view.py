@@ -42,7 +42,7 @@ class Registration(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True, kw_only=True)
 class Connectivity:
-    heard_member_ids: frozenset[str]
+    reachable_member_ids: frozenset[str]
     is_healthy: bool  # The epoch works, and this server is connected to its members and to all live servers.
 
 
@@ -208,7 +208,7 @@ class PoolView:
             entry = previous_registry.get(key) or _RegistryEntry(registration, self._poll_count)
             if entry.registration != registration:
                 entry = _RegistryEntry(registration, self._poll_count)
-            elif key == member_id or key in connectivity.heard_member_ids:
+            elif key == member_id or key in connectivity.reachable_member_ids:
                 entry.changed_at_poll_count = self._poll_count
             self._registry[key] = entry
 

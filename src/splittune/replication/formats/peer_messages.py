@@ -15,7 +15,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     info: MemberInfo
     epoch: int
     state_version: int | None  # None while the parts of the replica have different versions.
-    heard_member_ids: frozenset[str]
+    reachable_member_ids: frozenset[str]
     is_eligible: bool  # Caught up, with a working disk and metadata store.
     is_backing_off: bool = False  # Recently evicted; joins only a pool that cannot run without it.
     is_leaving: bool = False

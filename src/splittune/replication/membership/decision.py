@@ -31,7 +31,7 @@ class Observation:
         if first is None or second is None:
             return False
         return first is second or (
-            second_id in first.heard_member_ids and first_id in second.heard_member_ids
+            second_id in first.reachable_member_ids and first_id in second.reachable_member_ids
         )
 
     def has_checkpoint(self, member_id: str) -> bool:
@@ -109,7 +109,7 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
         members=members,
         is_planned=False,
         reason=reason,
-        is_unanimous=all(heartbeats[key].heard_member_ids.isdisjoint(failed_ids) for key in member_ids),
+        is_unanimous=all(heartbeats[key].reachable_member_ids.isdisjoint(failed_ids) for key in member_ids),
         has_overdue_member=not observation.overdue_ids.isdisjoint(member_ids),
     )
 
@@ -133,7 +133,7 @@ def _select_connected(observation: Observation, member_ids: list[str]) -> list[s
     while True:
         broken_counts = dict.fromkeys(selected_ids, 0)
         for key in selected_ids:
-            for unreachable_id in selected_ids - observation.heartbeats[key].heard_member_ids - {key}:
+            for unreachable_id in selected_ids - observation.heartbeats[key].reachable_member_ids - {key}:
                 broken_counts[key] += 1
                 broken_counts[unreachable_id] += 1
         suspects = [

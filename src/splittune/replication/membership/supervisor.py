@@ -51,9 +51,9 @@ class Supervisor:
         record, own_id = context.view.record, context.info.member_id
         heartbeats = context.peers.get_heartbeats()
         expected_ids = context.view.get_live_member_ids() | {member.member_id for member in record.members}
-        connected_ids = {key for key, peer in heartbeats.items() if own_id in peer.heard_member_ids}
+        connected_ids = {key for key, peer in heartbeats.items() if own_id in peer.reachable_member_ids}
         return Connectivity(
-            heard_member_ids=frozenset(heartbeats),
+            reachable_member_ids=frozenset(heartbeats),
             is_healthy=expected_ids <= connected_ids | {own_id}
             and record.commit_epoch == record.epoch
             and self._lifecycle.state.failed_epoch != record.epoch
@@ -89,7 +89,7 @@ class Supervisor:
             while (
                 get_time() < deadline
                 and previous.failed_epoch == self._lifecycle.state.failed_epoch
-                and previous.heard_member_ids == peers.get_heartbeats().keys()
+                and previous.reachable_member_ids == peers.get_heartbeats().keys()
             ):
                 timeout_seconds = min(deadline, peers.get_next_expiry_time()) - get_time()
                 await peers.membership_signal.wait(max(timeout_seconds, _MIN_INTERVAL_SECONDS))
@@ -137,7 +137,7 @@ class Supervisor:
             info=context.info,
             epoch=context.view.record.epoch,
             state_version=context.replica.version,
-            heard_member_ids=frozenset(context.peers.get_heartbeats()),
+            reachable_member_ids=frozenset(context.peers.get_heartbeats()),
             is_eligible=self._is_eligible(),
             is_backing_off=get_time() < state.join_time,
             is_leaving=state.is_leaving,
@@ -228,7 +228,7 @@ class Supervisor:
             heartbeat
             for member in members
             if (heartbeat := heartbeats.get(member.member_id))
-            and context.info.member_id in heartbeat.heard_member_ids
+            and context.info.member_id in heartbeat.reachable_member_ids
         ]
         if len(peers) + 1 < max(min_count, len(members) / 2):
             return f"connected to only {len(peers)} of the other {len(members) - 1} members" + (

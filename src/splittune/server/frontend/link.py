@@ -46,7 +46,7 @@ class DescribeCall(msgspec.Struct, tag=2, array_like=True):
     caller: Caller
 
 
-class Report(msgspec.Struct, tag=3, array_like=True):
+class FrontEndReport(msgspec.Struct, tag=3, array_like=True):
     """The response to a `Tick`."""
 
     connection_count: int
@@ -81,7 +81,7 @@ class CallResponse(msgspec.Struct, tag=7, array_like=True):
 
 
 Call = BeginCall | SubmitCall | DescribeCall
-FrontEndMessage = Call | Report | Failure
+FrontEndMessage = Call | FrontEndReport | Failure
 ServerMessage = Start | CallResponse | Tick
 
 

@@ -16,7 +16,7 @@ from splittune.common.linux import retain_free_memory
 from splittune.common.logs import configure_logging
 from splittune.common.secrets import SecretsDirectory
 from splittune.server.certificate_watcher import watch_certificate
-from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, RemoteGateway, Report
+from splittune.server.frontend.link import TICK_INTERVAL_SECONDS, FrontEndReport, RemoteGateway
 from splittune.server.frontend.listener import HttpsListener
 from splittune.server.frontend.routes import Router
 from splittune.server.replies import hide_client_errors
@@ -58,7 +58,7 @@ async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -
 
     def handle_tick() -> None:
         router.heartbeats.send_due_heartbeats()
-        gateway.link.send_message(Report(listener.count_connections(), router.upload_bytes))
+        gateway.link.send_message(FrontEndReport(listener.count_connections(), router.upload_bytes))
         router.upload_bytes = 0
 
     gateway.on_tick = handle_tick

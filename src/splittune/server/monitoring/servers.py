@@ -19,7 +19,7 @@ from splittune.server.peers import LOCAL_STATUS_PATH, PEER_ERRORS, REPORT_PATH, 
 SOURCE_TIMEOUT_SECONDS = 1.5
 
 
-class ServerList:
+class ServerPoller:
     def __init__(
         self, info: MemberInfo, reporter: ServerReporter, peers: PeerClient, registry: ServerRegistry
     ) -> None:

@@ -26,7 +26,7 @@ from splittune.server.monitoring.health import find_warnings
 from splittune.server.monitoring.quality import build_health, build_site_fields
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
 from splittune.server.monitoring.server_registry import ServerRegistry
-from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerList
+from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerPoller
 from splittune.server.peers import PeerClient
 from splittune.server.statistics import Window, merge_windows
 from splittune.server.step_histograms import METRIC_NAMES, StepHistograms, merge_histograms
@@ -51,7 +51,7 @@ class StatusCollector:
         self._info = info
         self._member: Member = reporter.member
         self._registry = registry
-        self._servers = ServerList(info, reporter, peers, registry)
+        self._servers = ServerPoller(info, reporter, peers, registry)
         self._heldout_curve = heldout_curve
         self._loss_curve = LossCurve(reporter.member)
         self._lock = asyncio.Lock()

@@ -73,7 +73,7 @@ async def poll_record(store, record):
     view = PoolView(store, info, ChangeSignal())
     view.record = record
     task = asyncio.create_task(
-        view.poll_forever(lambda: Connectivity(heard_member_ids=frozenset(), is_healthy=False))
+        view.poll_forever(lambda: Connectivity(reachable_member_ids=frozenset(), is_healthy=False))
     )
     try:
         yield view, task
