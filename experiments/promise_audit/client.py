@@ -14,6 +14,7 @@ class AuditDevice:
         self.credential = credential
         self.front = Front(bundle)
         self.max_note_count = 2
+        self.timeout_seconds = 5.0
         self._recorder = recorder
         self._bundle = bundle
         self._urls = urls
@@ -51,7 +52,10 @@ class AuditDevice:
         }
         if not self._is_released_client:
             body["last_ticket"] = self._last_ticket
-        return (await self._recorder.send_request(self.credential, self._url, "/v1/begin", body)).response
+        exchange = await self._recorder.send_request(
+            self.credential, self._url, "/v1/begin", body, timeout_seconds=self.timeout_seconds
+        )
+        return exchange.response
 
     async def submit_payload(self, payload: dict) -> None:
         """Attempt one step, and leave its ack to the next call."""
@@ -59,7 +63,9 @@ class AuditDevice:
             await self._apply_acks([grant])
             grant = await self.begin_step()
         if grant.get("type") == "grant":
-            await self._send_submit(self._record_submit(grant, payload, "none"), self._url)
+            await self._send_submit(
+                self._record_submit(grant, payload, "none"), self._url, self.timeout_seconds
+            )
 
     async def submit_late_step(self, staleness: int) -> dict:
         """Upload once the ticket is at least staleness versions old, and return the answer."""

@@ -108,6 +108,8 @@ async def overload_pool(workload: Workload) -> None:
             await asyncio.to_thread(bundle.build_payload, bundle.base_weights, seed, notes, "int8")
         )
     devices, cores = list(map(workload.build_device, range(100, 1000))), os.sched_getaffinity(0)
+    for device in devices:
+        device.timeout_seconds = 60.0  # This process opens all their connections at once.
     for index in deployment.indexes:
         deployment.set_process_cores(f"server-{index}", set(sorted(cores)[-2:]))
     await workload.wait_for_steps()
@@ -125,7 +127,7 @@ async def overload_pool(workload: Workload) -> None:
     counts = Counter(response.get("cause") or response.get("type") for response in responses)
     print(f"{offered_token_count=}, {round_token_count=}, responses: {dict(counts)}", flush=True)
     assert offered_token_count >= _MIN_OVERLOAD_ROUNDS * round_token_count, "the burst is no overload"
-    assert counts["overloaded"] and counts["ack"], f"{counts=}"
+    assert counts["overloaded"] and counts["ack"] and not counts[None], f"{counts=}"
 
 
 async def revoke_device(workload: Workload) -> None:

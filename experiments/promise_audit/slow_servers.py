@@ -29,7 +29,7 @@ async def _submit_burst(workload: Workload, devices: list[AuditDevice]) -> None:
 async def starve_server(workload: Workload) -> None:
     """One server shares one core with CPU hogs, until it has dropped steps from several rounds."""
     deployment, cores = workload.deployment, os.sched_getaffinity(0)
-    name = f"server-{workload.rng.choice(deployment.indexes)}"
+    name = f"server-{workload.slow_server_index}"
     for hog_name in _HOG_NAMES:
         deployment.start_process(hog_name, [sys.executable, "-c", "while True: pass"])
     for process_name in (name, *_HOG_NAMES):
@@ -45,7 +45,7 @@ async def starve_server(workload: Workload) -> None:
 async def stall_server_until_demoted(workload: Workload) -> None:
     """Stop and continue one server until the pool has taken its tiles and its steps."""
     deployment = workload.deployment
-    index = workload.rng.choice(deployment.indexes)
+    index = workload.slow_server_index
     process, text = (
         deployment.processes[f"server-{index}"],
         f"server-{index} delays the rounds; demotion=NO_STEPS",

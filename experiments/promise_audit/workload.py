@@ -21,6 +21,7 @@ class Workload:
     def __init__(self, deployment: Deployment, seed: int) -> None:
         self.deployment = deployment
         self.rng = random.Random(seed)
+        self.slow_server_index = seed % len(deployment.indexes)
         self.directory = deployment.directory
         self.bundle = Bundle(self.directory / "job/bundle")
         self.operator = json.loads((self.directory / "job/secrets/operator.json").read_text())

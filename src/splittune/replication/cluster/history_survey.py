@@ -42,7 +42,9 @@ class HistorySurvey:
         counts += [
             count for coverage in coverages for first, last in coverage.gaps for count in (first - 1, last)
         ]
-        boundaries = np.union1d(np.arange(0, step_count, segment_size), np.minimum(counts, step_count))
+        boundaries = np.arange(0, step_count, segment_size)
+        boundaries = np.sort(np.concatenate([boundaries, np.minimum(counts, step_count)]), kind="stable")
+        boundaries = boundaries[np.diff(boundaries, prepend=-1) > 0]  # `np.unique` takes far longer.
         self._first_numbers, self._last_numbers = boundaries[:-1] + 1, boundaries[1:]
         self._segments = boundaries[:-1] // segment_size
         self._is_held = {info: self._find_held_ranges(inventory) for info, inventory in inventories.items()}
@@ -136,7 +138,7 @@ class HistorySurvey:
 
     def _find_kept_ranges(self, inventory: HistoryInventory) -> _Mask:
         bits = inventory.kept_segment_bits.ljust(self.open_segment // 8 + 1, b"\0")
-        is_kept: _Mask = np.unpackbits(np.frombuffer(bits, np.uint8)).view(np.bool_)[self._segments]
+        is_kept: _Mask = np.unpackbits(np.frombuffer(bits, np.uint8)).view(np.bool_).take(self._segments)
         return is_kept
 
     def _find_held_ranges(self, inventory: HistoryInventory) -> _Mask:
