@@ -100,6 +100,7 @@ _ADDITIONAL_COVERAGE = {
         "recomputed rounds with dropped steps",
         *(f"recomputed rounds with demotion={level}" for level in ("NO_TILES", "NO_STEPS")),
         "recomputed rounds that left out a member",
+        "recomputed rounds with steps of the previous version",
     ],
     "history": ["replays of a weight decay past the horizon"],
 }

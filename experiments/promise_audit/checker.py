@@ -169,16 +169,18 @@ class RecordChecker:
     def check_reads(self) -> None:
         reads = [item for item in self._exchanges if item.path in _READ_PATHS and item.status == 200]
         acks = [(item, ack) for item in self._exchanges for ack in get_acks(item)]
+        # The version that each step's round updated, by step number.
+        parent_versions = [step["scored_version"] + step["version_lag"] for step in self._steps]
         get_min_version = build_lower_bound(
-            [(item.received_time, ack["scored_version"] + 1) for item, ack in acks]
+            [(item.received_time, parent_versions[ack["step_number"] - 1] + 1) for item, ack in acks]
             + [
                 (item.received_time, item.response["version"])
                 for item in self._exchanges
                 if "version" in item.response
             ]
         )
-        scored_versions = [step["scored_version"] for step in self._steps]
-        self._add_result("P4 versions increase with step numbers", scored_versions == sorted(scored_versions))
+        for versions in (parent_versions, [step["scored_version"] for step in self._steps]):
+            self._add_result("P4 versions increase with step numbers", versions == sorted(versions))
         for read in reads:
             version = read.response["version"]
             self._add_result(
@@ -186,7 +188,7 @@ class RecordChecker:
                 version >= get_min_version(read.sent_time),
                 read,
             )
-            is_equal = read.response["step_count"] == bisect.bisect_left(scored_versions, version)
+            is_equal = read.response["step_count"] == bisect.bisect_left(parent_versions, version)
             self._add_result("P4 read has the steps of its version", is_equal, read)
             if read.path == "/v1/operator/checkpoint":
                 self._add_result(
@@ -202,7 +204,11 @@ class RecordChecker:
                 sequences = [ack["sequence"] for ack in item.response["acks"]]
                 min_version = get_min_version(item.sent_time)
                 steps = self._steps_by_device[derive_device_key(item.actor)][first - 1 :]
-                expected = [step["sequence"] for step in steps if step["scored_version"] < min_version]
+                expected = [
+                    step["sequence"]
+                    for step in steps
+                    if parent_versions[step["step_number"] - 1] < min_version
+                ]
                 self._add_result(
                     "P4 history has every earlier ack", sequences[: len(expected)] == expected, item
                 )

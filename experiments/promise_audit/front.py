@@ -16,8 +16,9 @@ from tokenizers import Tokenizer
 EVENTS = ("short pick", "carton crushed", "barcode wont scan", "wrong item in slot")
 STEP_DTYPE = np.dtype(
     [(name, "<u8") for name in ("step_number", "previous_step_number")]
-    + [("device_key", "V8"), ("scored_version", "<u4"), ("member_rank", "<u4"), ("sequence", "<u4")]
+    + [("device_key", "V8"), ("scored_version", "<u4"), ("member_rank", "<u2"), ("version_lag", "<u2")]
     + [
+        ("sequence", "<u4"),
         ("scalar", "<f4"),
         ("loss", "<f4"),
         ("staleness", "<u2"),

@@ -22,8 +22,10 @@ from experiments.promise_audit.findings import Findings
 from experiments.promise_audit.front import Bundle, digest_tensors, is_generated
 from experiments.promise_audit.recorder import Exchange, Record
 from experiments.promise_audit.transformer import Back, compute_adam_step, compute_muon_step
+from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.rehearsal.teacher import load_step_generator
+from splittune.engine.scheduler import RoundControl
 from splittune.engine.tiles import VECTORS_NAME, TiledTensors, build_tiles
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
@@ -95,7 +97,7 @@ class RoundChecker:
             if "attention_input" not in tile.matrix_name or tile.rows.stop > 2 * architecture.hidden_size:
                 self._matrix_tiles[tile.matrix_name].append(index)
         shapes = architecture.get_back_shapes(job["cut_layer"])
-        self._base, self._live, self._average = (
+        self._base, self._previous, self._live, self._average = (
             TiledTensors(
                 shapes,
                 {
@@ -103,16 +105,21 @@ class RoundChecker:
                     for name, value in load_file(directory / "job/back.safetensors").items()
                 },
             )
-            for _ in range(3)
+            for _ in range(4)
         )
-        self._weights = {name: torch.from_numpy(array) for name, array in self._live.by_name.items()}
-        self._back = Back(job, Bundle(directory / "job/bundle"), self._weights)
+        # The next two lists are indexed by a step's version_lag.
+        self._weights = [
+            {name: torch.from_numpy(array) for name, array in tensors.by_name.items()}
+            for tensors in (self._live, self._previous)
+        ]
+        self._engines = [load_engine(self._job_directory, 1) for _ in range(2)]
+        self._back = Back(job, Bundle(directory / "job/bundle"), self._weights[0])
         self._teachers: dict[int, dict] = {}  # Averaged weights by version.
         self._generated_payloads: dict[tuple[int, int], list] = {}
         self._token_count = 0
         self._update_count = 0
         self._last_updates = [b""] * len(self._tiles)  # They hold the optimizer state.
-        self._engine = load_engine(self._job_directory, 1)
+        self._has_previous_update = False  # Whether the previous round had steps.
 
     def check_rounds(
         self, steps: np.ndarray, final_version: dict, shard_index: int, shard_count: int
@@ -124,6 +131,8 @@ class RoundChecker:
         ]
         generated = steps[is_generated(steps)]
         teacher_versions = {int.from_bytes(key[:4], "little") for key in generated["payload_hash"].tolist()}
+        parent_versions = steps["scored_version"] + steps["version_lag"]
+        stale_versions = set(steps["scored_version"][steps["version_lag"] > 0].tolist())
         for version in range(final_version["version"] + 1):
             self._check_reads([item for item in reads if item.response["version"] == version])
             if version in teacher_versions:
@@ -132,7 +141,7 @@ class RoundChecker:
                 }
             if version == final_version["version"]:
                 break
-            round_steps = steps[steps["scored_version"] == version]
+            round_steps = steps[parent_versions == version]
             plan, features, tiles = self._load_round(version + 1)
             assert len(tiles) == len(self._tiles) * bool(len(round_steps)), (
                 f"{version=} has {len(tiles)} updates"
@@ -141,10 +150,15 @@ class RoundChecker:
                 self._token_count += int(round_steps["token_count"].sum())
                 self._update_count += 1
                 if (version + 1) % interval == 0 and (version + 1) // interval % shard_count == shard_index:
-                    self._check_duties(plan, features, round_steps)
-                    self._check_round(round_steps, tiles)
+                    self._check_duties(version, plan, features, round_steps)
+                    self._check_round(version, round_steps, tiles)
+            for name, matrix in self._live.matrices.items() if version in stale_versions else ():
+                self._previous.matrices[name][:] = matrix
+            if len(round_steps):
                 self._apply_updates(tiles, int(round_steps["token_count"].sum()))
-        self._engine.close()
+            self._has_previous_update = bool(len(round_steps))
+        for engine in self._engines:
+            engine.close()
 
     def _check_reads(self, reads: list[Exchange]) -> None:
         for kind, tensors in (("live", self._live), ("average", self._average)) if reads else ():
@@ -168,8 +182,12 @@ class RoundChecker:
         features = {feature for result in results for feature in result["features"]}
         return load_file(f"{epoch}.plan"), features, [load_file(f"{checksum}.tile") for checksum in checksums]
 
-    def _check_duties(self, plan: dict, features: set[str], steps: np.ndarray) -> None:
-        findings, version = self._findings, int(steps["scored_version"][0])
+    def _check_duties(self, version: int, plan: dict, features: set[str], steps: np.ndarray) -> None:
+        findings = self._findings
+        if stale_token_count := int(steps["token_count"][steps["version_lag"] > 0].sum()):
+            features.add("with steps of the previous version")
+            is_valid = steps["version_lag"].max() == 1 and 3 * stale_token_count <= steps["token_count"].sum()
+            findings.add_result("A third of a round at most is from the previous version", is_valid, version)
         features |= {f"with demotion={level}" for level, ranks in plan["demoted_ranks"].items() if ranks}
         if len(plan["ranks"]) < plan["member_count"]:
             features.add("that left out a member")
@@ -223,16 +241,15 @@ class RoundChecker:
         self._findings.counts["Coverage: recomputed rehearsal steps"] += 1
         return msgspec.structs.asdict(self._generated_payloads[version, seed][index])
 
-    def _check_round(self, steps: np.ndarray, tiles: list[dict]) -> None:
-        for index, tile in enumerate(self._tiles):
-            self._engine.import_tile(index, self._live.get_tile(tile).tobytes())
+    def _check_round(self, version: int, steps: np.ndarray, tiles: list[dict]) -> None:
+        self._load_weights(self._engines[0], self._live)
         gradients = [
             [decode_matrices(buffer, tile.shape)[0] for buffer in tiles[index]["gradients"]]
             for index, tile in enumerate(self._tiles)
         ]
         ranks = np.unique(steps["member_rank"])
         for rank, member_gradients in zip(ranks, zip(*gradients, strict=True), strict=True):
-            self._check_member_gradients(steps[steps["member_rank"] == rank], member_gradients)
+            self._check_member_gradients(version, steps[steps["member_rank"] == rank], member_gradients)
         for index, tile_gradients in enumerate(gradients):
             self._check_update(index, sum(tile_gradients), tiles[index], steps)
         token_count = int(steps["token_count"].sum())
@@ -243,20 +260,23 @@ class RoundChecker:
             update_count=self._update_count - 1,
         )
         for index, tile in enumerate(tiles):
-            update = self._engine.compute_update(
+            update = self._engines[0].compute_update(
                 index, tile["gradients"], self._last_updates[index], progress
             )
             name = "P1 update has the bits of the same rounds without a failure"
-            self._findings.add_result(
-                name, update == tile["update"], (int(steps["scored_version"][0]), index)
-            )
+            self._findings.add_result(name, update == tile["update"], (version, index))
 
-    def _check_member_gradients(self, steps: np.ndarray, observed: tuple[Tensor, ...]) -> None:
+    def _load_weights(self, engine: Engine, tensors: TiledTensors) -> None:
+        for index, tile in enumerate(self._tiles):
+            engine.import_tile(index, tensors.get_tile(tile).tobytes())
+
+    def _check_member_gradients(self, version: int, steps: np.ndarray, observed: tuple[Tensor, ...]) -> None:
         """observed has each tile's gradient, as its owner received it from the member that computed steps.
 
         In int8 only the head's gradient is accurate enough to separate steps with similar notes.
         """
-        version = int(steps["scored_version"][0])
+        if stale_count := int(steps["version_lag"].sum()):
+            self._load_weights(self._engines[1], self._previous)
         indexes = [
             index
             for index, tile in enumerate(self._tiles)
@@ -266,7 +286,7 @@ class RoundChecker:
         payloads = list(map(self._get_payload, steps))
         for step, payload in zip(steps, payloads, strict=True):
             self._check_scalar(step, payload)
-            gradients = self._back.compute_gradients(self._weights, payload)
+            gradients = self._back.compute_gradients(self._weights[step["version_lag"]], payload)
             gradients[VECTORS_NAME] = torch.cat([value for value in gradients.values() if value.ndim == 1])[
                 None
             ]
@@ -286,9 +306,9 @@ class RoundChecker:
             name = "P1 a member's gradient has each step once"
             self._findings.add_error(name, error, _MULTIPLICITY_TOLERANCE, version)
         # The regression has no term for a step that a late member dropped, so it could miss that gradient.
-        is_equal = all(map(torch.equal, observed, self._compute_engine_gradients(payloads)))
+        is_equal = all(map(torch.equal, observed, self._compute_engine_gradients(payloads, stale_count)))
         self._findings.add_result("P1 the engine gives the same gradient for those steps", is_equal, version)
-        if (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0:
+        if (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0 and not stale_count:
             shortest, *others = sorted(payloads, key=lambda payload: len(payload["labels"]))
             for altered in filter(None, (others, [shortest, shortest, *others])):
                 error = max(estimate_step_errors(self._compute_engine_gradients(altered)))
@@ -304,21 +324,33 @@ class RoundChecker:
             name = "P1 each matrix has each member's gradient once"
             self._findings.add_error(name, abs(value - 1), _MULTIPLICITY_TOLERANCE, (version, matrix_name))
 
-    def _compute_engine_gradients(self, payloads: list[dict]) -> list[Tensor]:
-        buffers = {}
-        self._engine.compute_steps(msgspec.convert(payloads, list[StepPayload]), buffers.__setitem__)
+    def _compute_engine_gradients(self, payloads: list[dict], stale_count: int = 0) -> list[Tensor]:
+        """The first stale_count steps use the weights of the previous version."""
+        engine, batch, buffers = self._engines[0], msgspec.convert(payloads, list[StepPayload]), {}
+        control = RoundControl()
+        if stale_count and self._has_previous_update:
+            engine, control = self._engines[1], RoundControl(version=1, max_stale_step_count=stale_count)
+            engine.compute_steps(batch[:1], lambda *_: None)  # It packs the previous version.
+            for index, update in enumerate(self._last_updates):
+                engine.store.stage_update(1, index, update)
+        engine.compute_steps(batch, buffers.__setitem__, control)
+        engine.store.discard_staged(0)
         return [
             decode_matrices(bytes(buffers[index]), tile.shape)[0] for index, tile in enumerate(self._tiles)
         ]
 
     def _check_scalar(self, step: np.void, payload: dict) -> None:
         plus, minus = (
-            float(self._back.compute_losses(self._weights, payload, index).double().mean())
+            float(
+                self._back.compute_losses(self._weights[step["version_lag"]], payload, index).double().mean()
+            )
             for index in (0, 1)
         )
         expected = {"loss": plus, "scalar": (plus - minus) / (2 * self._job["device"]["epsilon"])}
         self._findings.scalar_pairs.append((expected["scalar"], step["scalar"]))
-        [score] = self._engine.compute_steps([msgspec.convert(payload, StepPayload)], lambda *_: None)
+        [score] = self._engines[step["version_lag"]].compute_steps(
+            [msgspec.convert(payload, StepPayload)], lambda *_: None
+        )
         is_equal = (score.scalar, score.loss) == (step["scalar"], step["loss"])
         self._findings.add_result("P2 the engine gives the same bits at that version", is_equal, step)
         for name, tolerance in (_FLOAT32_TOLERANCES if self._is_float32 else _INT8_TOLERANCES).items():
@@ -345,7 +377,7 @@ class RoundChecker:
         reference_token_count = settings["reference_round_tokens"] * math.sqrt(job_token_count / 1e6)
         update *= min(job_token_count / (4 * whole_token_count), 1) * token_count / whole_token_count
         update *= math.sqrt(min(whole_token_count / reference_token_count, 1))
-        evidence = int(steps["scored_version"][0]), index, token_count
+        evidence = int(steps["scored_version"][-1]), index, token_count
         error = float((decode_matrices(observed_matrix, tile.shape)[0] - update).norm() / update.norm())
         self._findings.add_error("P1 update is one optimizer step", error, _UPDATE_TOLERANCE, evidence)
         for expected, actual in zip(moments, decode_matrices(observed_state, tile.shape), strict=True):
