@@ -136,7 +136,6 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
         await deployment.create_pool()
         deployment.start_servers(deployment.indexes)
         await workload.start_clients(*((24, 0.5, 8.0) if is_reference else (40, 0.3, 1.0)))
-        await operations.wait_for_rehearsal(workload)
 
     async def run_and_recover(scenario) -> None:
         await scenario(workload)
@@ -153,7 +152,7 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
         await operations.wait_for_three_history_copies(workload)
         print(await deployment.run_command("verify", str(directory), *deployment.url_options), flush=True)
 
-    for scenario in (start_pool, *_SUITES[suite]):
+    for scenario in (start_pool, operations.wait_for_rehearsal, *_SUITES[suite]):
         if not await record_scenario(record, scenario.__name__, run_and_recover(scenario)):
             break
     await record_scenario(record, "verify_history", verify_history())

@@ -18,6 +18,12 @@ import torch
 from safetensors.torch import load_file
 from torch import Tensor
 
+from experiments.promise_audit.encodings import (
+    decode_matrices,
+    decompress_matrix,
+    is_compressed,
+    split_update,
+)
 from experiments.promise_audit.findings import Findings
 from experiments.promise_audit.front import Bundle, digest_tensors, is_generated
 from experiments.promise_audit.recorder import Exchange, Record
@@ -35,39 +41,13 @@ from splittune.protocol.messages import StepPayload
 _MULTIPLICITY_TOLERANCE = 0.5
 _UPDATE_TOLERANCE = 0.25  # Relative. Rounding to int4 alone gives about 0.11.
 _STATE_TOLERANCE = 1 / 126  # Relative to the row's largest value: one int8 step.
+_COMPRESSED_UPDATE_TOLERANCE = 0.5  # Relative. Four levels alone give about 0.35, and no update gives 1.
+_COMPRESSED_STATE_TOLERANCE = 0.5  # Root mean square, in distances between levels. Rounding alone gives 0.29.
 _FLOAT32_TOLERANCES = {"loss": 1e-5, "scalar": 2e-3}
 _INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead.
 _MIN_SCALAR_CORRELATION = 0.98  # See "Precision" in docs/guarantees.md.
 _CONTROL_INTERVAL_VERSIONS = 12
 _DECAYS_PER_HORIZON = 1024
-
-
-def decode_matrices(buffer: bytes, shape: tuple[int, int]) -> list[Tensor]:
-    """Decode the format of `engine/codecs.py`."""
-    (row_count, column_count), offset, matrices = shape, 0, []
-    while offset < len(buffer):
-        encoding = ("int8", "bfloat16", "float32", "int4")[buffer[offset + 2]]
-        scales = np.frombuffer(buffer, "<f4", row_count if "int" in encoding else 0, offset + 4)
-        offset += 4 + scales.nbytes
-        count = row_count * (math.ceil(column_count / 32) * 16 if encoding == "int4" else column_count)
-        raw = np.frombuffer(buffer, {"bfloat16": "<u2", "float32": "<f4"}.get(encoding, "i1"), count, offset)
-        offset += math.ceil(raw.nbytes / 4) * 4
-        values = (raw.astype("<u4") << 16).view("<f4") if encoding == "bfloat16" else raw.astype("<f4")
-        if encoding == "int4":
-            pairs = values.reshape(-1, 16)
-            high = np.rint(pairs / 16)
-            values = np.hstack([pairs - 16 * high, high])
-        values = values.reshape(row_count, -1)[:, :column_count]
-        matrices.append(torch.from_numpy(values * scales[:, None] if len(scales) else values))
-    return matrices
-
-
-def split_update(update: bytes) -> tuple[bytes, bytes]:
-    """Return an update's encoded matrix and optimizer state."""
-    if update[:1] == b"\3":
-        state_offset = 16 + int.from_bytes(update[12:16], "little")
-        return update[16:state_offset], update[state_offset:]
-    return update[12:] if update[:1] == b"\2" else update, b""
 
 
 def estimate_multiplicities(terms: Tensor, total: Tensor) -> list[float]:
@@ -379,7 +359,17 @@ class RoundChecker:
         update *= math.sqrt(min(whole_token_count / reference_token_count, 1))
         evidence = int(steps["scored_version"][-1]), index, token_count
         error = float((decode_matrices(observed_matrix, tile.shape)[0] - update).norm() / update.norm())
-        self._findings.add_error("P1 update is one optimizer step", error, _UPDATE_TOLERANCE, evidence)
+        if is_compressed(observed_matrix):
+            name = "P1 a compressed update is one optimizer step"
+            self._findings.add_error(name, error, _COMPRESSED_UPDATE_TOLERANCE, evidence)
+        else:
+            self._findings.add_error("P1 update is one optimizer step", error, _UPDATE_TOLERANCE, evidence)
+        if is_compressed(observed_state):
+            levels, step_sizes, product = decompress_matrix(observed_state, tile.shape)
+            error = float((levels * step_sizes + product - moments[0]).norm() / step_sizes.norm())
+            name = "P1 a compressed optimizer state continues"
+            self._findings.add_error(name, error, _COMPRESSED_STATE_TOLERANCE, evidence)
+            return
         for expected, actual in zip(moments, decode_matrices(observed_state, tile.shape), strict=True):
             error = float(((actual - expected).abs().amax(1) / (expected.abs().amax(1) + 1e-20)).max())
             name = "P1 the optimizer state continues"

@@ -127,6 +127,16 @@ class Back:
         return torch.cat(segments)
 
 
+def compute_preconditioner(direction: Tensor) -> Tensor:
+    """Return the matrix that shrinks the 16 dominant input directions, as one power iteration finds them."""
+    values = direction.double()
+    start = torch.linalg.qr(torch.stack([values[index::16].sum(0) for index in range(16)], 1)).Q
+    basis, triangle = torch.linalg.qr(values.T @ torch.linalg.qr(values @ start).Q)
+    sizes = triangle.diagonal().abs()
+    scales = (sizes.min() / sizes).sqrt().clamp(min=1 / 16)
+    return (torch.eye(len(basis)) + basis * (scales - 1) @ basis.T).float()
+
+
 def compute_muon_step(
     settings: dict,
     is_head: bool,
@@ -146,8 +156,10 @@ def compute_muon_step(
     decay = settings["momentum" if is_head else "matrix_momentum"]
     decay **= min(token_count / settings["linear_round_tokens"], 1)
     mean = torch.lerp(gradient, mean, decay)
-    direction = functional.normalize(torch.lerp(gradient, mean, decay), dim=0)
-    blocks = list(direction.split(settings["muon_block_rows"]))
+    direction, is_compressed = torch.lerp(gradient, mean, decay), min(gradient.shape) >= 128
+    preconditioner = compute_preconditioner(direction) if is_compressed else torch.eye(gradient.shape[1])
+    block_row_count = settings["muon_block_rows"] << int(math.log(max(token_count / 4096, 1), 4))
+    blocks = list(functional.normalize(direction @ preconditioner, dim=0).split(block_row_count))
     for index, block in enumerate(blocks):
         block = block / block.norm()
         for _ in range(settings["muon_iteration_count"]):
@@ -156,7 +168,9 @@ def compute_muon_step(
             block = multiply_rounded(polynomial, block)
         blocks[index] = block
     learning_rate = settings["head_learning_rate" if is_head else "learning_rate"]
-    update = torch.cat(blocks) * (-learning_rate * math.sqrt(max(blocks[0].shape)))
+    update = torch.cat(blocks) @ preconditioner * (-learning_rate * math.sqrt(max(blocks[0].shape)))
+    if is_compressed:
+        return update, [mean]
     limits = 7 * 2.7 / 7.5 * update.square().mean(1, keepdim=True).sqrt()  # The range of int4.
     return update.clamp(-limits, limits), [mean]
 

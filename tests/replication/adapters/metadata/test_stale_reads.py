@@ -137,10 +137,13 @@ def test_stale_ranges_neither_hide_a_commit_nor_stop_a_server(run_scenario):
 def test_idle_polling_logs_only_heartbeats(run_scenario):
     async def scenario(proxy, store, direct_store):
         await direct_store.put(POOL_KEY, encode_record(build_record(1)))
+        revision = int(proxy.get_status()["header"]["revision"])
 
         async with poll_record(store, build_record(1)):
             await proxy.wait_for_requests(6)
 
-        assert {method for method, is_logged in proxy.requests if is_logged} == {"put"}
+        # A heartbeat creates a revision, and a read through the log does not.
+        heartbeat_count = int(proxy.get_status()["header"]["revision"]) - revision
+        assert sum(is_logged for _, is_logged in proxy.requests) == heartbeat_count > 0
 
     run_scenario(scenario)

@@ -1,0 +1,66 @@
+"""Decodes the formats of `engine/codecs.py` and `engine/kernels/compression.py`."""
+
+import math
+
+import numpy as np
+import torch
+from torch import Tensor
+
+_COMPRESSED_FORMATS = {
+    4: (0, 4, 4),
+    5: (16, 4, 4),
+    6: (16, 6, 3),
+    7: (16, 16, 2),
+}  # Rank, levels, values a byte.
+
+
+def is_compressed(buffer: bytes) -> bool:
+    return bool(buffer) and buffer[2] in _COMPRESSED_FORMATS
+
+
+def decompress_matrix(buffer: bytes, shape: tuple[int, int]) -> tuple[Tensor, Tensor, Tensor]:
+    """Return the centered levels, each element's distance between two levels, and the low-rank product."""
+    (rank, level_count, values_per_byte), (row_count, column_count) = _COMPRESSED_FORMATS[buffer[2]], shape
+    prefix = torch.frombuffer(
+        bytearray(buffer), dtype=torch.bfloat16, count=(1 + rank) * sum(shape), offset=4
+    )
+    left, right = (
+        part.view(1 + rank, -1).float() for part in prefix.split([(1 + rank) * side for side in shape])
+    )
+    group_count = math.ceil(column_count / (16 * values_per_byte))
+    codes = (
+        np.frombuffer(buffer, "u1", row_count * group_count * 16, 4 + prefix.nbytes).reshape(-1, 1, 16) ^ 128
+    )
+    digits = np.hstack([codes // level_count**index % level_count for index in range(values_per_byte)])
+    levels = torch.from_numpy(digits.reshape(row_count, -1)[:, :column_count]) - (level_count - 1) / 2
+    return levels, torch.outer(left[0], right[0]), left[1:].T @ right[1:]
+
+
+def decode_matrices(buffer: bytes, shape: tuple[int, int]) -> list[Tensor]:
+    if is_compressed(buffer):
+        levels, step_sizes, product = decompress_matrix(buffer, shape)
+        return [levels * step_sizes + product]
+    (row_count, column_count), offset, matrices = shape, 0, []
+    while offset < len(buffer):
+        encoding = ("int8", "bfloat16", "float32", "int4")[buffer[offset + 2]]
+        scales = np.frombuffer(buffer, "<f4", row_count if "int" in encoding else 0, offset + 4)
+        offset += 4 + scales.nbytes
+        count = row_count * (math.ceil(column_count / 32) * 16 if encoding == "int4" else column_count)
+        raw = np.frombuffer(buffer, {"bfloat16": "<u2", "float32": "<f4"}.get(encoding, "i1"), count, offset)
+        offset += math.ceil(raw.nbytes / 4) * 4
+        values = (raw.astype("<u4") << 16).view("<f4") if encoding == "bfloat16" else raw.astype("<f4")
+        if encoding == "int4":
+            pairs = values.reshape(-1, 16)
+            high = np.rint(pairs / 16)
+            values = np.hstack([pairs - 16 * high, high])
+        values = values.reshape(row_count, -1)[:, :column_count]
+        matrices.append(torch.from_numpy(values * scales[:, None] if len(scales) else values))
+    return matrices
+
+
+def split_update(update: bytes) -> tuple[bytes, bytes]:
+    """Return an update's encoded matrix and optimizer state."""
+    if update[:1] == b"\3":
+        state_offset = 16 + int.from_bytes(update[12:16], "little")
+        return update[16:state_offset], update[state_offset:]
+    return update[12:] if update[:1] == b"\2" else update, b""
