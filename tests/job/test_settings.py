@@ -83,5 +83,11 @@ def test_format_1_keeps_the_linear_schedule_and_its_defaults(job):
     job.settings_path.write_text(tomli_w.dumps(table))
 
     assert job.load_settings().training == TrainingSettings(
-        schedule=Schedule.LINEAR, token_budget=60_000_000, reference_round_tokens=8192, momentum=0.5
+        schedule=Schedule.LINEAR,
+        token_budget=60_000_000,
+        reference_round_tokens=8192,
+        learning_rate=6e-4,
+        head_learning_rate=3e-4,
+        vector_learning_rate=2e-3,
+        momentum=0.5,
     )

@@ -22,6 +22,9 @@ _FORMAT_1_TRAINING_DEFAULTS = {
     "schedule": "linear",
     "token_budget": 60_000_000,
     "reference_round_tokens": 8192,
+    "learning_rate": 6e-4,
+    "head_learning_rate": 3e-4,
+    "vector_learning_rate": 2e-3,
 }
 
 

@@ -9,6 +9,13 @@ from msgspec import UNSET, UnsetType
 from splittune.common.errors import InvalidInputError
 
 UNLIMITED_TOKEN_BUDGET = 2**53 - 1  # The replicated budget of a job that has none.
+_SCHEDULE_NAMES = (
+    "schedule",
+    "reference_round_tokens",
+    "learning_rate",
+    "head_learning_rate",
+    "vector_learning_rate",
+)
 
 
 class Schedule(StrEnum):
@@ -49,11 +56,11 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     rehearsal_ratio: float = 0.35
 
     # Peak learning rates. For block matrices and the head, each is about the root mean square of an update.
-    learning_rate: float = 6e-4
-    head_learning_rate: float = 3e-4
-    vector_learning_rate: float = 2e-3
+    learning_rate: float = 4e-4
+    head_learning_rate: float = 2e-4
+    vector_learning_rate: float = 1.33e-3
     # The smallest round that gets the peak rates after 1M tokens; see `engine.schedule`.
-    reference_round_tokens: int = 36_000
+    reference_round_tokens: int = 16_000
     # A smaller round acts as a fraction of one of this size, to bound a token's influence (journal/0027).
     linear_round_tokens: int = 512
     # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
@@ -124,13 +131,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     def build_successor(self) -> "TrainingSettings":
         """Return the defaults of a new job that follows this one."""
-        settings = msgspec.structs.replace(self, matrix_optimizer=MatrixOptimizer.MUON)
-        if self.schedule is Schedule.OPEN_ENDED:
-            return settings
-        reference_tokens = TrainingSettings().reference_round_tokens
-        return msgspec.structs.replace(
-            settings, schedule=Schedule.OPEN_ENDED, reference_round_tokens=reference_tokens
-        )
+        # The linear schedule's rates mean something else, so they do not carry over.
+        names = ["matrix_optimizer", *(_SCHEDULE_NAMES if self.schedule is Schedule.LINEAR else ())]
+        return msgspec.structs.replace(self, **{name: getattr(TrainingSettings(), name) for name in names})
 
     def get_token_budget(self) -> int:
         return UNLIMITED_TOKEN_BUDGET if self.token_budget is UNSET else self.token_budget
