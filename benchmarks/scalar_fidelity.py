@@ -2,7 +2,7 @@
 
     python benchmarks/scalar_fidelity.py --job-directory job --training-steps 0 3000
 
-Payloads come from the device runtime. The true derivative comes from autograd through the unsplit model.
+Payloads are the device runtime's int8 uploads. The true derivative comes from autograd on the unsplit model.
 """
 
 import argparse
@@ -28,6 +28,7 @@ from splittune.engine.interface import RoundProgress
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import convert_to_tensors, load_base_weights
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_model
+from splittune.protocol.messages import Encoding
 
 _ROUND_STEP_COUNT = 8
 
@@ -36,13 +37,20 @@ class StepSample:
     """Steps of one device with the base front. A step's seed is its index."""
 
     def __init__(
-        self, job: JobDirectory, texts: Sequence[str], step_count: int, thread_count: int = 1
+        self,
+        job: JobDirectory,
+        texts: Sequence[str],
+        step_count: int,
+        thread_count: int = 1,
+        encoding: Encoding = Encoding.FLOAT16,
     ) -> None:
         runtime = FrontRuntime(job.bundle_directory, thread_count=thread_count)
         front = Front(runtime.manifest, runtime.base_weights_path)
         self.manifest = runtime.manifest
         self.steps = list(sample_steps(runtime.tokenizer, self.manifest.device, texts, step_count, seed=0))
-        self.payloads = [runtime.compute_payload(front, step, seed) for seed, step in enumerate(self.steps)]
+        self.payloads = [
+            runtime.compute_payload(front, step, seed, encoding) for seed, step in enumerate(self.steps)
+        ]
 
     def compute_scalars(self, settings: EngineSettings, weights: Weights) -> list[float]:
         with closing(Engine(settings, weights)) as engine:
@@ -103,7 +111,7 @@ def main() -> None:
         "float32": dataclasses.replace(settings, precision="float32"),
         "midpoint_gradient": dataclasses.replace(settings, uses_midpoint_gradient=True),
     }
-    sample = StepSample(job, texts[::2], arguments.steps, thread_count)
+    sample = StepSample(job, texts[::2], arguments.steps, thread_count, Encoding.INT8)
     for step_count in arguments.training_steps:
         weights: Weights = load_base_weights(job)
         if step_count:

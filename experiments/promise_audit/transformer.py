@@ -14,12 +14,17 @@ _SEGMENT_LENGTH = 64
 _MAX_SCORE_SENSITIVITY = 8
 
 
-def compute_segment_lengths(note_lengths: list[int]) -> list[int]:
-    starts = itertools.accumulate(note_lengths, initial=0)
-    groups = itertools.groupby(
-        zip(starts, note_lengths, strict=False), lambda pair: pair[0] // _SEGMENT_LENGTH
-    )
-    return [sum(length for _, length in group) for _, group in groups]
+def list_segment_rows(note_lengths: list[int], passes: list[np.ndarray]) -> list[Tensor]:
+    """Return each token's row in its segment. Notes share the first row if their start tokens are equal."""
+    notes, segments = zip(itertools.accumulate(note_lengths, initial=0), note_lengths, strict=False), []
+    for _, group in itertools.groupby(notes, lambda note: note[0] // _SEGMENT_LENGTH):
+        (first, first_length), *others = group
+        rows = list(range(first_length))
+        for start, length in others:
+            is_shared = length > 1 and all(np.array_equal(values[start], values[first]) for values in passes)
+            rows += [0] * is_shared + [max(rows) + 1 + index for index in range(length - is_shared)]
+        segments.append(torch.tensor(rows))
+    return segments
 
 
 def apply_attention(query: Tensor, key: Tensor, value: Tensor, mask: Tensor) -> Tensor:
@@ -71,13 +76,14 @@ class Back:
         hidden = torch.tensor(decode_passes(payload)[pass_index])
         hidden.requires_grad_(weights["head.weight"].requires_grad)
         lengths = np.frombuffer(payload["note_lengths"], "<u2").tolist()
+        segment_rows = list_segment_rows(lengths, decode_passes(payload))
         mask = torch.block_diag(*(torch.ones(length, length).tril() for length in lengths)).bool()
         positions = torch.cat([torch.arange(length) for length in lengths])
         angles = positions[:, None] * torch.tensor(architecture["rotary_frequencies"])
 
         def clip_gradient(name: str, value: Tensor) -> Tensor:
             if value.requires_grad:
-                value.register_hook(lambda gradient: self._clip_segments(name, gradient, lengths))
+                value.register_hook(lambda gradient: self._clip_segments(name, gradient, segment_rows))
             return value
 
         def apply_linear(name: str, inputs: Tensor, *, is_clipped: bool = False) -> Tensor:
@@ -116,13 +122,14 @@ class Back:
             apply_linear("head", normalized, is_clipped=True), labels, reduction="none"
         )
 
-    def _clip_segments(self, name: str, gradient: Tensor, note_lengths: list[int]) -> Tensor:
+    def _clip_segments(self, name: str, gradient: Tensor, segment_rows: list[Tensor]) -> Tensor:
         segments = []
-        for segment in gradient.split(compute_segment_lengths(note_lengths)):
-            coherent_square = min(_SEGMENT_LENGTH / len(segment), 1) * segment.sum(0).square().sum()
-            size = math.sqrt(max(segment.square().sum(), coherent_square) / max(len(segment), 16))
+        for segment, rows in zip(gradient.split(list(map(len, segment_rows))), segment_rows, strict=True):
+            merged = segment.new_zeros(int(rows.max()) + 1, segment.shape[1]).index_add(0, rows, segment)
+            coherent_square = min(_SEGMENT_LENGTH / len(merged), 1) * merged.sum(0).square().sum()
+            size = math.sqrt(max(merged.square().sum(), coherent_square) / max(len(merged), 16))
             if not self._limits:
-                self._sizes.setdefault(name, []).extend([size] * len(segment))
+                self._sizes.setdefault(name, []).extend([size] * len(merged))
             segments.append(segment * min(1, self._limits.get(name, math.inf) / size))
         return torch.cat(segments)
 

@@ -187,6 +187,7 @@ def _apply_to_note(projections: Matrix, context: Matrix, heads: Heads) -> None:
         _compute_probabilities(query, key, heads.workspace)
         for index in range(_count_blocks(projections.row_count)):
             _prefetch_head(projections, key_index + group_count + 1, index, heads.head_size)
+            _prefetch_head(context, head + 1, index, heads.head_size)
         value = _get_head(projections, key_index + group_count, heads)
         mix_rows(heads.workspace, stride, False, value, _get_head(context, head, heads), False)
 
@@ -241,6 +242,10 @@ def _backpropagate_note(
         _get_temporary_stride(length),
         workspace + _get_temporary_offset(_SCORE_GRADIENTS, length),
     )
+    for index in range(_count_blocks(length)):  # The projections come from main memory.
+        for first_head in (0, head_count, head_count + group_count):
+            _prefetch_head(projections, first_head, index, heads.head_size)
+        _prefetch_head(context_gradients, 0, index, heads.head_size)
     for head in range(head_count):
         key_index, is_added = head_count + head // group_size, head % group_size > 0
         value_index = key_index + group_count
@@ -249,6 +254,9 @@ def _backpropagate_note(
         _compute_probabilities(query, key, workspace)
         _compute_scores(context_gradient, _get_head(projections, value_index, heads), score_gradients)
         _backpropagate_softmax(query, context_gradient, max_sensitivity, workspace)
+        for block_index in range(_count_blocks(length)):
+            for next_head in (head + 1, key_index + 1, value_index + 1):
+                _prefetch_head(gradients, next_head, block_index, heads.head_size)
         mix_rows(score_gradients, stride, False, key, _get_head(gradients, head, heads), False)
         for temporary, rows, index in (
             (_TRANSPOSED_PROBABILITIES, context_gradient, value_index),

@@ -6,6 +6,7 @@ A segment is a run of one step's notes; see `engine.batches`. The square of its 
 
 with length = max(row_count, _MIN_LENGTH) and coherence = min(SEGMENT_LENGTH / row_count, 1). The second term
 covers tokens that repeat one gradient, whose weight gradients add up linearly.
+A start token that notes share is one row.
 """
 
 import math

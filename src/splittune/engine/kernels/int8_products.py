@@ -38,12 +38,13 @@ _GRADIENT_STRIP_HEIGHT = 256  # Half of a tile's float32 total fits the L2 cache
 # In bytes per word: the blocks of half of a strip cover one panel and its header.
 _PREFETCH_STRIDE = PANEL_STRIDE * 2 * _INT7_BLOCK_HEIGHT // _GRADIENT_STRIP_HEIGHT + 2
 
-_multiply_block = build_int8_microkernel(_BLOCK_HEIGHT, has_pairs=False, is_left_panel=False)
-_multiply_gradient_block = build_int8_microkernel(_GRADIENT_BLOCK_HEIGHT, has_pairs=False, is_left_panel=True)
-# Only a CPU with separate adders has INT7 operands.
-_multiply_int7_block = build_int8_microkernel(
-    _INT7_BLOCK_HEIGHT, has_pairs=HAS_SEPARATE_ADDERS, is_left_panel=False
+# Blocks with one row less fit any number of rows. Only a CPU with separate adders has INT7 operands.
+_multiply_block, _multiply_short_block, _multiply_int7_block, _multiply_short_int7_block = (
+    build_int8_microkernel(height - shortfall, has_pairs=has_pairs, is_left_panel=False)
+    for height, has_pairs in ((_BLOCK_HEIGHT, False), (_INT7_BLOCK_HEIGHT, HAS_SEPARATE_ADDERS))
+    for shortfall in (0, 1)
 )
+_multiply_gradient_block = build_int8_microkernel(_GRADIENT_BLOCK_HEIGHT, has_pairs=False, is_left_panel=True)
 _multiply_int7_gradient_block, _multiply_last_int7_gradient_block = (
     build_int8_microkernel(height, has_pairs=HAS_SEPARATE_ADDERS, is_left_panel=True)
     for height in (_INT7_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)  # A panel has 12 * 5 + 4 columns.
@@ -76,13 +77,18 @@ def _multiply_panel(
     left, scales = inputs.address + depth_start, get_scale_address(inputs, 0, depth_start)
     is_int7 = HAS_SEPARATE_ADDERS and inputs.element_type == ElementType.INT7
     block_height = _INT7_BLOCK_HEIGHT if is_int7 else _BLOCK_HEIGHT
-    block_count = (inputs.row_count + block_height - 1) // block_height * (PANEL_WIDTH // BLOCK_WIDTH)
+    block_count = (inputs.row_count + block_height - 1) // block_height
+    full_count = inputs.row_count - block_count * (block_height - 1)  # The other blocks are short.
     prefetch_address, prefetch_stride = (
         prefetch[0],
-        min(VECTOR_BYTES // RUN_LENGTH, prefetch[1] // (block_count * word_count) + 1),
+        min(
+            VECTOR_BYTES // RUN_LENGTH,
+            prefetch[1] // (block_count * word_count * PANEL_WIDTH // BLOCK_WIDTH) + 1,
+        ),
     )
     for offset in range(0, PANEL_STRIDE, BLOCK_WIDTH * FLOAT32_BYTES):
-        for row in range(0, inputs.row_count, block_height):
+        row = 0
+        for index in range(block_count):
             arguments = (
                 word_count,
                 (left + row * inputs.row_stride, scales + row * inputs.row_stride, inputs.row_stride),
@@ -96,10 +102,16 @@ def _multiply_panel(
                 (outputs.address + row * outputs.row_stride + offset, outputs.row_stride),
                 (prefetch_address, prefetch_stride),
             )
-            if is_int7:
+            is_full = index < full_count
+            if is_int7 and is_full:
                 _multiply_int7_block(*arguments)
-            else:
+            elif is_int7:
+                _multiply_short_int7_block(*arguments)
+            elif is_full:
                 _multiply_block(*arguments)
+            else:
+                _multiply_short_block(*arguments)
+            row += block_height - 1 + is_full
             prefetch_address += word_count * prefetch_stride
 
 

@@ -22,7 +22,7 @@ from splittune.engine.kernels.elements import cast_element_type, has_byte_codes
 from splittune.engine.kernels.layouts import get_row_capacity
 from splittune.engine.kernels.matrices import Matrix, add_rows, clear_matrix, copy_matrix
 
-_STRIP_HEIGHT = 8
+_STRIP_HEIGHT = 16
 MAX_OPERAND_COUNT = 8
 OPERAND_DTYPE = np.dtype(
     [

@@ -210,9 +210,9 @@ def fence_stores(builder: Any) -> None:
 
 @define_intrinsic(void(int64))
 def prefetch_line(builder: Any, address: Any) -> None:
-    """Start loading a cache line into the L2 cache. An invalid address is ignored."""
+    """Start loading a cache line into the L1 cache. An invalid address is ignored."""
     pointer = builder.inttoptr(address, cgutils.voidptr_t)
-    emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, INT32(0), INT32(2), INT32(1))
+    emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, INT32(0), INT32(3), INT32(1))
 
 
 @define_intrinsic(void(int64, int64, int64, int64))

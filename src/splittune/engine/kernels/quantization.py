@@ -43,7 +43,9 @@ from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
     Matrix,
     load_vector,
+    prefetch_wide,
     round_up,
+    slice_columns,
     store_vector,
     transpose_matrix,
 )
@@ -72,6 +74,7 @@ _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
 # The signs within the rotation's first two stages keep it from concentrating a constant in one value.
 _SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] for mask in (0b0110, 0b1011)]
 _STRIP_HEIGHT = 4
+_ROTATED_ROW_COUNT = 2 if HAS_AVX512 else 1  # At a time.
 _STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
 ROW_WORKSPACE_BYTES = _STRIP_HEIGHT * _STAGING_STRIDE
 
@@ -82,36 +85,25 @@ def _unpack_group(builder: Any, group: Any) -> list[Vector]:
     return [builder.extract_value(group, index) for index in range(4)]
 
 
-def _emit_rotations(builder: Any, groups: list[Any]) -> list[Any]:
-    """Emit the rotations with interleaved instructions, which hides the latency of each."""
-    vectors = [_unpack_group(builder, group) for group in groups]
+@define_intrinsic(_GROUP(_GROUP))
+def _rotate_group(builder: Any, group: Any) -> Any:
+    """Multiply 64 values by a fixed orthogonal matrix times 8."""
+    values = _unpack_group(builder, group)
     for signs in _SIGNS:
         factors = FLOATS(signs), FLOATS([-sign for sign in signs])
-        vectors = [
-            [
-                multiply_add(builder, values[index + 1], factor, values[index])
-                for factor in factors
-                for index in (0, 2)
-            ]
-            for values in vectors
+        values = [
+            multiply_add(builder, values[index + 1], factor, values[index])
+            for factor in factors
+            for index in (0, 2)
         ]
     for distance in (1, 2, 4, 8):
         lanes = [lane ^ distance for lane in range(LANE_COUNT)]
-        signs = FLOATS([-1.0 if lane & distance else 1.0 for lane in range(LANE_COUNT)])
-        vectors = [
-            [
-                multiply_add(builder, value, signs, emit_shuffle(builder, value, value, lanes))
-                for value in values
-            ]
-            for values in vectors
+        factor = FLOATS([-1.0 if lane & distance else 1.0 for lane in range(LANE_COUNT)])
+        values = [
+            multiply_add(builder, value, factor, emit_shuffle(builder, value, value, lanes))
+            for value in values
         ]
-    return [cgutils.pack_array(builder, values) for values in vectors]
-
-
-@define_intrinsic(UniTuple(_GROUP, 2)(_GROUP, _GROUP))
-def _rotate_groups(builder: Any, first: Any, second: Any) -> Any:
-    """Multiply the 64 values of each group by a fixed orthogonal matrix times 8."""
-    return cgutils.pack_array(builder, _emit_rotations(builder, [first, second]))
+    return cgutils.pack_array(builder, values)
 
 
 def _emit_bitwise_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
@@ -210,7 +202,9 @@ def _extend_totals(
 @compile_inline
 def _get_run_position(word_index: int, word_count: int, element_type: ElementType) -> int:
     """Return 0 or 1 for the words of a pair, and a larger value for any other word."""
-    is_in_run = element_type == ElementType.INT7 and word_index < word_count & -RUN_LENGTH
+    is_in_run = (
+        HAS_SEPARATE_ADDERS and element_type == ElementType.INT7 and word_index < word_count & -RUN_LENGTH
+    )
     return word_index & RUN_LENGTH - 1 if is_in_run else RUN_LENGTH
 
 
@@ -258,6 +252,7 @@ def _store_group(address: int, group: Group) -> None:
 def _store_scale(magnitudes: Vector, target: Matrix, row: int, start: int, staging: int) -> None:
     magnitude, max_code = _spread_magnitude(magnitudes), _get_max_code(target.element_type)
     memory.store_full_vector(staging, max_code / magnitude)
+    memory.prefetch_line(get_scale_address(target, row + _STRIP_HEIGHT, start))
     memory.store_float32(get_scale_address(target, row, start), 1, magnitude * (1 / (8 * max_code)))
 
 
@@ -279,15 +274,16 @@ def _rotate_rows(source: Matrix, centers: Matrix, target: Matrix, row: int, star
             if centers.address:
                 group = _subtract_groups(group, _load_group(centers, row, column))
                 next_group = _subtract_groups(next_group, _load_group(centers, next_row, column))
-        group, next_group = _rotate_groups(group, next_group)
+        for later_row in range(row + _ROTATED_ROW_COUNT, row + 2 * _ROTATED_ROW_COUNT):
+            prefetch_wide(source, later_row, column)
+            memory.prefetch_line(target.address + (later_row + 2) * target.row_stride + column)
+        group, next_group = _rotate_group(group), _rotate_group(next_group)
         address = staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES
         magnitudes = _raise_magnitudes(magnitudes, group)
         _store_group(address, group)
-        memory.prefetch_line(target.address + row * target.row_stride + column)
         if HAS_AVX512:
             next_magnitudes = _raise_magnitudes(next_magnitudes, next_group)
             _store_group(address + _STAGING_STRIDE, next_group)
-            memory.prefetch_line(target.address + next_row * target.row_stride + column)
     _store_scale(magnitudes, target, row, start, staging)
     if HAS_AVX512:
         _store_scale(next_magnitudes, target, next_row, start, staging + _STAGING_STRIDE)
@@ -303,7 +299,7 @@ def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool
     for first_row in range(0, source.row_count, _STRIP_HEIGHT):
         stop_row = min(first_row + _STRIP_HEIGHT, source.row_count)
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
-            for row in range(first_row, stop_row, 2 if HAS_AVX512 else 1):
+            for row in range(first_row, stop_row, _ROTATED_ROW_COUNT):
                 _rotate_rows(
                     source, centers, target, row, start, workspace + (row - first_row) * _STAGING_STRIDE
                 )
@@ -373,44 +369,57 @@ def _extend_statistics(
 
 
 @compile_inline
+def _load_and_prefetch(address: int, stride: int) -> Group:
+    for row in range(WORD_BYTES):
+        memory.prefetch_line(address + row * stride + PANEL_STRIDE)
+    return _load_strided(address, stride)
+
+
+@compile_inline
+def _pack_words(
+    group: Group, factor: Vector, position: int, is_left: bool, address: int, state: tuple[Vector, Vector]
+) -> tuple[Vector, Vector]:
+    """Store four centered rows as words. Returns them and the extended totals, which are the next state."""
+    offsets = broadcast_scalar(_ROUNDING_OFFSET + MAX_CODE if is_left and position != 1 else _ROUNDING_OFFSET)
+    words = _encode_words(group, factor, offsets)
+    memory.store_nontemporal(address, words)
+    return words, _extend_totals(state[1], state[0], words, position, is_left)
+
+
+@compile_kernel
 def _pack_vector_column(
     source: Matrix,
-    offset: int,
     statistics: tuple[Vector, Vector, Vector],
     panel: int,
     element_type: ElementType,
     is_left: bool,
 ) -> None:
-    """Write 16 columns of a panel, given their byte offset in source, and prefetch the next panel's."""
+    """Write the first 16 columns of source into a panel, and prefetch those of the next panel."""
     total, minimum, maximum = statistics
     mean, row_count, stride = total * (1 / source.row_count), source.row_count, source.row_stride
     magnitude = select_maximum(select_maximum(maximum - mean, mean - minimum), _MIN_MAGNITUDE)
     max_code, word_count = _get_max_code(element_type), count_words(row_count, ElementType.INT8)
-    factor, means = max_code / magnitude, (mean, mean, mean, mean)
-    totals = words = broadcast_scalar(0.0)
-    no_offsets = broadcast_scalar(_ROUNDING_OFFSET)
-    offsets = no_offsets + (MAX_CODE if is_left else 0)
-    for index in range(word_count):
-        row = WORD_BYTES * index
-        address = source.address + row * stride + offset
-        group = _load_strided(address, stride)
-        for next_row in range(WORD_BYTES):
-            memory.prefetch_line(address + next_row * stride + PANEL_STRIDE)
-        if row + 4 > row_count:
-            second, third = (
-                group[1] if row + 1 < row_count else mean,
-                group[2] if row + 2 < row_count else mean,
-            )
-            group = group[0], second, third, mean
+    factor, means, state = max_code / magnitude, (mean, mean, mean, mean), (mean, broadcast_scalar(0.0))
+    address, target = source.address, panel + WORDS_OFFSET
+    run_count = (
+        row_count // (RUN_LENGTH * WORD_BYTES)
+        if HAS_SEPARATE_ADDERS and element_type == ElementType.INT7
+        else 0
+    )
+    for _ in range(run_count):  # Whole runs need none of the later loop's branches.
+        for position in range(RUN_LENGTH):
+            group = _subtract_groups(_load_and_prefetch(address, stride), means)
+            state = _pack_words(group, factor, position, is_left, target, state)
+            address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
+    for index in range(run_count * RUN_LENGTH, word_count):
+        group, count = _load_and_prefetch(address, stride), row_count - WORD_BYTES * index
+        if count < WORD_BYTES:
+            group = group[0], group[1] if count > 1 else mean, group[2] if count > 2 else mean, mean
         position = _get_run_position(index, word_count, element_type)
-        previous, words = (
-            words,
-            _encode_words(_subtract_groups(group, means), factor, no_offsets if position == 1 else offsets),
-        )
-        totals = _extend_totals(totals, previous, words, position, is_left)
-        memory.store_nontemporal(panel + WORDS_OFFSET + index * PANEL_STRIDE, words)
+        state = _pack_words(_subtract_groups(group, means), factor, position, is_left, target, state)
+        address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
     memory.store_nontemporal(panel, magnitude * (1 / max_code))
-    memory.store_nontemporal(panel + OFFSETS_OFFSET, _negate_totals(totals))
+    memory.store_nontemporal(panel + OFFSETS_OFFSET, _negate_totals(state[1]))
     memory.store_nontemporal(panel + TERMS_OFFSET, total if is_left else mean)
 
 
@@ -434,15 +443,9 @@ def pack_columns(
             third, fourth = _extend_statistics(third, group[2]), _extend_statistics(fourth, group[3])
         panel = address + get_packed_size(source.row_count, column, ElementType.INT8)
         for index, statistics in enumerate((first, second, third, fourth)):
-            _pack_vector_column(
-                source,
-                offset + index * VECTOR_BYTES,
-                statistics,
-                panel + index * VECTOR_BYTES,
-                element_type,
-                is_left,
-            )
+            start = column + index * LANE_COUNT
+            columns = slice_columns(source, start, LANE_COUNT)
+            _pack_vector_column(columns, statistics, panel + index * VECTOR_BYTES, element_type, is_left)
             if totals.address:
-                start = column + index * LANE_COUNT
                 store_vector(totals, 0, start, load_vector(totals, 0, start) + statistics[0])
     memory.fence_stores()
