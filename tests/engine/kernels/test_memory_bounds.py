@@ -1,6 +1,7 @@
 """Runs the kernels in memory that is full of NaN and ends at an inaccessible page. An overrun crashes."""
 
 import ctypes
+import dataclasses
 import mmap
 from contextlib import closing
 
@@ -12,6 +13,7 @@ from splittune.engine.kernels.matrices import Arena, round_up
 from splittune.engine.kernels.vectors import VECTOR_BYTES
 from splittune.engine.round_resources import RoundResources
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
+from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from splittune.protocol.messages import Encoding
 from tests.support.engines import (
     PROGRESS,
@@ -78,13 +80,16 @@ def test_random_architecture_stays_within_its_memory(seed, precision, tolerance,
         architecture=architecture, precision=precision, max_activation_bytes=1 if seed % 2 else 1 << 30
     )
     weights = generate_weights(architecture, seed)
-    with closing(Engine(settings, weights)) as engine:
+    # The default encoding compresses wide matrices, with a larger error than that of the products.
+    training = TrainingSettings(gradient_encoding=TensorEncoding.BFLOAT16)
+    with closing(Engine(dataclasses.replace(settings, training=training), weights)) as engine:
         for max_note_length, encoding in ((2, Encoding.INT8), (70, Encoding.FLOAT16)):
             payloads = generate_payloads(
                 architecture, int(rng.integers(1, 6)), seed, max_note_length, encoding
             )
             scores, gradients = compute_round(engine, payloads)
         expected_scores, expected_gradients = compute_reference(settings, weights, payloads)
+    with closing(Engine(settings, weights)) as engine:
         engine.train_round(payloads, PROGRESS)
 
     assert [score.loss for score in scores] == pytest.approx(
