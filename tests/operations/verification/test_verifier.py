@@ -64,6 +64,16 @@ def test_correct_run_passes_whatever_the_clocks_say(run: SyntheticRun, build_rep
     assert report.promises["P3"].evidence["replayed steps"] == 24
 
 
+def test_step_scored_at_the_previous_version_is_not_part_of_its_parent(
+    run: SyntheticRun, build_report
+) -> None:
+    step = run.steps[4]
+    step["scored_version"], step["version_lag"], step["staleness"] = 2, 1, 0
+    change_event(run, AckEvent, 5, scored_version=2, staleness=0)
+    run.reads.append(replace(run.reads[0], version=3))
+    assert build_report().is_passed
+
+
 def test_one_shard_with_the_end_of_its_logs_passes(run: SyntheticRun, build_report) -> None:
     run.events = [[events[0], *events[-7:]] for events in run.events[:2]]
     report = build_report()

@@ -7,6 +7,7 @@ from splittune.operations.verification.device_evidence import DeviceEvidence
 from splittune.operations.verification.pool_evidence import PoolEvidence
 from splittune.operations.verification.read_recorder import ReadRecord
 from splittune.operations.verification.report import Findings, Violation
+from splittune.protocol.step_records import get_parent_versions
 
 
 class RecordChecker:
@@ -73,21 +74,21 @@ class RecordChecker:
 
     def check_versions(self, findings: Findings, reads: list[ReadRecord]) -> None:
         steps, preceding = self._steps, self._preceding_steps
-        versions = steps["scored_version"].astype(np.int64)
+        versions = get_parent_versions(steps).astype(np.int64)
         findings.add_evidence("step records", len(steps))
         self._flag(
             findings,
             steps[1:],
             versions[1:] < versions[:-1],
-            "has scored_version={}, after a step with scored_version={}",
+            "is in the round after version {}, but an earlier step is in that after version {}",
             versions[1:],
             versions[:-1],
         )
-        ticket_versions = versions - steps["staleness"]
+        ticket_versions = steps["scored_version"].astype(np.int64) - steps["staleness"]
         self._flag(
             findings,
             steps,
-            (preceding["step_number"] > 0) & (ticket_versions <= preceding["scored_version"]),
+            (preceding["step_number"] > 0) & (ticket_versions <= get_parent_versions(preceding)),
             "began at version {}, which lacks the same device's acked step {}",
             ticket_versions,
             preceding["step_number"],
