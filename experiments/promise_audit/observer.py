@@ -63,9 +63,9 @@ def install_observer(directory: Path, sample_interval: int) -> None:
         save_observation(version, f"{xxhash.xxh3_128_hexdigest(update)}.tile", content)
         return update
 
-    async def observe_computation(attempt):
+    async def observe_computation(attempt, *arguments):
         is_overlapping = attempt._state.ledger.version < attempt.channel.version - 1
-        earlier_computation, step_count = attempt.computation, await compute_steps(attempt)
+        earlier_computation, step_count = attempt.computation, await compute_steps(attempt, *arguments)
         features = {
             "that overlapped their parent": is_overlapping,
             "that reused an aborted round's computation": attempt.computation is earlier_computation,
