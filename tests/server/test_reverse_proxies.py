@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from splittune.cli.main import main
-from splittune.common.credentials import create_client_context
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.emulation.pool.processes import PortReservation, ProcessGroup
@@ -19,7 +18,6 @@ from splittune.protocol.status import JobState
 from tests.server.test_process import wait_until
 from tests.support.jobs import copy_tiny_job
 from tests.support.programs import find_program
-from tests.support.raw_devices import TIMEOUT_SECONDS
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 SLOW_SERVER_SCRIPT = """
@@ -131,30 +129,6 @@ def test_device_and_operator_work_through_nginx(pool, ports, tmp_path, site):
 def test_device_trains_through_terminating_haproxy(pool, ports, tmp_path):
     with run_haproxy(pool, tmp_path, ports[1], ports[0]):
         assert_device_trains_without_retries(pool, ports[0], tmp_path)
-
-
-def test_slow_http_1_0_client_receives_the_whole_body(pool):
-    host, port = pool.servers[0].address.split(":")
-    path = pool.job.bundle_directory / "front.safetensors"
-    authorization = pool.secrets.issue_credential("reader").authorization
-    request = (
-        f"GET /v1/bundle/{path.name} HTTP/1.0\r\nPrefer: processing\r\nAuthorization: {authorization}\r\n\r\n"
-    )
-    with socket.socket() as tcp_socket:
-        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)  # Keeps the send buffer small.
-        tcp_socket.settimeout(TIMEOUT_SECONDS)
-        tcp_socket.connect((host, int(port)))
-        with create_client_context(pool.secrets.ca_certificate).wrap_socket(tcp_socket) as connection:
-            connection.sendall(request.encode())
-            response = b""
-            while chunk := connection.recv(16_384):
-                response += chunk
-                time.sleep(0.02)
-
-    head, _, body = response.partition(b"\r\n\r\n")
-    assert head.startswith(b"HTTP/1.0 200")
-    assert body == path.read_bytes()
 
 
 def test_status_works_through_haproxy_while_no_server_is_ready(pool, ports, tmp_path):

@@ -126,6 +126,10 @@ def test_compressed_body_is_not_expanded(device):
 
 def test_truncated_and_invalid_http_requests_are_not_logged_or_counted(pool, operator, device):
     rejection_counts = operator.get_status().counters.rejection_counts
+    address = urlsplit(device.connection.url)
+    for content in (b"", b"\x16\x03\x01", b"GET /private note HTTP/1.1\r\n\r\n"):  # No TLS handshake.
+        with socket.create_connection((address.hostname, address.port)) as connection:
+            connection.sendall(content)
     with open_tls_socket(device) as connection:
         connection.sendall(format_submit_header(device, 5_000) + b"private note")
     with open_tls_socket(device) as connection:

@@ -119,7 +119,7 @@ def test_limit_closes_the_least_recently_used_connections(tmp_path, monkeypatch)
 
 
 @pytest.mark.parametrize("behavior", ["silent", "closed", "one byte", "handshake"])
-def test_stalled_sockets_neither_evict_nor_block_clients(tmp_path, monkeypatch, behavior):
+def test_stalled_sockets_neither_evict_nor_block_clients(tmp_path, monkeypatch, caplog, behavior):
     async def run_test():
         async with serve_uploads(tmp_path) as server:
             readers = [await server.send_bytes(format_upload(device_key)) for device_key in range(20)]
@@ -144,6 +144,7 @@ def test_stalled_sockets_neither_evict_nor_block_clients(tmp_path, monkeypatch, 
     monkeypatch.setattr("splittune.server.frontend.listener._MAX_AUTHENTICATED_COUNT", 21)
     monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_COUNT", 100)
     uvloop.run(run_test())
+    assert not caplog.records
 
 
 @pytest.mark.parametrize(

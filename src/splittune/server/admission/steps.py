@@ -7,7 +7,6 @@ or staleness check. Methods raise RequestError for a refusal or a rejection.
 import asyncio
 import math
 import time
-import zlib
 
 import msgspec
 
@@ -17,6 +16,7 @@ from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import Ack, RefusalCause, Rejection, RejectionCause
 from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
+from splittune.server.admission.announced_servers import AnnouncedServers
 from splittune.server.admission.device_states import DeviceAdmission, DeviceAdmissions
 from splittune.server.admission.quarantine import is_device_deferred
 from splittune.server.admission.rollback import RollbackDetector
@@ -57,7 +57,7 @@ class StepService:
         self._current_ledger = SharedCall(member.wait_until_current, _POLL_SECONDS)  # It reads etcd.
         self.rollback_detector = RollbackDetector(member, self._current_ledger.wait_for_call)
         self._last_serving_time = -math.inf
-        self._server_list_hash = 0
+        self._announced_servers = AnnouncedServers()
         scheduler.round_observers.append(self._record_round)
 
     def check_access(self, caller: Caller) -> None:
@@ -108,6 +108,10 @@ class StepService:
             return Receipt(ack=ack, next_permit=self._build_permit(self._scheduler.route_next_step()))
         return Receipt(ack=ack)
 
+    def list_server_urls(self) -> list[str]:
+        self._announced_servers.observe_members(self._member.get_member_urls(), self._loop.time())
+        return self._announced_servers.urls
+
     def count_pending_steps(self) -> int:
         return len(self._pending_steps)
 
@@ -134,7 +138,7 @@ class StepService:
             now = self._loop.time()
             if self._member.is_serving:
                 self._last_serving_time = now
-                self._server_list_hash = zlib.crc32(" ".join(self._member.get_member_urls()).encode())
+                self._announced_servers.observe_members(self._member.get_member_urls(), now)
                 self._observe_ledger()
             elif not self._is_reconfiguring():
                 self._scheduler.queue.refuse_steps(RefusalCause.UNAVAILABLE)
@@ -201,7 +205,7 @@ class StepService:
         return Permit(
             version=self._member.ledger.version,
             upload_url=upload_url,
-            server_list_hash=self._server_list_hash,
+            server_list_hash=self._announced_servers.list_hash,
             ack_timeout_seconds=_ACK_TIMEOUT_ROUNDS * self._settings.target_round_seconds,
             lifetime_seconds=self._settings.get_grant_lifetime_seconds(),
             timeline=self._member.ledger.control.timeline,

@@ -68,7 +68,7 @@ class DeviceApi:
             protocol_version=PROTOCOL_VERSION,
             job_id=self._services.settings.job_id,
             bundle_files=self._bundle_files,
-            server_urls=self._services.member.get_member_urls(),
+            server_urls=self._services.steps.list_server_urls(),
         )
 
     async def _check_current_access(self, caller: Caller) -> None:

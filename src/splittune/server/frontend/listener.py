@@ -13,6 +13,7 @@ import socket
 import ssl
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 import aiofastnet
 from aiohttp import web
@@ -48,6 +49,12 @@ class _Server(web.Server):
         self._on_close(handler)
 
 
+def _log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # aiofastnet 1.2 reports a client that leaves during its handshake, with this class as the exception.
+    if context.get("exception") is not ConnectionResetError:
+        loop.default_exception_handler(context)
+
+
 class HttpsListener:
     def __init__(self, bound_socket: socket.socket, context: ssl.SSLContext) -> None:
         self.context = context  # Of new connections.
@@ -80,6 +87,7 @@ class HttpsListener:
     async def serve_requests(self, handle_request: RequestHandler) -> None:
         """Serve until cancelled, then close every connection."""
         loop, server = asyncio.get_running_loop(), _Server(handle_request, self._remove_connection)
+        loop.set_exception_handler(_log_loop_error)
         self._socket.setblocking(False)
         self._socket.listen(_BACKLOG)
         try:
