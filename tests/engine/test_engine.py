@@ -33,7 +33,12 @@ from tests.support.engines import (
 @pytest.mark.parametrize("family", ARCHITECTURES)
 @pytest.mark.parametrize(
     ("precision", "tolerance", "scalar_tolerance"),
-    [("float32", 2e-5, 1e-4), ("bfloat16", 0.1, 0.1), ("int8", 0.2, 0.35), ("auto", 0.2, 0.35)],
+    [
+        ("float32", 2e-5, 1e-4),
+        ("bfloat16", 0.1, 0.1),
+        ("int8", 0.2, 44 / MAX_CODE),
+        ("auto", 0.2, 44 / MAX_CODE),
+    ],
 )
 def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
