@@ -34,10 +34,13 @@ that expects heartbeats abandons every step that takes over a second.
 | An option of `serve` that turns heartbeats off | The default would stay broken. |
 | Heartbeats inside a chunked body | nginx buffers it, the status would always be 200, and released devices cannot read it. |
 | Send them only to a client that proves a direct connection | Released devices would lose their 1 s failover. |
-| Send them unless the request shows a proxy (**chosen**) | HTTP/1.0 and forwarding headers show most. For the rest, a new client sends a `Connection` option, which a proxy replaces. |
+| Send them unless the request shows a proxy (**chosen**) | HTTP/1.0 and forwarding headers show most. For the rest, a new client repeats its `Connection` header, which a proxy replaces, under another name. |
 
 Without heartbeats, a grant announces an interval as long as the ack's timeout, so every released client does the right thing. One case
 remains as it was: a released device behind a proxy that speaks HTTP/1.1 upstream and sets no forwarding header.
+
+**Wrong guess.** The first version marked the preference itself, as `Prefer: processing; direct`. Servers of 0.2.0 compare that header
+exactly, so they announced heartbeats and sent none, and new devices uploaded every slow step again.
 
 ## The leak
 

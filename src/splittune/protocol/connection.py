@@ -24,9 +24,9 @@ from splittune.protocol.server_list import ServerList, normalize_url
 
 # As the `Prefer` header, asks for `102 Processing` responses until the final one is ready.
 PROGRESS_PREFERENCE = "processing"
-# As a parameter of that preference, it applies only if the `Connection` header also arrives with this option.
-DIRECT_OPTION = "direct"
-PROGRESS_HEADERS = {"Prefer": f"{PROGRESS_PREFERENCE}; {DIRECT_OPTION}", "Connection": DIRECT_OPTION}
+# It repeats the `Connection` header. A proxy replaces only that one, and the server then sends no `102`.
+SENT_CONNECTION_HEADER = "Sent-Connection"
+PROGRESS_HEADERS = {"Prefer": PROGRESS_PREFERENCE, "Connection": "direct", SENT_CONNECTION_HEADER: "direct"}
 _HTTPS_PORT = 443
 _CONNECT_TIMEOUT_SECONDS = 4.0
 _CONNECT_INTERVAL_SECONDS = 0.12  # While no server has answered, another is tried at this interval.

@@ -1,15 +1,16 @@
 """Interim responses (`102 Processing`), which tell a waiting client that its server is alive."""
 
 import itertools
+import re
 import time
 
 from aiohttp import HttpVersion11, web
 
-from splittune.protocol.connection import DIRECT_OPTION, PROGRESS_PREFERENCE
+from splittune.protocol.connection import PROGRESS_PREFERENCE, SENT_CONNECTION_HEADER
 from splittune.server.frontend.link import TICK_INTERVAL_SECONDS
 from splittune.server.replies import send_interim_response
 
-_PROXY_HEADERS = ("Via", "Forwarded", "X-Forwarded-For")
+_PREFERENCE_PATTERN = re.compile(rf"(^|,)\s*{PROGRESS_PREFERENCE}\s*($|[,;])", re.IGNORECASE)
 
 
 def can_receive_heartbeats(request: web.BaseRequest) -> bool:
@@ -18,16 +19,16 @@ def can_receive_heartbeats(request: web.BaseRequest) -> bool:
     A proxy shows in the HTTP version, in its own headers, or by replacing the client's `Connection` header.
     """
     headers = request.headers
+    connection = headers.get("Connection")
     return (
         request.version >= HttpVersion11
-        and not any(name in headers for name in _PROXY_HEADERS)
-        and (DIRECT_OPTION not in headers.get("Prefer", "") or DIRECT_OPTION in headers.get("Connection", ""))
+        and headers.get(SENT_CONNECTION_HEADER, connection) == connection
+        and not ("Via" in headers or "Forwarded" in headers or "X-Forwarded-For" in headers)
     )
 
 
 def prefers_heartbeats(request: web.BaseRequest) -> bool:
-    preferences = ",".join(request.headers.getall("Prefer", ())).lower().split(",")
-    return any(preference.partition(";")[0].strip() == PROGRESS_PREFERENCE for preference in preferences)
+    return _PREFERENCE_PATTERN.search(",".join(request.headers.getall("Prefer", ()))) is not None
 
 
 class HeartbeatSchedule:
