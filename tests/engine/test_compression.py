@@ -1,14 +1,28 @@
+import dataclasses
+from contextlib import closing
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splittune.engine.codecs import allocate_gradient, view_matrices
+from splittune.engine.engine import Engine
 from splittune.engine.kernels.compilation import compile_entry_point
 from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.encodings import sum_encoded
 from splittune.engine.kernels.low_rank import get_factors_size
 from splittune.engine.kernels.matrices import Arena, build_table, view_array
-from splittune.job.training_settings import TensorEncoding
-from tests.support.engines import decode_values, encode_values
+from splittune.job.training_settings import TensorEncoding, TrainingSettings
+from tests.support.engines import (
+    ARCHITECTURES,
+    PROGRESS,
+    build_settings,
+    compute_round,
+    decode_values,
+    encode_values,
+    generate_payloads,
+    generate_weights,
+)
 
 # Slightly above the least relative error of equally spaced levels on normally distributed values.
 MAX_ERRORS = {
@@ -82,3 +96,27 @@ def test_matrix_with_fewer_nonzero_rows_or_columns_than_the_rank_is_almost_exact
     errors = decode_values(encode_values(matrix, ElementType.LOW_RANK_LEVELS_4), matrix.shape) - matrix
 
     assert np.linalg.norm(errors) < 0.01 * np.linalg.norm(matrix)
+
+
+@pytest.mark.parametrize("max_activation_bytes", [1 << 20, 1 << 30])
+def test_compressed_rounds_are_accurate_and_independent_of_the_thread_count(max_activation_bytes):
+    architecture = replace(ARCHITECTURES["neox"], hidden_size=136, head_size=34, mlp_size=650)
+    payloads, weights, digests = generate_payloads(architecture, 20), generate_weights(architecture), []
+    for thread_count in (1, 3):
+        settings = build_settings(
+            architecture=architecture, thread_count=thread_count, max_activation_bytes=max_activation_bytes
+        )
+        with closing(Engine(settings, weights)) as engine:
+            gradients = compute_round(engine, payloads)[1]
+            for _ in range(3):
+                engine.train_round(payloads, PROGRESS)
+            digests.append(engine.compute_digest())
+    settings = dataclasses.replace(
+        settings, training=TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)
+    )
+    with closing(Engine(settings, weights)) as engine:
+        expected_gradients = compute_round(engine, payloads)[1]
+
+    assert digests[0] == digests[1]
+    errors = [(gradients[name] - value).norm() / value.norm() for name, value in expected_gradients.items()]
+    assert 0.05 < max(errors) < MAX_ERRORS[ElementType.LOW_RANK_LEVELS_6]
