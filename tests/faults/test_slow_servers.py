@@ -44,10 +44,13 @@ def test_truncated_rounds_pass_deep_verification(create_deployment) -> None:
 
 def test_rounds_with_stale_steps_pass_deep_verification(create_deployment) -> None:
     deployment = create_deployment(
-        server_count=2, device_count=32, pool_settings={"max_stale_fraction": 0.25}
+        server_count=2,
+        device_count=24,
+        device_settings={"mean_step_tokens": 96},
+        pool_settings={"max_stale_fraction": 0.25},
     )
     for faults in deployment.server_faults:
-        faults.set_faults(has_permanent_backlog=True, compute_delay_seconds=0.1)
+        faults.set_faults(has_permanent_backlog=True, compute_delay_seconds=0.5)
     deployment.start_training()
 
     deployment.wait_until(

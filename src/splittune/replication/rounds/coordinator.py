@@ -49,7 +49,7 @@ class RoundCoordinator:
         while True:
             message, _ = await self._channel.receive_message(Topic.PROPOSAL)
             self._proposals[message.sender_rank] = msgspec.msgpack.decode(message.value, type=Proposal)
-            if self._can_admit:
+            if self._can_admit or self._expected_ranks <= self._proposals.keys():
                 self._admit_steps()
             self._signal.notify()
 

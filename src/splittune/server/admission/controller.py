@@ -14,6 +14,8 @@ from splittune.server.admission.load import CapacityEstimator
 
 # Durations, as multiples of target_round_seconds.
 _BURST_BACKLOG_ROUNDS = 1.5
+# Beyond it, acks carry no grant. That costs a request for each step, and so lowers the capacity.
+_SATURATED_BACKLOG_ROUNDS = 0.75
 _OVERLOAD_BACKLOG_ROUNDS = 0.25  # Enough to keep rounds full.
 _MAX_QUEUE_ROUNDS = 4.0
 _CORRECTION_ROUNDS = 4.0  # A faster correction oscillates if uploads are slow.
@@ -57,7 +59,7 @@ class AdmissionController:
         return max(0.0, unreserved_count + min(0.0, self.count_free_steps(now)))
 
     def is_saturated(self, now: float) -> bool:
-        max_backlog = self._count_steps(_OVERLOAD_BACKLOG_ROUNDS)
+        max_backlog = self._count_steps(_SATURATED_BACKLOG_ROUNDS)
         return now < self._last_slot_time or self._update_backlog(now) > max_backlog
 
     def is_queue_full(self, queued_step_count: int) -> bool:
