@@ -15,6 +15,7 @@ from pathlib import Path
 import psutil
 
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
+from tests.support.commands import read_ack_rows
 
 
 def count_written_bytes(process: psutil.Process) -> int:
@@ -36,11 +37,15 @@ def run_workload(arguments: argparse.Namespace, fleet_options: list[str]) -> dic
                 fleet = [*command, "fleet", "--json", job_option, f"--output-directory={directory}/fleet"]
                 report = json.loads(subprocess.check_output([*fleet, *urls, *fleet_options]))
                 written_bytes = count_written_bytes(psutil.Process(pool.pid)) - start_bytes
+                acks = read_ack_rows(Path(directory, "fleet"))
             finally:
                 pool.terminate()
     [stage] = report["stages"]
     names = ("steps_per_second", "on_time_fraction", "ack_p50_seconds", "ack_p99_seconds", "refusal_counts")
-    return {"written_megabytes": written_bytes // 10**6} | {name: stage[name] for name in names}
+    round_count = len({ack["scored_version"] for ack in acks})
+    return {"written_megabytes": written_bytes // 10**6, "round_count": round_count} | {
+        name: stage[name] for name in names
+    }
 
 
 def main() -> None:
