@@ -27,7 +27,7 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     peer_timeout_seconds: float = 0.8
     # Duration after which one disk or model operation counts as lagging. Default: six full rounds.
     lag_timeout_seconds: float | UnsetType = UNSET
-    snapshot_interval_versions: int = 64
+    snapshot_interval_versions: int = 128
     # Unless an operator pins a checkpoint, one that is 1 to 2 times this old stays pinned. 0 disables that.
     automatic_pin_seconds: float = 86_400.0
     # Under a backlog, a member computes this share of the tokens that it takes at the previous version,

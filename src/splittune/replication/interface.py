@@ -45,7 +45,7 @@ class MemberSettings:
     schedule: Schedule = Schedule.OPEN_ENDED
     access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
     min_member_count: int = 2  # 1 only with --single-server. `PoolRecord` raises it for a large pool.
-    snapshot_interval_versions: int = 64
+    snapshot_interval_versions: int = 128
     peer_timeout_seconds: float = 0.8  # Silence after which a peer counts as failed.
     lag_timeout_seconds: float = 4.0  # Duration after which one disk or model operation counts as lagging.
 

@@ -22,6 +22,7 @@ _RETURN_MARGIN = 1.25
 # Durations, as multiples of target_round_seconds.
 _PACED_ACK_ROUNDS = 1.75  # From the upload of a round's oldest step to its ack, if the round is repeated.
 _PACED_TURNAROUND_ROUNDS = 1.0
+_LIGHT_PERIOD_ROUNDS = 0.9  # Between two rounds that have fewer steps than justify one (journal/0253).
 _MIN_BATCH_ROUNDS = 0.3  # A wait this short also leaves time to detect a silent server (journal/0207).
 
 
@@ -57,7 +58,9 @@ class RoundPacer:
             return math.inf
         ack_seconds = capacity.predict_ack_seconds(queue.token_count)
         hold_seconds = _PACED_ACK_ROUNDS * capacity.target_round_seconds - 2 * ack_seconds
-        expects_more_steps = pool_steps_per_second * hold_seconds > 2
+        # Rounds overlap, so without this bound their fixed cost would lengthen the acks and shorten the hold.
+        period_seconds = _LIGHT_PERIOD_ROUNDS * capacity.target_round_seconds
+        expects_more_steps = pool_steps_per_second * max(hold_seconds, period_seconds) > 2
         if (
             queue.token_count < capacity.round_token_budget
             and expects_more_steps
@@ -66,7 +69,10 @@ class RoundPacer:
             batch_seconds = max(
                 _BATCH_STEP_COUNT / pool_steps_per_second, _MIN_BATCH_ROUNDS * capacity.target_round_seconds
             )
-            return queue.get_oldest_time() + min(hold_seconds, batch_seconds)
+            return max(
+                queue.get_oldest_time() + min(hold_seconds, batch_seconds),
+                self._take_time + min(period_seconds, _BATCH_STEP_COUNT / pool_steps_per_second),
+            )
         return self._get_return_time()
 
     def _get_return_time(self) -> float:
