@@ -17,7 +17,7 @@ The figures are computed for 24 servers, 4 rounds a second, 9 MB of updates a ro
 | 5 holders | 7.5 + 4 | At the budget, before the ledger and the history. |
 
 Ledger updates and the history add about 0.6 MB/s at 3,000 steps a second, and 3.6 MB/s at 20,000. At that rate, an interval of 64 keeps
-a server within the budget. The interval no longer enters the manifest, so a rolling restart can change it.
+a server within the budget, and 0253 made the default 128. The interval no longer enters the manifest, so a rolling restart can change it.
 
 ## Holes
 
