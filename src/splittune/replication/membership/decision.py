@@ -8,6 +8,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from statistics import median_low
 
+from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.formats.pool_record import PoolRecord
@@ -147,14 +148,21 @@ def _select_connected(observation: Observation, member_ids: list[str]) -> list[s
 
 
 def _find_lagging(observation: Observation, member_ids: list[str]) -> list[str]:
-    """Return members with an operation past the timeout, for half of which most others have waited."""
+    """Return members with an operation past the timeout, unless most others are as slow.
+
+    Either most others have waited for half of that time, or they commit further rounds without the member,
+    which would buffer all their updates.
+    """
     heartbeats = observation.heartbeats
     lagging_ids = []
     for key in member_ids:
-        busy_seconds = heartbeats[key].busy_seconds
+        busy_seconds, version = heartbeats[key].busy_seconds, heartbeats[key].state_version
         if busy_seconds > observation.lag_timeout_seconds:
             waits = [heartbeats[other].waiting_seconds or 0.0 for other in member_ids if other != key]
-            if waits and median_low(waits) > busy_seconds / 2:
+            is_behind = (
+                version is not None and version + MAX_STAGED_VERSION_COUNT < observation.record.version
+            )
+            if is_behind or (waits and median_low(waits) > busy_seconds / 2):
                 lagging_ids.append(key)
     return lagging_ids
 
