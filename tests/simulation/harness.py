@@ -185,6 +185,7 @@ class Simulation:
         self.damaged_names = set()
         self.loss_rate = self.delay_rate = self.swap_delay_rate = self.non_finite_rate = 0.0
         self.step_seconds = 0.0  # Of new processes.
+        self.token_counts = {}  # Of each step, by device key. Other devices draw from 1 to 4.
         self.fault_counts = Counter()
         # What clients observed.
         self.acks = {device_key: [] for device_key in range(1, device_count + 1)}
@@ -401,9 +402,8 @@ class Simulation:
     async def _submit_step(self, device_key, sequence, chain_hash, ticket_version):
         rng = self.rng
         activations = NON_FINITE_ACTIVATIONS if rng.random() < self.non_finite_rate else rng.randbytes(8)
-        payload = StepPayload(
-            note_lengths=b"", labels=bytes(4 * rng.randint(1, 4)), plus=activations, minus=b""
-        )
+        token_count = self.token_counts.get(device_key) or rng.randint(1, 4)
+        payload = StepPayload(note_lengths=b"", labels=bytes(4 * token_count), plus=activations, minus=b"")
         self.uploads[hash_payload(payload)] = (activations, ticket_version)
 
         def send_upload(delay_seconds):

@@ -176,3 +176,42 @@ def test_optimizer_state_of_a_moved_tile_survives_its_owners(killed_names):
         await simulation.check_promises()
 
     simulation.run(kill_owners)
+
+
+def test_demoted_member_whose_commit_hangs_is_evicted(monkeypatch):
+    simulation, commit_version = create_busy_pool(6, 8), SimulatedTrainer.commit_version
+    can_commit = asyncio.Event()
+
+    async def commit_after_event(trainer, version):
+        if trainer.process.name == "s4":
+            await can_commit.wait()
+        await commit_version(trainer, version)
+
+    @run_after_warm_up(simulation)
+    async def block_member():
+        process = simulation.processes["s4"]
+        process.send_delay_seconds = 0.3
+        await simulation.wait_until(lambda: process.queue.last_report.is_demoted, 8)
+        monkeypatch.setattr(SimulatedTrainer, "commit_version", commit_after_event)
+        # No round waits for it, and as a member it would buffer the updates of all later rounds.
+        await simulation.wait_until(lambda: process.info not in simulation.record.members, 10)
+        process.send_delay_seconds = 0.0
+        can_commit.set()
+
+
+def test_long_step_commits_although_it_takes_longer_than_a_round(monkeypatch):
+    simulation, compute_steps = create_busy_pool(7, 8, device_count=100), SimulatedTrainer.compute_steps
+    simulation.token_counts[1] = 24
+
+    async def compute_longest_step(trainer, version, payloads, *arguments):
+        await asyncio.sleep(0.03 * max(payload.token_count for payload in payloads))  # On a single thread.
+        return await compute_steps(trainer, version, payloads, *arguments)
+
+    @run_after_warm_up(simulation)
+    async def slow_down_pool():
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedTrainer, "compute_steps", compute_longest_step)
+            ack_count = len(simulation.acks[1])
+            simulation.fault_counts.clear()
+            await simulation.wait_until(lambda: len(simulation.acks[1]) >= ack_count + 3, 30)
+            assert simulation.fault_counts["plans without a member"] == 0

@@ -95,7 +95,18 @@ class RoundCoordinator:
         if not await wait_until(lambda: is_complete() and self._has_quorum(), truncation_time - get_time()):
             channel.send_message(set(channel.ranks) - self._step_counts.keys(), Topic.TRUNCATE)
             await wait_until(self._has_quorum)
-            await wait_until(is_complete, get_grace_seconds())
+            deadline = max(get_time(), self._estimate_longest_step_time(start_time)) + get_grace_seconds()
+            await wait_until(is_complete, deadline - get_time())
+
+    def _estimate_longest_step_time(self, start_time: float) -> float:
+        """Return when a member as fast as the finished ones reports the round's longest step.
+
+        No truncation shortens a step, so a fixed deadline would leave a long one out of every round.
+        """
+        count_tokens = self._selection.count_longest_step_tokens
+        token_ratio = count_tokens(self._selection.token_counts) / max(1, count_tokens(self._step_counts))
+        report_times = self._channel.mailbox.arrival_times.get(Topic.STEP_COUNT, {})
+        return start_time + token_ratio * (max(report_times.values(), default=start_time) - start_time)
 
     def _has_quorum(self) -> bool:
         """Return whether the round may continue with only the members whose step count is final."""

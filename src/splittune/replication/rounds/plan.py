@@ -121,6 +121,9 @@ class StepSelection:
             self._store_steps(rank, rank_steps[rank_verdicts == Verdict.ADMITTED.value])
         return [rank_verdicts.tobytes() for rank_verdicts in all_verdicts]
 
+    def count_longest_step_tokens(self, ranks: Iterable[int]) -> int:
+        return max((int(self._identities[rank]["token_count"].max(initial=0)) for rank in ranks), default=0)
+
     def close(self, step_counts: Mapping[int, int], earlier: Sequence["StepSelection"]) -> RoundProgress:
         """Keep only each rank's leading step_counts[rank] steps, and return the schedule's inputs."""
         self._device_keys.clear()
