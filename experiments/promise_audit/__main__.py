@@ -67,6 +67,7 @@ _SUITES = {
     ],
     "float32": [
         faults.copy_all_disks,
+        slow_servers.submit_backlog,
         faults.kill_coordinator,
         *[faults.inject_overlapping_faults] * 2,
         faults.kill_all_and_delete_two_disks,
@@ -100,8 +101,8 @@ _ADDITIONAL_COVERAGE = {
         "recomputed rounds with dropped steps",
         *(f"recomputed rounds with demotion={level}" for level in ("NO_TILES", "NO_STEPS")),
         "recomputed rounds that left out a member",
-        "recomputed rounds with steps of the previous version",
     ],
+    "float32": ["recomputed rounds with steps of the previous version"],
     "history": ["replays of a weight decay past the horizon"],
 }
 

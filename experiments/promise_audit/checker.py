@@ -169,10 +169,14 @@ class RecordChecker:
     def check_reads(self) -> None:
         reads = [item for item in self._exchanges if item.path in _READ_PATHS and item.status == 200]
         acks = [(item, ack) for item in self._exchanges for ack in get_acks(item)]
+        lags = {step["step_number"]: step["version_lag"] for step in self._steps}
         # The version that each step's round updated, by step number.
         parent_versions = [step["scored_version"] + step["version_lag"] for step in self._steps]
         get_min_version = build_lower_bound(
-            [(item.received_time, parent_versions[ack["step_number"] - 1] + 1) for item, ack in acks]
+            [
+                (item.received_time, ack["scored_version"] + lags.get(ack["step_number"], 0) + 1)
+                for item, ack in acks
+            ]
             + [
                 (item.received_time, item.response["version"])
                 for item in self._exchanges

@@ -13,7 +13,8 @@ the checker the weights and optimizer state of every version, and it must reprod
 
 Each is written before its content leaves the process. The server's behavior is unchanged, except that its
 segments of the step history are small, and that its requests for ranges of steps wait while
-OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow.
+OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow. While
+OUTPUT_DIRECTORY/backlog exists, its queue counts as a backlog, which a tiny model's clients cannot cause.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ from splittune.replication.formats.peer_messages import FetchHistory
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.coordinator import RoundCoordinator
 from splittune.replication.rounds.stragglers import Demotion
+from splittune.server.admission.scheduler import StepScheduler
 
 
 def install_observer(directory: Path, sample_interval: int) -> None:
@@ -91,6 +93,11 @@ def install_observer(directory: Path, sample_interval: int) -> None:
     RoundAttempt._compute_steps, RoundAttempt.collect_result = observe_computation, observe_result
 
 
+def install_backlog(trigger_path: Path) -> None:
+    has_backlog = StepScheduler.has_backlog
+    StepScheduler.has_backlog = lambda scheduler: trigger_path.exists() or has_backlog(scheduler)
+
+
 def install_history_delay(trigger_path: Path) -> None:
     send_request = Peers.send_request
 
@@ -106,4 +113,5 @@ if __name__ == "__main__":
     output_directory = Path(sys.argv.pop(1))
     install_observer(output_directory, int(sys.argv.pop(1)))
     install_history_delay(output_directory / "delay-history")
+    install_backlog(output_directory / "backlog")
     sys.exit(run_splittune())

@@ -13,6 +13,7 @@ from experiments.promise_audit.workload import Workload
 
 _HOG_NAMES = ("hog-0", "hog-1")
 _MIN_TRUNCATION_COUNT = 3
+_MIN_STALE_ROUND_COUNT = 2
 _STOP_SECONDS, _RUN_SECONDS = 0.3, 0.03
 
 
@@ -24,6 +25,18 @@ async def _submit_burst(workload: Workload, devices: list[AuditDevice]) -> None:
         lambda: [bundle.build_payload(bundle.base_weights, 0, notes, "int8") for notes in note_lists]
     )
     await asyncio.gather(*map(AuditDevice.submit_payload, devices, payloads))
+
+
+async def submit_backlog(workload: Workload) -> None:
+    """Upload bursts, until several rounds have steps that were scored at the previous version."""
+    (trigger_path := workload.deployment.observed_directory / "backlog").touch()
+    groups = [list(map(workload.build_device, range(start, start + 300))) for start in (300, 600)]
+    versions = set()
+    while len(versions) < _MIN_STALE_ROUND_COUNT:
+        await asyncio.gather(*(_submit_burst(workload, devices) for devices in groups))
+        steps = np.frombuffer(await workload.read_step_records(), STEP_DTYPE)
+        versions = set(steps["scored_version"][steps["version_lag"] > 0].tolist())
+    trigger_path.unlink()
 
 
 async def starve_server(workload: Workload) -> None:

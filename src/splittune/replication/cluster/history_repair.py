@@ -9,7 +9,7 @@ deletes. That needs neither a clock nor agreement on the holders (journal/0321).
 
 import asyncio
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -192,13 +192,12 @@ class HistoryRepair:
         history.withdrawn_segments = segments
         try:
             survey = await history.survey_copies(segments_by_id)
-            for segment in (
-                survey.list_redundant_segments(info, placement, len(self._store.kept_segments))
-                if segments
-                else ()
-            ):
-                inventories = survey.inventories.values()
-                if sum(segment in inventory.confirmed_segments for inventory in inventories) >= COPY_COUNT:
+            counts = Counter(
+                s for inventory in survey.inventories.values() for s in inventory.confirmed_segments
+            )
+            for segment in segments:
+                # Rereading may have revealed damage, which this copy can still repair.
+                if counts[segment] >= COPY_COUNT and survey.is_redundant(info, placement, segment):
                     try:
                         await self._store.delete_segment(segment)
                     except OSError as error:
@@ -217,19 +216,27 @@ class HistoryRepair:
         """Fill the gaps of kept segments, whose holders may start at any time, then start another one."""
         store = self._store
         while True:
-            next_number = 1
-            while gap := next((gap for gap in store.coverage.gaps if gap[1] >= next_number), None):
-                first = max(gap[0], next_number)
-                next_number = _get_first_chunk((first, store.coverage.gaps[-1][1]))[1] + 1
-                await self._copy_chunk((first, next_number - 1), keeps_segment=False)
-                await self._limit_rate()
-            segments = self._assessment.segments_to_copy if self._assessment else []
+            has_working_disk = await self._fill_gaps()
+            segments = self._assessment.segments_to_copy if self._assessment and has_working_disk else []
             step_ranges = (
                 get_segment_range(segment) for segment in segments if segment not in store.kept_segments
             )
             step_range = next((r for r in step_ranges if r[1] <= store.coverage.checked_count), None)
             if step_range is None or not await self._copy_chunk(step_range, keeps_segment=True):
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    async def _fill_gaps(self) -> bool:
+        """Ask once for each gap, and return whether the disk worked."""
+        store, next_number, has_working_disk = self._store, 1, True
+        while gap := next((gap for gap in store.coverage.gaps if gap[1] >= next_number), None):
+            chunk = _get_first_chunk((max(gap[0], next_number), store.coverage.gaps[-1][1]))
+            next_number = chunk[1] + 1
+            if await self._copy_chunk(chunk, keeps_segment=False):
+                await self._limit_rate()
+            else:
+                has_working_disk = False
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+        return has_working_disk
 
     async def _copy_chunk(self, step_range: StepRange, *, keeps_segment: bool) -> bool:
         """Repair the first chunk of a range, and return whether the disk worked."""

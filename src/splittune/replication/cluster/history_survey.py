@@ -1,6 +1,7 @@
 """Counts the copies of each part of the step history, from the servers' inventories. It does no I/O."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -117,20 +118,24 @@ class HistorySurvey:
     def list_redundant_segments(
         self, info: MemberInfo, placement: Sequence[Sequence[str]], max_count: int
     ) -> list[int]:
-        """Return sealed segments that info keeps for other holders, each of which has all that info has."""
-        is_kept = self._find_kept_ranges(self.inventories[info])
-        is_checked = self._last_numbers <= self.inventories[info].coverage.checked_count
-        infos, segments = {other.member_id: other for other in self.inventories}, []
-        for segment in np.unique(self._segments[is_kept & ~self.find_share(info, placement)]).tolist():
-            ranges = slice(*self._segments.searchsorted([segment, segment + 1]))
-            if is_checked[ranges].all() and all(
-                key in infos and (self._is_held[infos[key]][ranges] >= self._is_held[info][ranges]).all()
-                for key in placement[segment % SLOT_COUNT]
-            ):
-                segments.append(segment)
-                if len(segments) == max_count:
-                    break
-        return segments
+        """Return the oldest sealed segments that info keeps outside its share, and no holder needs."""
+        is_extra = self._find_kept_ranges(self.inventories[info]) & ~self.find_share(info, placement)
+        segments = dict.fromkeys(self._segments[is_extra].tolist())
+        return list(islice((s for s in segments if self.is_redundant(info, placement, s)), max_count))
+
+    def is_redundant(self, info: MemberInfo, placement: Sequence[Sequence[str]], segment: int) -> bool:
+        """Return whether each holder of a sealed segment has all of it that info has."""
+        ranges = slice(*self._segments.searchsorted([segment, segment + 1]))
+        holdings = [
+            held[ranges]
+            for other, held in self._is_held.items()
+            if other.member_id in placement[segment % SLOT_COUNT]
+        ]
+        return (
+            get_segment_range(segment)[1] <= self.inventories[info].coverage.checked_count
+            and len(holdings) == COPY_COUNT
+            and all((is_held >= self._is_held[info][ranges]).all() for is_held in holdings)
+        )
 
     def _is_held_by(self, infos: Iterable[MemberInfo]) -> _Mask:
         is_held: _Mask = np.logical_or.reduce([self._is_held[info] for info in infos])
