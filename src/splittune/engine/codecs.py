@@ -99,12 +99,13 @@ def compute_max_magnitude(buffer: Buffer, shape: MatrixShape) -> float:
         if compression.is_compressed(element_type):
             value_count = compression.get_prefix_size(*shape, element_type) // 2
         if element_type == ElementType.BFLOAT16 or compression.is_compressed(element_type):
-            values = (np.frombuffer(buffer, "<u2", value_count, start).astype("<u4") << 16).view("<f4")
+            # Magnitudes order like their bits. Each pass over an array costs a transfer of the GIL.
+            bits = (np.frombuffer(buffer, "<u2", value_count, start) & 0x7FFF).max()
+            magnitude = np.uint32(int(bits) << 16).view(np.float32)
         else:
-            values = np.frombuffer(
-                buffer, "<f4", value_count if element_type == ElementType.FLOAT32 else shape[0], start
-            )
-        maximum = np.maximum(maximum, np.abs(values).max())
+            value_count = value_count if element_type == ElementType.FLOAT32 else shape[0]
+            magnitude = np.abs(np.frombuffer(buffer, "<f4", value_count, start)).max()
+        maximum = np.maximum(maximum, magnitude)
         offset += _get_layout(shape, element_type)[-1]
     return float(maximum)
 

@@ -105,7 +105,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
         ]
         if evaluator is not None:
             extend_curve = partial(
-                evaluator.extend_curve, services.heldout_curve, services.member, services.reader
+                evaluator.extend_curve, services.heldout_curve, services.member, services.checkpoints
             )
             coroutines.append(run_isolated("the held-out evaluation", extend_curve))
         # A full collection over Numba's objects would pause heartbeats.

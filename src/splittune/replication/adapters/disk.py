@@ -56,9 +56,14 @@ class DirectoryDisk:
 
     async def read(self, name: str, offset: int, size_bytes: int) -> bytes:
         def read_file() -> bytes:
-            with suppress(FileNotFoundError), (self._path / name).open("rb", buffering=0) as file:
-                return os.pread(file.fileno(), size_bytes, offset)
-            return b""
+            try:  # A file object costs two more transfers of the GIL, for each tile and round of a replay.
+                descriptor = os.open(os.path.join(self._path, name), os.O_RDONLY)
+            except FileNotFoundError:
+                return b""
+            try:
+                return os.pread(descriptor, size_bytes, offset)
+            finally:
+                os.close(descriptor)
 
         return await self._run_ordered(name, read_file)
 

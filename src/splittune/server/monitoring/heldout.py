@@ -11,13 +11,14 @@ from functools import partial
 from splittune.engine.background_process import PROCESS_ERRORS, BackgroundProcess
 from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer
+from splittune.protocol.messages import WeightKind
 from splittune.protocol.status import HeldoutPoint
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataUnavailableError
+from splittune.server.checkpoints import CheckpointStore
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.timed_scoring import load_timed_scorer
-from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
 _MAX_NOTE_COUNT = 256
@@ -32,32 +33,32 @@ class HeldoutEvaluator:
             job, random.Random(0).sample(texts, min(len(texts), _MAX_NOTE_COUNT))
         )
 
-    async def extend_curve(self, curve: HeldoutCurve, member: Member, reader: PoolReader) -> None:
+    async def extend_curve(self, curve: HeldoutCurve, member: Member, checkpoints: CheckpointStore) -> None:
         """Forever: add a point whenever one is due."""
         while True:
             while not member.is_serving:
                 await asyncio.sleep(0.1)
             try:
                 if await curve.claim_evaluation(member.ledger.step_count):
-                    await curve.append_point(*await self._evaluate_latest(reader))
+                    await curve.append_point(*await self._evaluate_latest(checkpoints))
             except (PoolUnavailableError, MetadataUnavailableError) as error:
                 _logger.info("skipped a held-out evaluation: %s", error)
             except PROCESS_ERRORS as error:
                 _logger.warning("a held-out evaluation failed: %r", error)
             await asyncio.sleep(random.uniform(1, 3))
 
-    async def _evaluate_latest(self, reader: PoolReader) -> tuple[HeldoutPoint, float]:
+    async def _evaluate_latest(self, checkpoints: CheckpointStore) -> tuple[HeldoutPoint, float]:
         """Return the point, and the interval in seconds that keeps evaluations within _CORE_FRACTION."""
         unix_time, start_time = time.time(), time.monotonic()
-        back = await reader.read_weights()
-        with contextlib.closing(
-            BackgroundProcess(partial(load_timed_scorer, self._job), back.weights)
-        ) as process:
-            await asyncio.to_thread(process.send_request, self._scorer)
-            score, cpu_seconds = await asyncio.to_thread(process.receive_result)
+        # The process maps the file, so that a large model needs no further copy in memory.
+        async with checkpoints.export_latest([WeightKind.AVERAGE]) as (path, pool_version):
+            load_scorer = partial(load_timed_scorer, self._job, path)
+            with contextlib.closing(BackgroundProcess(load_scorer, {})) as process:
+                await asyncio.to_thread(process.send_request, self._scorer)
+                score, cpu_seconds = await asyncio.to_thread(process.receive_result)
         point = HeldoutPoint(
-            step_number=back.pool_version.step_count,
-            version=back.pool_version.version,
+            step_number=pool_version.step_count,
+            version=pool_version.version,
             loss=score.loss,
             accuracy=score.accuracy,
             unix_time=unix_time,
