@@ -20,6 +20,12 @@ class Product(StrEnum):
 LAYER_KINDS = ("attention_input", "attention_output", "mlp_input", "mlp_output", "head")
 _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
 _GRADIENT_PRODUCTS = frozenset(pair for pair in _INT8_PRODUCTS if pair[1] is not Product.FORWARD)
+# A gated MLP's activations have outliers that take most of the codes' range (journal/0192). Such a model's
+# attention inputs add less error, which is worth removing only in bfloat16 (journal/0282).
+_GATED_FLOAT_PRODUCTS = frozenset(
+    (kind, Product.FORWARD)
+    for kind in (("mlp_output", "attention_input") if HAS_NATIVE_BFLOAT16 else ("mlp_output",))
+)
 _FORWARD_MLP_PRODUCTS = frozenset({("mlp_input", Product.FORWARD), ("mlp_output", Product.FORWARD)})
 
 
@@ -55,6 +61,5 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
         return ProductTypes(float_type)
     # Scalars are least sensitive to these products, so they have 7 bits where that is faster (journal/0280).
     int7_products = _GRADIENT_PRODUCTS if has_gated_mlp else _GRADIENT_PRODUCTS | _FORWARD_MLP_PRODUCTS
-    # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
-    int8_products = _INT8_PRODUCTS - {("mlp_output", Product.FORWARD)} if has_gated_mlp else _INT8_PRODUCTS
+    int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
     return ProductTypes(float_type, int8_products, int7_products if HAS_SEPARATE_ADDERS else frozenset())
