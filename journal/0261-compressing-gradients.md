@@ -26,7 +26,7 @@ Five to eight directions hold nearly all of a tile's norm, and set every scale, 
 tile whose direction it destroys (1.16); in most tiles it is more accurate than 6 levels, which have 0.08 to 0.16 in every block tile.
 
 **Decision.** Rank 16 in bfloat16, from one pass of subspace iteration, and a residual of 6 levels, three to a byte, rounded to the nearest. On Banking77 with
-one member, int8 gradients gave a loss of 2.268, and these 2.269.
+one member, int8 gradients gave a loss of 2.268, and these 2.269. On GCIDE with 8 members, they gave 3.124 and 3.128, at equal accuracy.
 
 | One tile of 512 x 512, one core of a busy machine | int8 | Compressed |
 |---|---|---|
