@@ -23,7 +23,7 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     max_upload_seconds: float = 10.0
     # Default: the versions that can commit in max_upload_seconds plus three full rounds.
     max_staleness_versions: int | UnsetType = UNSET
-    # Silence after which a member counts as failed. Heartbeats do not depend on the model's size.
+    # Silence after which a member counts as failed.
     peer_timeout_seconds: float = 0.8
     # Duration after which one disk or model operation counts as lagging. Default: six full rounds.
     lag_timeout_seconds: float | UnsetType = UNSET

@@ -157,7 +157,9 @@ def _get_default_sections(
     # memory of the activations limits a large model's round to fewer tokens (journal/0292).
     size_ratio = count_parameters(architecture.get_back_shapes(cut_layer)) / _REFERENCE_BACK_SIZE
     round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio) ** _ROUND_TIME_POWER, 1)
-    pool = PoolSettings(target_round_seconds=round_seconds)
+    # An exchange that fills the links for seconds also delays heartbeats (journal/0244).
+    peer_timeout_seconds = max(PoolSettings().peer_timeout_seconds, round(round_seconds / 5, 1))
+    pool = PoolSettings(target_round_seconds=round_seconds, peer_timeout_seconds=peer_timeout_seconds)
     if size_ratio > _LARGE_SIZE_RATIO:
         pool = msgspec.structs.replace(pool, snapshot_interval_versions=_LARGE_SNAPSHOT_INTERVAL_VERSIONS)
     return TunableSettings(pool=pool)

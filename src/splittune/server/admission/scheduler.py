@@ -210,6 +210,8 @@ class StepScheduler:
         self.queue.sort_steps(
             lambda step: not is_fifo and late_wait_seconds < now - step.times.received < max_wait_seconds
         )
+        # If memory limits the round, its exchange takes longer than its computation, however short that is.
+        is_short = is_short and capacity.round_token_budget < capacity.max_round_tokens
         fraction = _SHORT_ROUND_FRACTION if is_short else _TAKEN_FRACTION
         return self.queue.pop_steps(
             min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
