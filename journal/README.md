@@ -1,0 +1,180 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their measurements, and what failed. Entries are not updated, so a
+later one on the same topic takes precedence, and module names may have changed. [docs/](../docs) describes the current system.
+
+## Goals and runs on real machines
+
+- [0001 Main job and target](0001-main-job.md)
+- [0006 Scaling to 24 servers](0006-scaling-to-24-servers.md)
+- [0102 Peak and shift change at c286bea](0102-peak-and-shift-change.md)
+- [0131 The capacity of one server](0131-one-server-capacity.md)
+- [0185 Runs on 8 and 24 servers](0185-runs-on-24-servers.md)
+- [0234 Runs with truncated rounds, demotion and the int8 front](0234-final-runs.md)
+- [Baseline](baseline.md)
+
+## Rounds and slow members
+
+- [0002 Rounds as transactions](0002-rounds-and-durability.md)
+- [0005 The round protocol as built](0005-round-protocol.md)
+- [0140 Overlapping rounds in the engine](0140-overlapping-rounds.md)
+- [0145 Overlapping rounds](0145-overlapping-rounds.md)
+- [0200 Truncating a late computation](0200-truncating-a-late-computation.md)
+- [0201 Demoting a slow member](0201-demoting-a-slow-member.md)
+- [0205 Stalls on one member](0205-stalls-on-a-member.md)
+- [0206 Recovering from a stall](0206-recovering-from-a-stall.md)
+- [0242 Rounds that a coordinator plans](0242-coordinator-planned-rounds.md)
+- [0243 Computing at the previous version](0243-stale-steps.md)
+- [0251 Committing on the fastest disks](0251-committing-on-the-fastest-disks.md)
+- [0253 Writes at light load](0253-writes-at-light-load.md)
+
+## Durability, membership and recovery
+
+- [0046 Metadata stores](0046-metadata-stores.md)
+- [0080 Backup and restore](0080-backup-and-restore.md)
+- [0081 Recovery after etcd's data is lost](0081-recovery-without-etcd.md)
+- [0110 Creating a pool on purpose](0110-explicit-pool-creation.md)
+- [0111 Not depending on two upstream bugs](0111-metadata-store-bugs.md)
+- [0112 The minimum copy count of a large pool](0112-minimum-copy-count.md)
+- [0113 Lost optimizer state](0113-lost-optimizer-state.md)
+- [0114 Rolling a logged round forward](0114-rolling-a-logged-round-forward.md)
+- [0115 Failed syncs and missing history](0115-failed-syncs-and-missing-history.md)
+- [0141 Storing the weights' average](0141-storing-the-average.md)
+- [0146 Optimizer state in memory](0146-optimizer-state-in-memory.md)
+- [0147 Ending an epoch at once](0147-ending-an-epoch-at-once.md)
+- [0148 A quiet registry, and the fence between releases](0148-quiet-registry-and-release-fence.md)
+- [0180 Upgrading from 0.1.0](0180-upgrading-from-the-release.md)
+- [0218 Copying the history before joining](0218-history-before-joining.md)
+- [0219 Permanent gaps in the history, and scrubbing](0219-permanent-gaps-and-scrubbing.md)
+- [0220 Stale servers after a restored metadata store](0220-stale-servers-after-a-restored-store.md)
+- [0221 Leftover files, unbounded state and stale access checks](0221-leftovers-and-unbounded-state.md)
+- [0222 Wrong results from faulty hardware](0222-faulty-hardware.md)
+- [0250 The optimizer state is part of the update](0250-optimizer-state-in-the-update.md)
+- [0252 Writing the only copy](0252-writing-the-only-copy.md)
+- [0320 Noticing a rollback of all disks](0320-noticing-a-rollback.md)
+- [0321 Three copies of the step history](0321-three-copies-of-the-history.md)
+- [0323 Duplicate member ids, discarded exceptions and monitoring on the ack path](0323-member-ids-and-isolated-failures.md)
+
+## Admission and overload
+
+- [0051 Admission, routing and round length](0051-admission-and-routing.md)
+- [0052 HTTPS on the round protocol's event loop](0052-event-loop-and-overload.md)
+- [0117 Timeouts that suit any model size](0117-request-timeouts.md)
+- [0155 Round size and routing for overlapped rounds](0155-round-size-and-routing.md)
+- [0156 Reservations under overload](0156-reservations.md)
+- [0157 When a light round starts](0157-light-rounds.md)
+- [0207 Pacing at middling load](0207-pacing-middling-load.md)
+- [0227 Background work at the peak rate](0227-background-work-at-the-peak-rate.md)
+
+## Kernels and the engine
+
+- [0010 Fused kernels for the back](0010-fused-kernels.md)
+- [0011 Scheduling a round without the GIL](0011-scheduling-without-the-gil.md)
+- [0012 Scalar fidelity: the keys' learning rate, and epsilon](0012-key-learning-rate.md)
+- [0013 The scalar from the gradient at the midpoint](0013-midpoint-gradient.md)
+- [0100 int8 products, and the minus pass as a difference](0100-int8-products.md)
+- [0119 Bounding one upload's gradient](0119-gradient-clipping.md)
+- [0130 int8 in the kernels](0130-int8-kernels.md)
+- [0142 Serving without PyTorch](0142-serving-without-pytorch.md)
+- [0213 The tail of the gradient's error](0213-the-tail-of-the-gradient-error.md)
+- [0215 Tighter limits on one upload's gradient](0215-tighter-gradient-limits.md)
+- [0280 Winograd's inner product, with 7-bit codes](0280-fewer-multiplications.md)
+- [0281 The rest of the compute phase](0281-the-rest-of-the-compute-phase.md)
+- [0282 Fewer bits for an upload's difference, and SmolLM2's scalars](0282-bits-of-an-upload.md)
+
+## The optimizer and its encodings
+
+- [0003 Server optimizer and gradient delay](0003-server-optimizer.md)
+- [0025 The tile optimizer](0025-tile-optimizer.md)
+- [0026 Encodings of gradients, updates and optimizer state](0026-tensor-encodings.md)
+- [0027 Learning-rate schedule and round size](0027-schedule-and-round-size.md)
+- [0165 One learning-rate rule without a budget](0165-open-ended-rate-and-average.md)
+- [0223 Large rounds against full training](0223-large-rounds-against-full-training.md)
+- [0224 Weight decay toward the base](0224-weight-decay.md)
+- [0260 The momentum in few bits](0260-the-momentum-in-few-bits.md)
+- [0261 Compressing gradients](0261-compressing-gradients.md)
+- [0262 Learning more from large rounds](0262-learning-more-from-large-rounds.md)
+
+## Training quality and monitoring
+
+- [0028 Newly enrolled devices](0028-newly-enrolled-devices.md)
+- [0086 Dashboard sign-in and the shape of the metrics](0086-dashboard-and-metrics.md)
+- [0101 Training without a budget, and sites that take turns](0101-open-ended-training.md)
+- [0166 Sites that stop training](0166-absent-sites.md)
+- [0167 Uneven and faulty devices](0167-uneven-and-faulty-devices.md)
+- [0175 Where the quality figures live](0175-durable-training-statistics.md)
+- [0176 Naming outliers, and warnings that stay quiet on healthy runs](0176-outliers-and-warnings.md)
+- [0177 Which absent servers the status lists](0177-absent-servers.md)
+- [0228 Which sites are rehearsed](0228-which-sites-are-rehearsed.md)
+- [0229 Bounding an outlying device, and naming a site](0229-bounding-an-outlying-device.md)
+- [0270 Why the runs with two sites timed out](0270-why-two-site-runs-timed-out.md)
+- [0271 The average's window](0271-the-averages-window.md)
+
+## Devices
+
+- [0004 Device directions, step rule and scalar precision](0004-device-directions.md)
+- [0032 A step rule that bounds the distance from the base](0032-bounded-step-rule.md)
+- [0033 Rank-one directions against biases and norms only](0033-rank-one-directions.md)
+- [0034 Devices with few notes, and devices that return](0034-few-notes-and-absence.md)
+- [0035 Replay as an exact matrix product](0035-exact-batched-replay.md)
+- [0036 CPU and memory of an emulated device](0036-device-step-cost.md)
+- [0037 Device recovery and pass counts](0037-device-recovery-and-packing.md)
+- [0085 A second client, from the protocol page alone](0085-example-client.md)
+- [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md)
+- [0161 Leaving a silent server](0161-leaving-a-silent-server.md)
+- [0162 CPU of a device's step](0162-device-cpu.md)
+- [0163 Pass counts after a handheld swap](0163-pass-counts-after-a-swap.md)
+- [0164 Restoring a long history](0164-long-histories.md)
+- [0210 int8 products on a device](0210-int8-front.md)
+- [0211 Deferring a device's updates](0211-deferred-updates.md)
+- [0212 A device's cost among hundreds of processes](0212-device-cost-in-a-fleet.md)
+- [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
+
+## Models, notes and exports
+
+- [0020 Model preparation and the device graph](0020-model-preparation.md)
+- [0021 Vocabulary trimming](0021-vocabulary-trimming.md)
+- [0022 The activation limit](0022-activation-limit.md)
+- [0083 Streaming the checkpoint in `export`](0083-streamed-export.md)
+- [0120 Reading notes files without misreading them](0120-notes-formats.md)
+- [0121 A million notes on a handheld](0121-large-notes-files.md)
+- [0122 Exports that score as evaluated, and repeatable outputs](0122-export-and-staging.md)
+- [0300 The start token, bundle format 2, and exports](0300-start-token-and-exports.md)
+- [0301 Qwen2.5, Qwen3 and Mistral from the one definition](0301-qwen-and-mistral.md)
+- [0302 Users' files: what to read, and what to refuse](0302-users-files.md)
+- [0303 The automatic pin, and shared credentials](0303-automatic-pin-and-shared-credentials.md)
+
+## Large models
+
+- [0290 Reading one version while rounds continue](0290-reading-one-version.md)
+- [0292 The length of a large model's rounds, and two false symptoms](0292-rounds-at-real-size.md)
+
+## Network, front end and access
+
+- [0045 Transport between servers](0045-peer-transport.md)
+- [0047 Credentials](0047-credentials.md)
+- [0082 Checking the deployment guide](0082-deployment-guide.md)
+- [0116 The order of operator commands, and access after a restore](0116-command-order-and-access.md)
+- [0118 What a client without full rights can cost or read](0118-silent-sockets-and-monitor-role.md)
+- [0150 A front-end process](0150-front-end-process.md)
+- [0151 The record layer against standard TLS, again](0151-record-layer-against-tls.md)
+- [0152 Handshakes and connection storms](0152-handshakes-and-storms.md)
+- [0153 Servers behind a load balancer](0153-load-balancers.md)
+- [0310 Priorities on a server's uplink](0310-priorities-on-the-uplink.md)
+- [0311 aiohttp in the front end, and h11 under the client](0311-aiohttp-and-h11.md)
+
+## Tests, emulation and reviews
+
+- [0007 Seeded simulation](0007-seeded-simulation.md)
+- [0060 Emulating the fleet](0060-fleet-emulation.md)
+- [0070 Detecting one lost or doubled gradient](0070-deep-verification.md)
+- [0071 Fault tests on real processes](0071-fault-tests.md)
+- [0072 Faults and recovery on separate machines](0072-recovery-on-separate-machines.md)
+- [0090 An independent check of the promises](0090-independent-check.md)
+- [0190 A second independent check of the promises](0190-second-independent-check.md)
+- [0191 Review of overlapping rounds, roll-forward and the front end](0191-review-of-rounds-and-the-front-end.md)
+- [0192 Review of the kernels](0192-kernel-review.md)
+- [0214 Deep verification of a pool of mixed CPU types](0214-verifying-mixed-pools.md)
+- [0230 Review of truncation, demotion and the history rules](0230-review-of-slow-members-and-history.md)
+- [0231 A third independent check of the promises](0231-third-independent-check.md)
+- [0232 A review of the score clipping and the int8 front](0232-review-of-clipping-and-the-int8-front.md)
