@@ -141,7 +141,9 @@ def main() -> None:
             )
             for index in range(arguments.devices)
         ]
-        time.sleep(fault_time - time.time())
+        if (remaining_seconds := fault_time - time.time()) < 0:
+            raise SystemExit(f"the devices took over {_WARMUP_SECONDS:g} s to start; use fewer --devices")
+        time.sleep(remaining_seconds)
         failed_indexes = random.sample(range(arguments.servers), arguments.failed_servers)
         inject_fault(arguments.fault, deployment, failed_indexes, is_blocked)
         event_lists = [future.result() for future in futures]

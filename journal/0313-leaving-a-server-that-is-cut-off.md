@@ -31,4 +31,5 @@ timeout would gain about a point, but a paused event loop would then cause secon
 
 In the first final run, each of 40 late steps reached a serving server at its first retry. They were due between 0.65 s before the fault and 0.7 s after it. The run at 74.5%
 had as few uploads a step as the others (1.12), so its devices moved and the pool was slow; it kept no logs, and the cause is not known. The devices of a silent server left
-0.9 to 1.2 s after it stopped. A device's first step, with its connection and `begin`, took at most 1.5 s in every run.
+0.9 to 1.2 s after it stopped. A device's first step, with its connection and `begin`, took at most 1.6 s in the runs of the table. One run of `--fault slow` ended before its fault,
+because its devices took over 14 s to start at a load average of 100.

@@ -122,6 +122,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0085 A second client, from the protocol page alone](0085-example-client.md)
 - [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md)
 - [0161 Leaving a silent server](0161-leaving-a-silent-server.md)
+- [0313 Leaving a server that is cut off](0313-leaving-a-server-that-is-cut-off.md)
 - [0162 CPU of a device's step](0162-device-cpu.md)
 - [0163 Pass counts after a handheld swap](0163-pass-counts-after-a-swap.md)
 - [0164 Restoring a long history](0164-long-histories.md)
@@ -162,6 +163,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0153 Servers behind a load balancer](0153-load-balancers.md)
 - [0310 Priorities on a server's uplink](0310-priorities-on-the-uplink.md)
 - [0311 aiohttp in the front end, and h11 under the client](0311-aiohttp-and-h11.md)
+- [0312 CPU time outside the kernels](0312-cpu-time-outside-the-kernels.md)
 
 ## Tests, emulation and reviews
 
