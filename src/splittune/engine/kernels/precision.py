@@ -26,7 +26,6 @@ _GATED_FLOAT_PRODUCTS = frozenset(
     (kind, Product.FORWARD)
     for kind in (("mlp_output", "attention_input") if HAS_NATIVE_BFLOAT16 else ("mlp_output",))
 )
-_FORWARD_MLP_PRODUCTS = frozenset({("mlp_input", Product.FORWARD), ("mlp_output", Product.FORWARD)})
 
 
 @dataclass(frozen=True)
@@ -59,7 +58,7 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
         return ProductTypes(float_type, _INT8_PRODUCTS)
     if not HAS_AVX2:
         return ProductTypes(float_type)
-    # Scalars are least sensitive to these products, so they have 7 bits where that is faster (journal/0280).
-    int7_products = _GRADIENT_PRODUCTS if has_gated_mlp else _GRADIENT_PRODUCTS | _FORWARD_MLP_PRODUCTS
+    # Scalars do not depend on the gradients' products, so those have 7 bits if that is faster (journal/0280).
+    int7_products = _GRADIENT_PRODUCTS if HAS_SEPARATE_ADDERS else frozenset()
     int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
-    return ProductTypes(float_type, int8_products, int7_products if HAS_SEPARATE_ADDERS else frozenset())
+    return ProductTypes(float_type, int8_products, int7_products)
