@@ -253,6 +253,7 @@ class SimulatedNetwork:
         self.process = process
         self.simulation = simulation
         self.receive = None
+        self._last_plan_position = None  # A plan counts once, however many members receive it.
 
     def set_receiver(self, receive):
         self.receive = receive
@@ -266,7 +267,8 @@ class SimulatedNetwork:
             open_round_count = 1 if message.topic >= Topic.SCORES else MAX_OPEN_ROUND_COUNT
             simulation.check_committed(message.version - open_round_count, f"a {message.topic.name} message")
             self.process.reach_point(f"send {message.topic.name}")
-            if message.topic is Topic.PLAN:
+            if message.topic is Topic.PLAN and (message.epoch, message.version) != self._last_plan_position:
+                self._last_plan_position = message.epoch, message.version
                 plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
                 is_partial = len(plan.step_counts) < len(self.process.member._context.view.record.members)
                 simulation.fault_counts["plans without a member"] += is_partial

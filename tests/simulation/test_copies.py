@@ -1,6 +1,7 @@
 """The minimum copy count of a large pool, and the loss of every disk that holds a tile."""
 
 import asyncio
+import struct
 from contextlib import suppress
 
 import pytest
@@ -10,6 +11,7 @@ from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from tests.simulation.harness import Simulation
+from tests.simulation.ports import TILE_COUNT
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
 
 
@@ -155,6 +157,9 @@ def test_state_export_outlasts_commits():
             await asyncio.sleep(0.1)
         assert len(states) >= 10
         assert len({state.header.version for state in states}) > 5
+        for state in states:  # `check_promises` compares each with the reference weights of its version.
+            tiles = [struct.unpack("<qq", state.tiles.export_tile(index)) for index in range(TILE_COUNT)]
+            simulation.checkpoints.append((state.header.version, tiles))
 
 
 def test_copy_count_includes_restarted_holders_only_if_their_disks_have_the_round():

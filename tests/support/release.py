@@ -10,7 +10,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -79,9 +79,10 @@ class ReleasedPool(LocalPool):
         for server in self.servers:
             server.launcher = launcher
 
-    def upgrade_servers(self, signal_number: int) -> None:
+    def upgrade_servers(self, signal_number: int, on_stop: Callable[[], None] = lambda: None) -> None:
         expected_code = 0 if signal_number == signal.SIGTERM else -signal_number
         assert self.stop_servers(signal_number) == [expected_code] * len(self.servers)
+        on_stop()
         self.use_launcher(SPLITTUNE_COMMAND)
         self.start_servers()
 

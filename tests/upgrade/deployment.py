@@ -10,13 +10,9 @@ from pathlib import Path
 import numpy as np
 
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
-from splittune.engine.codecs import build_state_update
-from splittune.engine.tile_state import split_exported_tile
-from splittune.engine.tiles import build_tiles
-from splittune.job.settings import JobDirectory
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.state.ledger import Ledger
-from tests.support.backups import ExportedState, load_state
+from tests.support.backups import ExportedState, load_state, load_tiles
 from tests.support.release import Launcher, ReleasedPool, get_released_launcher, run_command
 
 CURRENT = SPLITTUNE_COMMAND
@@ -110,20 +106,6 @@ class Deployment:
     def assert_promises_hold(self) -> None:
         report = run_command(CURRENT, "verify", self.directory, *self.url_options)
         assert [promise["verdict"] for promise in report["promises"].values()] == ["passed"] * 5
-
-
-def load_tiles(backup_directory: Path) -> tuple[np.ndarray, np.ndarray, list[bytes]]:
-    """Return the flattened weights, their average, and each tile's optimizer state, from any format."""
-    state, settings = load_state(backup_directory), JobDirectory(backup_directory / "job").load_settings()
-    weights, averages, optimizer_states = [], [], []
-    for index, tile in enumerate(build_tiles(settings.architecture, settings.cut_layer)):
-        matrices, last_update = split_exported_tile(state.parts[index], tile)
-        weights.append(matrices[0].ravel())
-        averages.append(matrices[-1].ravel())
-        optimizer_states.append(
-            bytes(last_update) or build_state_update(state.optimizer_states.get(index, b""))
-        )
-    return np.concatenate(weights), np.concatenate(averages), optimizer_states
 
 
 def load_weights(backup_directory: Path) -> np.ndarray:

@@ -41,7 +41,14 @@ def test_stopped_pool_and_its_devices_continue(deployment, release, signal_numbe
     deployment.run_operator_command(released, "pause")
     expected_backup = deployment.create_backup(released, "before")
 
-    deployment.pool.upgrade_servers(signal_number)
+    def damage_saved_optimizer_states():
+        """Each tile's state stays intact on at least one of its three holders."""
+        paths = [path for s in deployment.pool.servers[:2] for path in s.data_directory.glob("optimizer-*")]
+        assert bool(paths) == ((release, signal_number) == ("0.2.0", signal.SIGTERM))
+        for path in paths:
+            path.write_bytes(path.read_bytes()[:-32] + bytes([0xFF] * 32))
+
+    deployment.pool.upgrade_servers(signal_number, damage_saved_optimizer_states)
 
     has_state = (release, signal_number) != ("0.2.0", signal.SIGKILL)
     assert_same_state(

@@ -11,7 +11,7 @@ from splittune.device.client import RejectedError
 from splittune.device.replay.front import replay_front
 from splittune.operations.recovery.backup import verify_backup
 from splittune.protocol.control import SetAccessConfirmed, SetPaused, SetRevoked
-from tests.support.backups import load_state
+from tests.support.backups import load_state, load_tiles
 from tests.support.models import SAMPLE_NOTES
 
 
@@ -61,6 +61,7 @@ def test_restored_pool_continues_as_if_it_had_not_stopped(create_deployment, tmp
         run_backup(deployment, tmp_path / "second-backup")
         tiles = read_tiles(tmp_path / "backup")
         assert read_tiles(tmp_path / "second-backup") == tiles
+        assert all(load_tiles(tmp_path / "second-backup")[2])  # Each tile has an optimizer state.
         assert client.download_checkpoint(is_pinned=True) == pinned
         assert client.get_device_status("stolen").is_revoked
         client.execute_command(SetAccessConfirmed())
