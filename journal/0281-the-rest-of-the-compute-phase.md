@@ -9,13 +9,14 @@ The machine's other cores were saturated. One round varies by 10%, so a total re
 
 | Against d1fa1db: the median ratio of alternating rounds (quartiles) | Tokens a second |
 |---|---|
-| The default, with [0280](0280-fewer-multiplications.md), 24 rounds | 1.15 (1.12 to 1.19); the fastest rounds, 1.23 |
+| With 7 bits in the gradients and the forward MLP ([0280](0280-fewer-multiplications.md)), 24 rounds | 1.15 (1.12 to 1.19); the fastest rounds, 1.23 |
+| **The default,** with 7 bits in the gradients only; 30 rounds on an overloaded machine, where the row above gave 1.12 | 1.06 (0.93 to 1.33); the fastest rounds, 1.27 |
 | With 8 bits in every product | 1.07 (1.04 to 1.14) |
 | AVX2 on the same CPU, 12 rounds | 1.05 (0.99 to 1.06) |
-| Pythia-1.4b's shapes: two blocks and the head, 2,000 tokens, 8 rounds | 1.08 (1.05 to 1.13) |
+| Pythia-1.4b's shapes: two blocks and the head, 2,000 tokens, 8 rounds, with the first row's types | 1.08 (1.05 to 1.13) |
 
 These include the compression of gradients (0261), which d1fa1db lacks. Counting every token's operations, the share of the instruction limit went from
-63% to 72%. **The goal of 1.35 times is missed.** Products are 70 to 77% of what remains, and take 1.15 to 1.3 times as long as the bare loops of 0280.
+63% to 72% in the first row. By the operation count, the default lies between that row and the third, at about 1.12 and 70%. **The goal of 1.35 times is missed.** Products are 70 to 77% of what remains, and take 1.15 to 1.3 times as long as the bare loops of 0280.
 
 ## Each change
 

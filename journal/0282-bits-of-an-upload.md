@@ -4,7 +4,8 @@
 
 **Problem.** A step uploads 35 kB, and the servers' network costs CPU time. Four bits for minus - plus would save 24% of those bytes, and five 18%.
 
-`experiments/upload_bits.py`: the correlation of default servers' scalars with the float32 engine on float16 uploads, for base models.
+`experiments/upload_bits.py`: the correlation of the scalars with the float32 engine on float16 uploads, for base models. Pythia's forward MLP had
+7 bits then (0280).
 
 | Bits | Pythia-70m, GCIDE, 600 steps | Banking77, 600 steps | SmolLM2-135M, Banking77, 400 steps |
 |---|---|---|---|
@@ -12,7 +13,7 @@
 | 5 | 0.986 | 0.982 | 0.982 |
 | 4 | 0.982 | 0.976 | 0.975 |
 
-Four bits miss 0.98. With 8 bits in every product they gave 0.980 and 0.981 on Pythia, so they compete with 0280 for the same margin, and gain less.
+Four bits miss 0.98. With 8 bits in every product they gave 0.980 and 0.981 on Pythia, which leaves no margin.
 Five bits hold, barely. They would save about 4 MB/s of a saturated server's traffic, which did not seem worth a third encoding in every client.
 
 On generated notes, the base Pythia's correlation is set by one or two steps in 600 that cross a jump of the loss (0213). It was 0.87, 0.95 and 0.98
