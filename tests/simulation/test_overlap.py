@@ -6,7 +6,6 @@ import gc
 import pytest
 
 from splittune.protocol.control import SetPaused
-from splittune.protocol.messages import Ack
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.computation import Computation
@@ -75,10 +74,9 @@ def test_abort_returns_the_steps_of_all_rounds_and_keeps_the_oldest_computation(
         assert [process.attempts[0].computation for process in survivors] == computations
         await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.55)
         assert all(process.member.get_status().aborted_round_count == 1 for process in survivors)
-        acks = [
-            step.outcome.result() for computation in filter(None, computations) for step in computation.steps
-        ]
-        assert all(isinstance(ack, Ack) and ack.scored_version == version for ack in acks)
+        for computation in filter(None, computations):
+            acked_versions = [step.outcome.result().scored_version for step in computation.steps]
+            assert acked_versions == [version - score.version_lag for score in await computation.get_scores()]
 
 
 def test_no_step_commits_after_a_pause_that_an_open_round_contains():

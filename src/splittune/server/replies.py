@@ -90,7 +90,12 @@ async def read_body(request: web.BaseRequest, max_size_bytes: int) -> bytes:
     check_body_size(request.content_length, max_size_bytes)
     if not request.content.is_eof() and request.headers.get("Expect", "").lower() == "100-continue":
         send_interim_response(request, HTTPStatus.CONTINUE)
-    return await request.content.read()
+    try:
+        return await request.content.read()
+    except RuntimeError as error:  # aiohttp raises it if the connection closed before the handler started.
+        if request.protocol.connected:
+            raise
+        raise ConnectionResetError("the request's body was cut short") from error
 
 
 def send_interim_response(request: web.BaseRequest, status: HTTPStatus = HTTPStatus.PROCESSING) -> bool:
