@@ -53,6 +53,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0252 Writing the only copy](0252-writing-the-only-copy.md)
 - [0320 Noticing a rollback of all disks](0320-noticing-a-rollback.md)
 - [0321 Three copies of the step history](0321-three-copies-of-the-history.md)
+- [0322 The audit for the new rounds](0322-the-audit-for-the-new-rounds.md)
 - [0323 Duplicate member ids, discarded exceptions and monitoring on the ack path](0323-member-ids-and-isolated-failures.md)
 
 ## Admission and overload
