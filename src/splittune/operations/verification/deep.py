@@ -62,9 +62,8 @@ class _GeneratedPayloads:
     def __init__(self, pool: PoolEvidence) -> None:
         self._pool = pool
         self._payloads: dict[tuple[int, Arithmetic, int], list[StepPayload]] = {}  # The last key is the seed.
-        self._pending_seeds: dict[tuple[int, Arithmetic], set[int]] = defaultdict(
-            set
-        )  # The first, a version.
+        # By version and arithmetic.
+        self._pending_seeds: dict[tuple[int, Arithmetic], set[int]] = defaultdict(set)
         for step in pool.steps[~is_uploaded(pool.steps)]:
             origin = StepOrigin.from_bytes(step["payload_hash"].tobytes())
             self._pending_seeds[origin.version, _get_step_arithmetic(pool, step)].add(origin.seed)

@@ -24,9 +24,8 @@ from splittune.replication.formats.history_placement import SLOT_COUNT, place_sl
 from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberInfo
 
-_COPY_INTERVAL_SECONDS = (
-    0.05  # Between chunks. It limits copying, and rereading on request, to about 20 MB/s.
-)
+# Between chunks. It limits copying, and rereading on request, to about 20 MB/s.
+_COPY_INTERVAL_SECONDS = 0.05
 _SCRUB_INTERVAL_SECONDS = 0.25  # Between chunks: about 65,000 records a second.
 _RETRY_INTERVAL_SECONDS = 1.0
 _POLL_INTERVAL_SECONDS = 0.2

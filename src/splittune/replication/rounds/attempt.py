@@ -123,9 +123,8 @@ class RoundAttempt:
     async def _propose_steps(self) -> None:
         state, channel = self._state, self.channel
         await self._parent.is_draining.wait()
-        if not (
-            has_backlog := state.step_source.has_backlog()
-        ):  # Later steps can still join the round at no cost.
+        has_backlog = state.step_source.has_backlog()
+        if not has_backlog:  # Later steps can still join the round at no cost.
             await self._parent.has_update.wait()
         if Topic.PLAN in channel.mailbox.arrival_times:
             return

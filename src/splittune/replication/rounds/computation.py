@@ -30,9 +30,8 @@ class Computation:
         gradients = self._gradients = list[tuple[int, Buffer]]()
         has_new_gradient = self._has_new_gradient = asyncio.Event()
 
-        def store_gradient(
-            tile_index: int, gradient: Buffer
-        ) -> None:  # A method would make a reference cycle.
+        # A method would make a reference cycle.
+        def store_gradient(tile_index: int, gradient: Buffer) -> None:
             gradients.append((tile_index, gradient))
             has_new_gradient.set()
 

@@ -152,9 +152,8 @@ class RemoteGateway:
         self.link = Link(msgspec.msgpack.Decoder(list[ServerMessage]), self._receive_message)
         self.start: asyncio.Future[Start] = asyncio.get_running_loop().create_future()
         self.on_tick: Callable[[], None] = lambda: None
-        self.inactivity_timeout_seconds = (
-            math.inf
-        )  # After this time without a message, new calls are refused.
+        # After this time without a message, new calls are refused.
+        self.inactivity_timeout_seconds = math.inf
         self._last_message_time = time.monotonic()
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Result]] = {}

@@ -59,10 +59,8 @@ class HttpsListener:
     def __init__(self, bound_socket: socket.socket, context: ssl.SSLContext) -> None:
         self.context = context  # Of new connections.
         self._socket = bound_socket
-        # Each connection has the task of its handshake, whose result is its transport.
-        self._anonymous: dict[
-            web.RequestHandler, asyncio.Task[asyncio.Transport | None]
-        ] = {}  # Oldest first.
+        # Oldest first. Each connection has the task of its handshake, whose result is its transport.
+        self._anonymous: dict[web.RequestHandler, asyncio.Task[asyncio.Transport | None]] = {}
         self._authenticated = OrderedDict(self._anonymous)  # Least recently used first.
         self._closed_count = 0  # Since the last collection.
         # A forwarded request takes a second descriptor.
