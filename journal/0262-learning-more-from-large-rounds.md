@@ -46,3 +46,22 @@ Accuracy (loss) on Pythia-70m, with everything of 0260 to 0262.
 | MaintNorm, 32 steps a round, 30,000 tokens | 43.54 (3.410) | 43.70 (3.395) |
 | The same at 300,000 tokens | 50.42 (3.064) | 50.39 (3.054) |
 | GCIDE, 21,000 tokens a round, 1M tokens, 8 members; with int8 gradients, 39.77 (3.124) | 39.32 (3.148), from the prototype | 39.77 (3.128) |
+
+## 60M generated tokens
+
+`experiments/training_quality/large_rounds.py` with its defaults: 8,000 steps a round, 24 members that each compress their gradient, and 15% of the steps one version behind. The average has
+`average_power = 7`. The earlier run of 0223 had 6,000 steps a round, one member, no stale step and `average_power = 3`. Each is one seed.
+
+| Tokens | Now | 0.2.0 | Full training, along its schedule |
+|---|---|---|---|
+| 8M | 67.70 (1.196) | 67.84 (1.150) | 67.93 (1.111) |
+| 16M | 68.55 (1.111) | 68.37 (1.111) | 68.85 (1.076) |
+| 30M | 69.36 (1.070) | 68.83 (1.081), from 0241 | 70.08 (1.032), at 31.5M |
+| 45M | 69.85 (1.046) | 69.59 (1.048), at 48M | 70.64 (1.008) |
+| 60M | **70.22 (1.032)**; the live weights 69.47 (1.051) | 70.14 (1.031) | 70.98 (0.993) |
+
+The gap is 0.76 points, with a quarter fewer rounds than before. At 60M the loss is only equal to the earlier run's, so the changes pay for the larger rounds, the stale steps and the fewer bits, and little more.
+There was CPU time for one such run, so they were not separated at this size, and the lower rate was not tuned again for the new optimizer. A momentum of 16 levels (0.04 of loss on the proxy, for 2 bits) and the
+rate are the first things to try. Rounds of 10,000 steps were not run.
+
+**Wrong guess.** The proxy gained 0.13 of loss on GCIDE, but Pythia-70m only 0.04 there, and less on generated notes.
