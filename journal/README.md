@@ -149,6 +149,7 @@ later one on the same topic takes precedence, and module names may have changed.
 ## Large models
 
 - [0290 Reading one version while rounds continue](0290-reading-one-version.md)
+- [0291 Memory, restarts and accuracy with Pythia-1.4b](0291-memory-at-real-size.md)
 - [0292 The length of a large model's rounds, and two false symptoms](0292-rounds-at-real-size.md)
 
 ## Network, front end and access
