@@ -11,6 +11,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0131 The capacity of one server](0131-one-server-capacity.md)
 - [0185 Runs on 8 and 24 servers](0185-runs-on-24-servers.md)
 - [0234 Runs with truncated rounds, demotion and the int8 front](0234-final-runs.md)
+- [0245 One server and the demo, against release 0.2.0](0245-one-server-and-the-demo.md)
 - [Baseline](baseline.md)
 
 ## Rounds and slow members
