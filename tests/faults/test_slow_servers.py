@@ -10,13 +10,22 @@ def test_slow_owner_loses_its_tiles_without_a_new_epoch(create_deployment, index
     deployment.start_training()
     epoch, faults = deployment.read_record().epoch, deployment.server_faults[index]
 
+    def list_versions(name: str) -> list[int]:
+        return [int(value) for value in faults.list_occurrences(name)]
+
     faults.set_faults(compute_delay_seconds=1.5)
-    log_path = deployment.pool.servers[index].log_path
-    deployment.wait_until(lambda: f"server-{index} delays the rounds" in log_path.read_text(), "the demotion")
-    reduction_count = len(faults.list_occurrences("slow_compute"))
+    deployment.wait_for_occurrences(faults, "slow_compute")
+    first_slow_version = min(list_versions("slow_compute"))
+    demotion_version, *_ = deployment.wait_until(
+        lambda: [version for version in list_versions("demoted_after_plan") if version >= first_slow_version],
+        "the demotion",
+    )
+    deployment.wait_until(lambda: deployment.read_record().version > demotion_version, "the next round")
     deployment.wait_for_progress()
 
-    assert len(faults.list_occurrences("slow_compute")) == reduction_count
+    # The plan that causes the demotion is the last one that may assign tiles to the member.
+    assert max(list_versions("slow_compute")) <= demotion_version
+    assert f"server-{index} delays the rounds" in deployment.pool.servers[index].log_path.read_text()
     assert deployment.read_record().epoch == epoch
     deployment.clear_faults()
     deployment.assert_promises_hold()

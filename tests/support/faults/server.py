@@ -20,6 +20,7 @@ from splittune.replication.formats.pool_record import POOL_KEY, decode_record
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
 from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.replication.rounds.stragglers import Demotion
 from splittune.replication.state.log_writer import LogWriter
 from splittune.replication.state.replica import Replica
 from splittune.server.admission.scheduler import StepScheduler
@@ -114,11 +115,17 @@ def inject_disk_faults(injector: Injector) -> None:
 
 def inject_round_faults(injector: Injector) -> None:
     @wrap_function(EngineTrainer, "reduce_tile")  # Unlike compute_steps, routing cannot avoid it.
-    async def reduce_tile(original, *arguments):
+    async def reduce_tile(original, trainer, parent_version, *arguments):
         if delay_seconds := injector.faults.compute_delay_seconds:
-            injector.record_occurrence("slow_compute")
+            injector.record_occurrence("slow_compute", parent_version + 1)
             await asyncio.sleep(delay_seconds)
-        return await original(*arguments)
+        return await original(trainer, parent_version, *arguments)
+
+    @wrap_function(RoundAttempt, "_receive_plan")
+    async def receive_plan(original, attempt):
+        await original(attempt)
+        if attempt.channel.rank in attempt._state.policy.get_ranks_with(Demotion.NO_TILES):
+            injector.record_occurrence("demoted_after_plan", attempt.channel.version)
 
     computed_versions = set()
 
