@@ -6,6 +6,8 @@ import pytest
 
 from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.protocol.control import SetRevoked
+from splittune.protocol.status import PoolStatus
+from splittune.server.peers import LOCAL_STATUS_PATH
 from tests.support.faults.deployment import Deployment
 from tests.support.raw_devices import RawDevice, retry_refusals
 
@@ -21,8 +23,10 @@ def test_server_that_missed_a_revocation_sends_no_job_and_no_bundle(create_deplo
     if is_restarted:
         deployment.pool.kill_server(2)
         deployment.pool.start_server(2)
-        with deployment.create_client([2]) as client:
-            assert client.get_status().revoked_device_count == 0
+    with deployment.create_client([2]) as client:
+        # `get_status` would return the totals of a serving peer, not those of this server's ledger.
+        status = client._request_json("GET", LOCAL_STATUS_PATH, PoolStatus)
+    assert status.revoked_device_count == 0
 
     device = RawDevice(deployment.job, deployment.pool.urls[2], "stolen")
     with closing(device.connection):
