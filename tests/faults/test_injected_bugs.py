@@ -74,16 +74,24 @@ def test_doubled_client_update_violates_p3(create_deployment) -> None:
     assert ack.step_number in get_named_steps(deployment.verify_promises(), "P3")
 
 
-def test_ack_before_fsync_violates_p1_after_a_power_loss(start_with_bug) -> None:
-    deployment = start_with_bug("ack_before_fsync")
+@pytest.mark.parametrize("has_next_grant", [False, True])
+def test_ack_before_fsync_violates_p1_after_a_power_loss(start_with_bug, has_next_grant: bool) -> None:
+    deployment = start_with_bug("ack_and_grant_before_fsync" if has_next_grant else "ack_before_fsync")
     for device in deployment.devices:
         device.may_fail = True
     deployment.server_faults[1].set_faults(crash_point="before_fsync")
     ack = wait_for_faulty_ack(deployment)
     # The device's next request has a hash chain that the pool has not committed.
     [device] = [device for device in deployment.devices if device.device_id == ack.device_id]
-    assert device.wait_for_exit(TIMEOUT_SECONDS) == 1
-    assert "diverged" in device.log_path.read_text()
+    if has_next_grant:  # The grant's ticket signs that hash chain, which proves a rollback.
+        evidence = f"lost acked steps: device_id={device.device_id!r} has a ticket"
+        deployment.wait_until(
+            lambda: any(evidence in server.log_path.read_text() for server in deployment.pool.servers),
+            "the detection of the rollback",
+        )
+    else:
+        assert device.wait_for_exit(TIMEOUT_SECONDS) == 1
+        assert "diverged" in device.log_path.read_text()
 
     deployment.kill_servers(range(2))
     deployment.stop_devices(deployment.devices)

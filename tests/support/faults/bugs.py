@@ -18,6 +18,7 @@ from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import WeightKind
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.reads import PoolReader
 from tests.support.engines import generate_weights
 from tests.support.faults.control import Injector, wrap_function
@@ -119,8 +120,12 @@ def lose_gradient(injector: Injector) -> None:
         return await original(payloads, _discard_gradient)
 
 
-def ack_before_fsync(injector: Injector) -> None:
+def ack_before_fsync(injector: Injector, has_next_grant: bool = False) -> None:
     """Ack one step before its round's log entry is written, and so before the commit."""
+
+    @wrap_function(StepScheduler, "can_admit_next_step")  # The original depends on the load.
+    def can_admit_next_step(original, scheduler, device):
+        return has_next_grant
 
     @wrap_function(RoundAttempt, "collect_result")
     async def collect_result(original, attempt):
@@ -132,6 +137,10 @@ def ack_before_fsync(injector: Injector) -> None:
         step.set_outcome(ledger.check_sequence(step.device_key, step.sequence, step.chain_hash))
         injector.record_occurrence("bug", step.payload_hash.hex())
         await asyncio.Event().wait()  # The test cuts the power once the device has the ack.
+
+
+def ack_and_grant_before_fsync(injector: Injector) -> None:
+    ack_before_fsync(injector, has_next_grant=True)
 
 
 def ignore_staleness_bound(injector: Injector) -> None:
