@@ -9,9 +9,11 @@ import math
 import random
 from collections import Counter
 from dataclasses import dataclass, field
+from unittest import mock
 
 import numpy as np
 
+from splittune.device.client import _MAX_IMMEDIATE_RETRY_COUNT
 from splittune.emulation.fleet.workload import distribute_total
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause, StepPayload
@@ -105,6 +107,7 @@ class Device:
     connected_url: str | None = None
     sequence: int = 1
     ticket_version: int = 0
+    unavailable_count: int = 0  # Refusals with that cause since the last accepted request.
     step_numbers: tuple[float, float] = (-math.inf, -math.inf)  # Of its last two steps.
 
 
@@ -118,7 +121,7 @@ class Outcome:
         return False
 
     def set_result(self, cause):
-        self.simulation.retry_step(self.device, cause, 0.1)
+        self.simulation.retry_step(self.device, cause, 0.1, self.simulation._handle_submit)
 
 
 class SchedulingSimulation:
@@ -129,7 +132,7 @@ class SchedulingSimulation:
         self.servers = {}
         self._conditions = conditions or Conditions()
         self._settings = settings or PoolSettings()
-        self._rng = random.Random(seed)
+        self._rng, self._retry_rng = random.Random(seed), random.Random(seed)
         self._events, self._event_numbers = [], itertools.count()
         self._device_keys, self._server_numbers = itertools.count(), itertools.count()
         self._version = self._step_count = self._epoch = 0
@@ -143,9 +146,10 @@ class SchedulingSimulation:
 
     def run_for(self, duration_seconds):
         self.measurements, end_time = Measurements(duration_seconds), self.now + duration_seconds
-        while self._events[0][0] < end_time:
-            self.now, _, function, arguments = heapq.heappop(self._events)
-            function(*arguments)
+        with mock.patch("splittune.server.interface.random", self._retry_rng):  # Jitters a retry-after.
+            while self._events[0][0] < end_time:
+                self.now, _, function, arguments = heapq.heappop(self._events)
+                function(*arguments)
         self.now = end_time
         return self.measurements
 
@@ -216,12 +220,19 @@ class SchedulingSimulation:
         self._is_waiting = False
         self._schedule_call(self._conditions.regroup_seconds, self._finish_compute, self._epoch)
 
-    def retry_step(self, device, cause, retry_seconds):
+    def retry_step(self, device, cause, retry_seconds, refused_handler):
         self.measurements.refusal_counts[cause] += 1
-        if device.is_flooding or cause is RefusalCause.UNAVAILABLE:
+        handle_request, is_immediate = self._handle_begin, device.is_flooding
+        if device.is_flooding:
             device.url = self._rng.choice(list(self.servers))
-        delay_seconds = 0 if device.is_flooding else retry_seconds * self._rng.uniform(1, 1.1)
-        self._schedule_call(delay_seconds, self._send_request, device, self._handle_begin)
+        elif cause is RefusalCause.UNAVAILABLE:  # A device repeats the same request on another server.
+            other_urls = [url for url in self.servers if url != device.url]
+            device.url = self._rng.choice(other_urls or [device.url])
+            device.unavailable_count += 1
+            handle_request = refused_handler
+            is_immediate = bool(other_urls) and device.unavailable_count <= _MAX_IMMEDIATE_RETRY_COUNT
+        delay_seconds = 0 if is_immediate else retry_seconds * self._rng.uniform(1, 1.1)
+        self._schedule_call(delay_seconds, self._send_request, device, handle_request)
 
     def _schedule_call(self, delay_seconds, function, *arguments):
         event = (self.now + delay_seconds, next(self._event_numbers), function, arguments)
@@ -256,7 +267,9 @@ class SchedulingSimulation:
             handle_request(device, server)
         except RequestError as error:
             self.measurements.refused_upload_count += handle_request == self._handle_submit
-            self.retry_step(device, error.reply.cause, error.reply.retry_after_seconds)
+            self.retry_step(device, error.reply.cause, error.reply.retry_after_seconds, handle_request)
+        else:
+            device.unavailable_count = 0
 
     def _handle_begin(self, device, server):
         self.measurements.begin_count += 1
