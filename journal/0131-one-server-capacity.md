@@ -27,7 +27,7 @@ That is about 730 steps/s on 8 whole cores, which the same code then reached on 
 **Decision.** No change to the server. Each stage reports `core_contention_fraction`, the cores' busy time minus the
 servers' CPU time, and `bench` warns above 5%. In one disturbed run it read 46, 46, 57 and 76%, and goodput fell from 568 to 275.
 
-**Result.** `docs/performance.md` has the runs. The AVX2 rows are from a CPU that lacks AVX-512 (family 25, model 1), so no
+**Result.** [0245](0245-one-server-and-the-demo.md) lists the runs. The AVX2 rows are from a CPU that lacks AVX-512 (family 25, model 1), so no
 instruction level was forced. On the VNNI machine a wrapper replaced `assign_cores` in both versions, to select cores 0 to 7.
 Stock and the GEMM limit are measured once, before the stages, so the ratios are noisier than the rates.
 

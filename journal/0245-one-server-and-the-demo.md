@@ -23,7 +23,8 @@ splittune demo --output-directory "$(mktemp -d)/demo"
 | 5 | 0.2.0 | 256 | 1.7 | 106 | 2.59 | 1,410 | 70% | 0.1 |
 | 6 | `8c0e514` | 264 | 1.8 | 104 | 2.68 | 1,367 | 74% | 0.1 |
 
-**No gain is measurable on this CPU.** The median is 234 steps/s against the release's 256, which is 9% lower and inside the release's range.
+**No gain is measurable on this CPU**, which does not use the inner product of 0280.
+The median is 234 steps/s against the release's 256, which is 9% lower and inside the release's range.
 The machine's own speed varied more: its GEMM limit ranged over 26%. The medians of the ratio to stock are 2.58 and 2.55, and those of the
 GEMM share 67% and 69%. Verification passed in every run, except that it cannot check P3 with precomputed activations.
 
