@@ -22,8 +22,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+import torch
 
-from benchmarks.training_quality.cases import CASES, Case
+from benchmarks.training_quality.cases import CASES
 from benchmarks.training_quality.corpora import SiteCorpus, read_sites
 from benchmarks.training_quality.references import (
     build_reference_key,
@@ -66,12 +67,13 @@ def run_tasks(tasks: Sequence[Task], core_count: int) -> Iterator[tuple[Any, Any
                     yield key, future.result()
 
 
-def prepare_runner(case: Case, arguments: argparse.Namespace) -> CaseRunner:
+def prepare_runner(name: str, arguments: argparse.Namespace) -> CaseRunner:
     """Cases with the same model and corpora share a job, whose vocabulary is trimmed on those corpora."""
-    names = sorted(site.name for site in case.sites)
-    job = JobDirectory(arguments.output_directory / "jobs" / "-".join([Path(case.model).name, *names]))
+    case = CASES[name]
+    site_names = sorted(site.name for site in case.sites)
+    job = JobDirectory(arguments.output_directory / "jobs" / "-".join([Path(case.model).name, *site_names]))
     if not job.settings_path.exists():
-        notes = read_sites(arguments.data_directory, list(map(SiteCorpus, names)), "train")
+        notes = read_sites(arguments.data_directory, list(map(SiteCorpus, site_names)), "train")
         options = PrepareOptions(
             model=case.model,
             vocabulary_size=_VOCABULARY_SIZE,
@@ -79,7 +81,7 @@ def prepare_runner(case: Case, arguments: argparse.Namespace) -> CaseRunner:
             overrides={"pool": _POOL_SETTINGS} | arguments.settings,
         )
         prepare_job(options, job.path)
-    return CaseRunner(case, job, arguments.data_directory, arguments.seed)
+    return CaseRunner(name, case, job, arguments.data_directory, arguments.seed)
 
 
 def train_references(runners: dict[str, CaseRunner], arguments: argparse.Namespace) -> None:
@@ -97,9 +99,9 @@ def train_references(runners: dict[str, CaseRunner], arguments: argparse.Namespa
         print(*key, values, flush=True)
 
 
-def format_rows(name: str, runner: CaseRunner, results: dict[str, list[Reading]]) -> list[tuple[str, bool]]:
+def format_rows(runner: CaseRunner, results: dict[str, list[Reading]]) -> list[tuple[str, bool]]:
     """Return the case's rows of the table, each with whether it is within its limit."""
-    case, rows = runner.case, []
+    name, case, rows = runner.name, runner.case, []
     if name not in results or (case.has_faulty_device and name + _CONTROL_SUFFIX not in results):
         return [(f"| {name} | failed |", False)]
     for token_count, reading in zip(case.read_token_counts, results[name], strict=True):
@@ -132,9 +134,9 @@ def format_rows(name: str, runner: CaseRunner, results: dict[str, list[Reading]]
 
 def measure_table(runners: dict[str, CaseRunner], arguments: argparse.Namespace) -> bool:
     controls = {
-        name + _CONTROL_SUFFIX: replace(runner, case=replace(runner.case, has_faulty_device=False))
+        control_name: replace(runner, name=control_name, case=replace(runner.case, has_faulty_device=False))
         for name, runner in runners.items()
-        if runner.case.has_faulty_device
+        if runner.case.has_faulty_device and (control_name := name + _CONTROL_SUFFIX)
     }
     paths = {
         name: arguments.output_directory / f"{name}-seed{arguments.seed}.json" for name in runners | controls
@@ -146,13 +148,12 @@ def measure_table(runners: dict[str, CaseRunner], arguments: argparse.Namespace)
     ]
     for name, readings in run_tasks(tasks, arguments.cores):
         paths[name].write_bytes(msgspec.json.encode(readings))
-        print(name, *readings, sep="\n  ", file=sys.stderr, flush=True)
     results = {
         name: msgspec.json.decode(path.read_bytes(), type=list[Reading])
         for name, path in paths.items()
         if path.exists()
     }
-    rows = [row for name, runner in runners.items() for row in format_rows(name, runner, results)]
+    rows = [row for runner in runners.values() for row in format_rows(runner, results)]
     print("| Case | Notes | Tokens | Service | Reference | Gap | Limit | Rounds | Generated | Warnings |")
     print("|---" * 10 + "|", *(text for text, _ in rows), sep="\n")
     return all(is_met for _, is_met in rows)
@@ -178,7 +179,8 @@ def main() -> int:
     arguments = parser.parse_args()
 
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # For the child processes.
-    runners = {name: prepare_runner(CASES[name], arguments) for name in arguments.cases}
+    torch.set_num_threads(1)  # On a busy machine, more threads make `prepare_job` several times slower.
+    runners = {name: prepare_runner(name, arguments) for name in arguments.cases}
     if arguments.full_settings:
         train_references(runners, arguments)
         return 0

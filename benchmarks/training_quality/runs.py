@@ -1,5 +1,6 @@
 """Trains one case with the service, or one setting of its full-training reference."""
 
+import sys
 import time
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -35,6 +36,7 @@ class Reading(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True)
 class CaseRunner:
+    name: str
     case: Case
     job: JobDirectory
     data_directory: Path
@@ -91,6 +93,7 @@ class CaseRunner:
                         warning_kinds=warning_kinds,
                     )
                 )
+                print(self.name, readings[-1], file=sys.stderr, flush=True)
         return readings
 
     def train_full(self, token_count: int, settings: FullTrainingSettings) -> dict[str, Score]:
