@@ -31,7 +31,7 @@ it was read, except `outlying_device` with the wrong labels.
 
 Those of MaintNorm, GCIDE and the two whole sites are copied from 0165, 0166 and the table of 0.2.0, since neither their data nor full training has changed.
 The late sites' are new. So is SmolLM2's, because the job behind its earlier figure of 54.6 was not recorded, and notes now start with the model's own BOS token.
-Its accuracy is very sensitive to the rate; `references.json` has every run.
+Rates of 5e-4, 1e-3, 2e-3 and 3.5e-3 gave 50.15, 52.79, 53.80 and 54.31, so a higher one may gain a few tenths more.
 
 A late site is given 30% of the tokens by sampling its notes, so that both sites get equally many passes, in the service and in full training.
 The 4.4 points that prompted that row were measured on other notes, which were not available here.
