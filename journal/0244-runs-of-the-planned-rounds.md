@@ -69,3 +69,8 @@ Offering 180 steps/s to a pool that serves 178 built a backlog, so the latency i
 0.76 s in the first rounds and 1.46 s around the start of the export and a snapshot, were not profiled.
 
 Untried: computing the late blocks' weight gradients during the backward pass, which would start the exchange about 2 s earlier.
+
+## Device processes
+
+[Performance](../docs/performance.md#pools) has the results. In the run of 60,000 devices a server was destroyed, and `verify` passed.
+The machines were probably slower in that run: 20.5 tokens/ms against 25.8. Five servers acked 2,326 of 3,000 steps/s.
