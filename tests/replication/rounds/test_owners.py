@@ -1,7 +1,8 @@
 from collections import Counter
 
 from splittune.protocol.arithmetic import Arithmetic
-from splittune.replication.rounds.owners import assign_default_owners, assign_owners
+from splittune.replication.formats.placement import assign_default_owners
+from splittune.replication.rounds.owners import assign_owners
 
 TILE_SIZES = (4,) * 24
 

@@ -25,7 +25,7 @@ from splittune.operations.verification.executors import (
 from splittune.operations.verification.read_recorder import digest_weights
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload, WeightKind
-from splittune.replication.rounds.owners import assign_default_owners
+from splittune.replication.formats.placement import assign_default_owners
 
 
 class Batch(NamedTuple):

@@ -1,6 +1,7 @@
 """Which members store each tile, and which of them must have a log entry for it to count as durable."""
 
 import functools
+import heapq
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 
@@ -38,18 +39,25 @@ def build_placement(tile_sizes: tuple[int, ...], zones: tuple[str, ...], holder_
     return Placement(zones, tile_holders, holder_sets, tuple(map(tuple, held_tiles)))
 
 
+def assign_default_owners(tile_sizes: Sequence[int], member_count: int) -> list[int]:
+    """Return each tile's rank when all members take part, which is also its first holder.
+
+    The result is a stored format: it locates a log's tiles, and deep verification assumes its arithmetic.
+    """
+    loads, owners = [(0, rank) for rank in range(member_count)], []
+    for size in tile_sizes:
+        load, rank = loads[0]
+        heapq.heapreplace(loads, (load + size, rank))
+        owners.append(rank)
+    return owners
+
+
 def place_tiles(
     tile_sizes: Sequence[int], zones: Sequence[str], holder_count: int = HOLDER_COUNT
 ) -> list[tuple[int, ...]]:
     """Return the ranks that hold each tile. zones holds each rank's zone."""
     holders_by_first = [_select_holders(rank, zones, holder_count) for rank in range(len(zones))]
-    loads = [0] * len(zones)
-    placement = []
-    for size in tile_sizes:
-        first = loads.index(min(loads))
-        loads[first] += size
-        placement.append(holders_by_first[first])
-    return placement
+    return [holders_by_first[rank] for rank in assign_default_owners(tile_sizes, len(zones))]
 
 
 def can_lose_any_zone(holder_zones: Iterable[str], server_zones: Iterable[str]) -> bool:

@@ -1,20 +1,9 @@
 """Which member reduces each tile. Every member has every optimizer state, so any member can."""
 
-import heapq
-from collections.abc import Sequence
 from functools import lru_cache
 
 from splittune.protocol.arithmetic import Arithmetic
-
-
-def assign_default_owners(tile_sizes: Sequence[int], member_count: int) -> list[int]:
-    """Return each tile's rank when all members take part. Deep verification assumes its arithmetic."""
-    loads, owners = [(0, rank) for rank in range(member_count)], []
-    for size in tile_sizes:
-        load, rank = loads[0]
-        heapq.heapreplace(loads, (load + size, rank))
-        owners.append(rank)
-    return owners
+from splittune.replication.formats.placement import assign_default_owners
 
 
 @lru_cache(8)
