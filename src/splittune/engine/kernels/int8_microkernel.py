@@ -15,7 +15,7 @@ The sums fit a byte, because left[1] has no offset. Words after the last whole r
 
 from typing import Any
 
-from llvmlite import binding, ir
+from llvmlite import ir
 from numba.core import cgutils
 from numba.core.types import UniTuple, int64, void
 
@@ -49,6 +49,7 @@ from splittune.engine.kernels.vectors import (
     LANE_COUNT,
     VECTOR_BYTES,
     Vector,
+    emit_assembly,
     emit_broadcast,
     emit_call,
     emit_shuffle,
@@ -100,28 +101,23 @@ def add_byte_products(builder: Any, left: Vector, right: Vector, total: Vector) 
     return builder.bitcast(total, FLOATS)
 
 
-def _emit_assembly(builder: Any, text: str, constraints: str, *operands: Any) -> Any:
+def _emit_instruction(builder: Any, text: str, constraints: str, *operands: Any) -> Any:
     """Emit an instruction that keeps its order, because any other order would spill a register."""
-    binding.initialize_native_asmparser()
-    function_type = ir.FunctionType(INTEGERS, [INTEGERS] * len(operands))
-    integers = [builder.bitcast(operand, INTEGERS) for operand in operands]
-    return builder.asm(function_type, text, constraints, integers, side_effect=True)
+    integers = (builder.bitcast(operand, INTEGERS) for operand in operands)
+    return emit_assembly(builder, text, constraints, INTEGERS, *integers)
 
 
 def _emit_ordered_products(builder: Any, left: Vector, right: Vector, total: Any) -> Any:
-    return _emit_assembly(builder, "vpdpbusd $2, $1, $0", "=v,v,v,0", left, right, total)
+    return _emit_instruction(builder, "vpdpbusd $2, $1, $0", "=v,v,v,0", left, right, total)
 
 
 def _emit_byte_sums(builder: Any, left: Vector, right: Vector) -> Any:
-    return _emit_assembly(builder, "vpaddb $2, $1, $0", "=v,v,v", left, right)
+    return _emit_instruction(builder, "vpaddb $2, $1, $0", "=v,v,v", left, right)
 
 
 def _emit_opaque_copy(builder: Any, address: Any) -> Any:
     """Emit a copy that LLVM keeps in a register, instead of deriving it with instructions in the loop."""
-    binding.initialize_native_asmparser()
-    return builder.asm(
-        ir.FunctionType(address.type, [address.type]), "", "=r,0", [address], side_effect=False
-    )
+    return emit_assembly(builder, "", "=r,0", address.type, address, has_side_effect=False)
 
 
 def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bool) -> Intrinsic:

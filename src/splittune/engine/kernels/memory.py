@@ -14,6 +14,7 @@ from splittune.engine.kernels.vectors import (
     INT32,
     INTEGERS,
     LANE_COUNT,
+    ROUNDING_OFFSET,
     VECTOR,
     VECTOR_BYTES,
     WIDE_LANE_COUNT,
@@ -173,7 +174,7 @@ def load_int8(builder: Any, address: Any, lane_count: Any) -> Vector:
 @define_intrinsic(void(int64, int64, VECTOR))
 def store_int8(builder: Any, address: Any, lane_count: Any, value: Vector) -> None:
     """Store at most lane_count values within +-127, rounded to the nearest integer."""
-    shifted = builder.fadd(value, FLOATS(1.5 * 2**23))  # Its low bits are the rounded value.
+    shifted = builder.fadd(value, FLOATS(ROUNDING_OFFSET))
     _emit_partial_store(
         builder, address, lane_count, builder.trunc(builder.bitcast(shifted, INTEGERS), _BYTES)
     )

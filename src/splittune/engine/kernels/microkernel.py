@@ -7,7 +7,7 @@ Operands consist of 32-bit words: one float32 value or two bfloat16 values, take
 
 from typing import Any
 
-from llvmlite import binding, ir
+from llvmlite import ir
 from numba.core import cgutils
 from numba.core.types import UniTuple, boolean, int64, void
 
@@ -35,6 +35,7 @@ from splittune.engine.kernels.vectors import (
     LANE_COUNT,
     VECTOR_BYTES,
     Vector,
+    emit_assembly,
     emit_broadcast,
     emit_call,
     emit_shuffle,
@@ -67,11 +68,9 @@ def _emit_scheduling_barrier(builder: Any, total: Vector) -> None:
     Otherwise LLVM hoists the broadcasts of later rows, exceeds the 16 registers of AVX2 and spills an
     accumulator in the depth loop (journal 0010).
     """
-    binding.initialize_native_asmparser()  # Inline assembly requires it, and Numba does not initialize it.
     lanes, middle = range(LANE_COUNT), LANE_COUNT // 2
     halves = [emit_shuffle(builder, total, total, indexes) for indexes in (lanes[:middle], lanes[middle:])]
-    function_type = ir.FunctionType(ir.VoidType(), [half.type for half in halves])
-    builder.asm(function_type, "", "x,x,~{memory}", halves, side_effect=True)
+    emit_assembly(builder, "", "x,x,~{memory}", ir.VoidType(), *halves)
 
 
 def emit_cell_address(builder: Any, operand: Any, row: Any, vector_index: int) -> Any:

@@ -53,6 +53,7 @@ from splittune.engine.kernels.vectors import (
     FLOATS,
     INTEGERS,
     LANE_COUNT,
+    ROUNDING_OFFSET,
     VECTOR,
     VECTOR_BYTES,
     Vector,
@@ -69,7 +70,6 @@ from splittune.engine.kernels.vectors import (
 _GROUP_SIZE = 4 * LANE_COUNT
 _GROUP = UniTuple(VECTOR, 4)
 _BYTES = ir.VectorType(ir.IntType(8), VECTOR_BYTES)
-_ROUNDING_OFFSET = 1.5 * 2**23  # A float32 sum with it has the rounded value in its low bits.
 _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
 # The signs within the rotation's first two stages keep it from concentrating a constant in one value.
 _SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] for mask in (0b0110, 0b1011)]
@@ -131,7 +131,7 @@ def _spread_magnitude(builder: Any, magnitudes: Vector) -> Vector:
 def _encode_words(builder: Any, group: Any, factor: Vector, offsets: Vector) -> Vector:
     """Round the values times factor, and return the four codes of each lane as a word.
 
-    A lane of offsets is _ROUNDING_OFFSET plus the offset of that word's codes.
+    A lane of offsets is ROUNDING_OFFSET plus the offset of that word's codes.
     """
     words = INTEGERS(0)
     for value in _unpack_group(builder, group):
@@ -292,9 +292,9 @@ def _rotate_rows(source: Matrix, centers: Matrix, target: Matrix, row: int, star
 @compile_kernel
 def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
     """Set the int8 rows of target to source minus the optional centers, using ROW_WORKSPACE_BYTES."""
-    offsets = broadcast_scalar(_ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
+    offsets = broadcast_scalar(ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
     if target.element_type == ElementType.INT7:
-        offsets = _replace_second_words(offsets, _ROUNDING_OFFSET)
+        offsets = _replace_second_words(offsets, ROUNDING_OFFSET)
     # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
     for first_row in range(0, source.row_count, _STRIP_HEIGHT):
         stop_row = min(first_row + _STRIP_HEIGHT, source.row_count)
@@ -380,7 +380,7 @@ def _pack_words(
     group: Group, factor: Vector, position: int, is_left: bool, address: int, state: tuple[Vector, Vector]
 ) -> tuple[Vector, Vector]:
     """Store four centered rows as words. Returns them and the extended totals, which are the next state."""
-    offsets = broadcast_scalar(_ROUNDING_OFFSET + MAX_CODE if is_left and position != 1 else _ROUNDING_OFFSET)
+    offsets = broadcast_scalar(ROUNDING_OFFSET + MAX_CODE if is_left and position != 1 else ROUNDING_OFFSET)
     words = _encode_words(group, factor, offsets)
     memory.store_nontemporal(address, words)
     return words, _extend_totals(state[1], state[0], words, position, is_left)

@@ -12,7 +12,7 @@ import operator
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from llvmlite import ir
+from llvmlite import binding, ir
 from numba.core import cgutils, types
 from numba.extending import lower_cast, models, register_model
 
@@ -34,7 +34,8 @@ FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 INTEGERS = ir.VectorType(INT32, LANE_COUNT)
 
 _MAX_EXPONENT = 50.0  # Keeps products of exponentials normal; subnormal operands are slow on Intel CPUs.
-_ROUNDING_OFFSET = 1.5 * 2**23 + 127  # Adding it leaves round(x) plus the exponent bias in the low bits.
+ROUNDING_OFFSET = 1.5 * 2**23  # A float32 sum with it has the rounded value in its low bits.
+_EXPONENT_OFFSET = ROUNDING_OFFSET + 127  # It also adds the exponent bias.
 
 
 class _VectorType(types.Type):
@@ -86,6 +87,15 @@ def emit_call(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any
     """Emit a call of the LLVM intrinsic with that name."""
     function_type = ir.FunctionType(return_type, [argument.type for argument in arguments])
     return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
+
+
+def emit_assembly(
+    builder: Any, text: str, constraints: str, return_type: Any, *operands: Any, has_side_effect: bool = True
+) -> Any:
+    """Emit inline assembly. With has_side_effect, LLVM keeps its order."""
+    binding.initialize_native_asmparser()  # Inline assembly requires it, and Numba does not initialize it.
+    function_type = ir.FunctionType(return_type, [operand.type for operand in operands])
+    return builder.asm(function_type, text, constraints, operands, side_effect=has_side_effect)
 
 
 def emit_shuffle(builder: Any, first: Any, second: Any, lane_indexes: Iterable[int]) -> Any:
@@ -203,15 +213,15 @@ def _shift_into_exponent(builder: Any, value: Vector) -> Vector:
 @compile_inline
 def round_to_integer(value: Vector) -> Vector:
     """Round half to even, for magnitudes below 2 ** 22."""
-    return (value + 1.5 * 2**23) - 1.5 * 2**23  # That float32 sum has no fractional bits.
+    return (value + ROUNDING_OFFSET) - ROUNDING_OFFSET
 
 
 @compile_inline
 def compute_exponential(value: Vector) -> Vector:
     """Return exp(value) within 3e-7 relative, with value clamped to +-50. NaN stays NaN."""
     value = select_maximum(select_less(_MAX_EXPONENT, value, _MAX_EXPONENT, value), -_MAX_EXPONENT)
-    power = multiply_add(value, 1 / math.log(2.0), _ROUNDING_OFFSET)
-    remainder = multiply_add(power - _ROUNDING_OFFSET, -math.log(2.0), value)
+    power = multiply_add(value, 1 / math.log(2.0), _EXPONENT_OFFSET)
+    remainder = multiply_add(power - _EXPONENT_OFFSET, -math.log(2.0), value)
     series = multiply_add(remainder, 1 / 720, 1 / 120)
     for coefficient in (1 / 24, 1 / 6, 0.5, 1.0, 1.0):
         series = multiply_add(series, remainder, coefficient)
