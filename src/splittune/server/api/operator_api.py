@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -99,10 +99,7 @@ def require_operator(handler: Handler, services: Services, *, allows_monitor: bo
 
 def decode_command(body: bytes) -> Command:
     """Decode and validate an untrusted command, and normalize its names. Raises InvalidInputError."""
-    try:
-        command: Command = msgspec.json.decode(body, type=Command)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InvalidInputError(f"the body is not a valid command: {error}") from error
+    command: Command = _decode_body(body, Command, "a valid command")
     if command.after_version is None or not 0 <= command.after_version <= _MAX_INTEGER:
         raise InvalidInputError(f"after_version={command.after_version} must be a version from GET /version")
     match command:
@@ -271,10 +268,7 @@ class OperatorApi:
     async def _find_unseen_devices(self, request: web.Request) -> web.Response:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
             body = await read_body(request, MAX_COMMAND_BYTES)
-        try:
-            device_ids = msgspec.json.decode(body, type=DeviceList).device_ids
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise InvalidInputError(f"the body is not a list of devices: {error}") from error
+        device_ids = _decode_body(body, DeviceList, "a list of devices").device_ids
         keys = await asyncio.to_thread(
             lambda: np.array(
                 [derive_device_key(parse_name("device_id", name)) for name in device_ids], np.uint64
@@ -296,11 +290,15 @@ class OperatorApi:
     async def _shrink_pool(self, request: web.Request) -> web.Response:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
             body = await read_body(request, MAX_COMMAND_BYTES)
-            try:
-                shrink_request = msgspec.json.decode(body, type=ShrinkRequest)
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                raise InvalidInputError(f"the body is not a valid shrink request: {error}") from error
+            shrink_request = _decode_body(body, ShrinkRequest, "a valid shrink request")
             return encode_response(await self._services.member.shrink_pool(shrink_request), is_json=True)
+
+
+def _decode_body(body: bytes, body_type: Any, description: str) -> Any:
+    try:
+        return msgspec.json.decode(body, type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"the body is not {description}: {error}") from error
 
 
 def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:
