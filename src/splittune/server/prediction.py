@@ -77,7 +77,7 @@ class Predictor:
         pinned = self._member.ledger.control.pinned_checkpoint
         if pinned is None or pinned.is_automatic:
             self._pinned, kind = None, kind or WeightKind.AVERAGE
-            async with self._reader.hold_latest() as (pool_version, held):
+            async with self._reader.hold_applied() as (pool_version, held):
                 yield pool_version.version, kind, held.get_weights(kind)
             return
         if self._pinned is None or self._pinned[0] != pinned.sha256:

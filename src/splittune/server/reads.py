@@ -45,6 +45,12 @@ class PoolReader:
         The block must depend only on local work, because a long one delays commits; see `WeightStore`.
         """
         await self._member.wait_until_current()
+        async with self.hold_applied() as result:
+            yield result
+
+    @contextlib.asynccontextmanager
+    async def hold_applied(self) -> AsyncIterator[tuple[PoolVersion, HeldVersion]]:
+        """Like `hold_latest`, for a caller that has just awaited `Member.wait_until_current`."""
         async with contextlib.AsyncExitStack() as stack:
             async with self._member.hold_version():
                 pool_version = self._get_local_version()
