@@ -70,7 +70,26 @@ Offering 180 steps/s to a pool that serves 178 built a backlog, so the latency i
 
 Untried: computing the late blocks' weight gradients during the backward pass, which would start the exchange about 2 s earlier.
 
+## Three minutes at 14,600 steps/s
+
+24 servers acked 99.79% of the precomputed steps within 2 s, and 98.44% in the worst 10 s. The median was 1.35 s and the p99 1.83 s. That is 46% of the
+instruction limit. `verify` did not run.
+
 ## Device processes
 
-[Performance](../docs/performance.md#pools) has the results. In the run of 60,000 devices a server was destroyed, and `verify` passed.
-The machines were probably slower in that run: 20.5 tokens/ms against 25.8. Five servers acked 2,326 of 3,000 steps/s.
+Lossy links, one run each.
+
+| Servers | Devices; steps/s offered | Duration | Acked steps/s | Within 2 s | Median; p99 |
+|---|---|---|---|---|---|
+| 24 | 8,000; 3,000 | 25 s | 2,977 | 100.00% | 0.68 s; 1.04 s |
+| 24 | 8,000, and a second shift of 8,000; 5,393 on average | 55 s | 5,129 | 94.6% | 1.14 s; 2.77 s |
+| 5 | 8,000; 3,000 | 50 s | 2,326 | 4.4% | 4.09 s; not acked |
+| 34 | 60,000; 20,000 | 215 s | 15,137 | 3.0% | 4.56 s; not acked |
+
+- In the first run the servers wrote 8.0 MB/s each, or 0.69 TB a day, and a device spent 14.3 ms on a step.
+- In the second, the shift arrived within 10 s, with half of its devices in phase. The worst seconds before any fault had 88% and 94%. The coordinator lost
+  power about 2 s before the load ended, and the last four seconds had 24%, 4%, 47% and 94%. So the run shows neither event cleanly, and no recovery.
+- The five servers had limits of 5.1 to 6.2 TOP/s, and computed only 18.6 tokens/ms. They refused 90,629 requests as overloaded.
+- The last run was planned for 35 servers, and one was lost before it. Its servers computed 20.5 tokens/ms, against 25.8 at 14,600 steps/s, probably because
+  77 device machines shared their hosts. Rounds took 0.71 s, with 3.75 cores computing and 1.5 idle, and 2.57 million requests were refused as overloaded.
+  One server was destroyed after about 202 s. `verify` passed P1 to P5 on all 77 shards.

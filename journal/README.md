@@ -11,6 +11,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0131 The capacity of one server](0131-one-server-capacity.md)
 - [0185 Runs on 8 and 24 servers](0185-runs-on-24-servers.md)
 - [0234 Runs with truncated rounds, demotion and the int8 front](0234-final-runs.md)
+- [0244 Runs of the planned rounds, and of a 1.4B model](0244-runs-of-the-planned-rounds.md)
 - [0245 One server and the demo, against release 0.2.0](0245-one-server-and-the-demo.md)
 - [Baseline](baseline.md)
 
@@ -111,6 +112,8 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0229 Bounding an outlying device, and naming a site](0229-bounding-an-outlying-device.md)
 - [0270 Why the runs with two sites timed out](0270-why-two-site-runs-timed-out.md)
 - [0271 The average's window](0271-the-averages-window.md)
+- [0272 Whether the int8 front costs accuracy on GCIDE](0272-int8-front-on-gcide.md)
+- [0273 The quality table of 0.3.0](0273-the-quality-table-of-0.3.0.md)
 
 ## Devices
 
