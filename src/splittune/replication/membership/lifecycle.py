@@ -111,7 +111,7 @@ class Lifecycle:
             if isinstance(error, StateDigestError):
                 self._record_eviction()
                 context.replica.invalidate_state()
-                context.committed_log.is_damaged = True  # Its last snapshot may hold that state.
+                context.committed_log.report_damage()  # Its last snapshot may hold that state.
             elif isinstance(error, MemberLagError):
                 self._record_eviction()
             elif isinstance(error, OSError):

@@ -100,7 +100,6 @@ class RoundCommit:
             raise StateDigestError(f"the pool committed another manifest for version={channel.version}")
         record = record.add_snapshot(outcome.result().snapshot_version)
         context.view.observe_record(record)
-        context.committed_log.is_damaged &= not is_snapshot_awaited
         return record
 
     def _start_snapshot(self) -> tuple[int, bool]:
@@ -114,7 +113,6 @@ class RoundCommit:
         if record.commit_epoch != epoch and not (
             self._has_same_holders
             and coverage.has_all_pieces(record.snapshot_version, record.version, is_holder=True)
-            and not context.committed_log.is_damaged
         ):
             context.log_writer.submit_snapshot(self._entry._replace(kind=EntryKind.SNAPSHOT), self._parts)
             return self._entry.version, True
@@ -124,7 +122,7 @@ class RoundCommit:
         is_awaiting_quorum = last_version >= record.get_next_watermark() + interval
         if (
             record.commit_epoch == epoch
-            and record.version >= last_version + interval
+            and (not last_version or record.version >= last_version + interval)
             and not (is_awaiting_quorum or context.log_writer.is_writing_snapshot)
         ):
             context.log_writer.submit_snapshot(

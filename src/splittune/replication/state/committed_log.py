@@ -30,11 +30,11 @@ class _Item:
 class CommittedLog:
     def __init__(self, log: RoundLog, part_count: int) -> None:
         self.open_entries: set[LogEntry] = set()  # Those that `LogWriter` is writing.
-        self.is_damaged = False  # If so, the next epoch's first round writes a snapshot.
         self._log = log
         self._part_count = part_count
         self._items: dict[LogEntry, _Item] = {}  # The durable entries, including uncommitted ones.
         self._unread_entries: set[LogEntry] | None = None  # Of earlier processes.
+        self._suspect_entries: set[LogEntry] = set()  # See `report_damage`.
         self._selection: tuple[PoolRecord, dict[LogEntry, _Item]] | None = None
 
     def __contains__(self, entry: LogEntry) -> bool:
@@ -47,8 +47,16 @@ class CommittedLog:
     def remove_entry(self, entry: LogEntry) -> None:
         self._items.pop(entry, None)
         self._selection = None
+        self._suspect_entries.discard(entry)
         if self._unread_entries:
             self._unread_entries.discard(entry)
+
+    def report_damage(self) -> None:
+        """Exclude all current entries from the coverage, so that the next round starts a snapshot.
+
+        They can still be read, since they may hold the last intact copy of some part.
+        """
+        self._suspect_entries = {*self._items, *self.open_entries, *(self._unread_entries or ())}
 
     async def load_entries(self, record: PoolRecord) -> None:
         """Register the readable entries that earlier processes wrote and that record needs."""
@@ -69,6 +77,8 @@ class CommittedLog:
     def get_coverage(self, record: PoolRecord) -> LogCoverage:
         rounds = snapshot_version = full_snapshot_version = 0
         for entry, item in self._select_items(record).items():
+            if entry in self._suspect_entries:
+                continue
             if entry.kind is EntryKind.ROUND:
                 rounds |= 1 << (entry.version - record.snapshot_version)
             else:
@@ -93,7 +103,7 @@ class CommittedLog:
             while sum(map(len, updates)) < _MAX_DELTA_SIZE_BYTES:
                 entry = record.get_round_entry(base_version + len(updates) + 1)
                 file = await self._open_file(entry, items[entry]) if entry in items else None
-                if file is None or (update := await self._read_blob(file, name)) is None:
+                if file is None or (update := await self._read_blob(entry, file, name)) is None:
                     break
                 updates.append(memoryview(update))
             return updates
@@ -104,7 +114,7 @@ class CommittedLog:
                 item.snapshot_parts = item.snapshot_parts or list_snapshot_parts(file, entry)
                 version, blob_name = item.snapshot_parts.get(name, (-1, ""))
                 if min_version <= version <= record.version and (
-                    state := await self._read_blob(file, blob_name)
+                    state := await self._read_blob(entry, file, blob_name)
                 ):
                     return PartDelta(version, memoryview(state), await read_updates(version))
             return None
@@ -134,19 +144,29 @@ class CommittedLog:
             item.manifest_hash = msgspec.msgpack.decode(encoded_manifest, type=Manifest).compute_hash()
         if not (item.part_count or item.manifest_hash):
             return None
-        if is_last:  # The previous process may have ended between its write and its sync.
-            self.is_damaged |= not await self._log.try_sync_entry(entry)
-            self.is_damaged |= entry.kind is EntryKind.ROUND and not await file.verify_blobs()
+        # The previous process may have ended between its write and its sync.
+        if is_last and not (
+            await self._log.try_sync_entry(entry)
+            and (entry.kind is EntryKind.SNAPSHOT or await file.verify_blobs())
+        ):
+            self.report_damage()
         return item
 
-    async def _read_blob(self, file: BlobFile, name: str) -> bytes | None:
-        blob = await file.read_blob(name)
-        self.is_damaged |= blob is None and name in file.blob_names
+    async def _read_blob(self, entry: LogEntry, file: BlobFile, name: str) -> bytes | None:
+        if (blob := await file.read_blob(name)) is None and name in file.blob_names:
+            self._report_failed_read(entry)
         return blob
 
     async def _open_file(self, entry: LogEntry, item: _Item) -> BlobFile:
         item.file = item.file or await self._log.open_entry(entry)
+        if not item.file.blob_names:
+            self._report_failed_read(entry)
         return item.file
+
+    def _report_failed_read(self, entry: LogEntry) -> None:
+        """Report damage, unless entry is already suspect or was deleted during the read."""
+        if entry in self._items and entry not in self._suspect_entries:
+            self.report_damage()
 
     def _select_items(self, record: PoolRecord) -> dict[LogEntry, _Item]:
         """Return the entries that record needs, from after any epoch in which this disk has a wrong round."""
