@@ -27,7 +27,7 @@ from splittune.emulation.fleet.worker_table import EmulatedDevice, WorkerTable
 from splittune.job.settings import JobDirectory
 from splittune.protocol.events import AckEvent, read_events
 
-_MIN_DEVICES_PER_LOAD_WORKER = 1000
+_MIN_DEVICES_PER_LOAD_WORKER = 250
 
 
 def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -> ShardReport:
