@@ -234,6 +234,9 @@ class SimulatedDisk:
             offset = find_next(row)
         return rows
 
+    async def get_free_bytes(self):
+        return 1 << 30
+
     async def list_sizes(self):
         return {name: len(contents) for name, contents in self.image.files.items()}
 

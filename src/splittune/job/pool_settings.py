@@ -13,6 +13,11 @@ _MAX_STALENESS_VERSIONS = 65_535  # Step records hold staleness as uint16.
 _MIN_PEER_TIMEOUT_SECONDS = 0.2
 
 
+def get_max_logged_round_count(snapshot_interval_versions: int) -> int:
+    """Return the length of a log at which the next round waits for the snapshot that is being written."""
+    return snapshot_interval_versions + max(4, snapshot_interval_versions // 4)
+
+
 class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # A full round computes for 0.7 of it. The slowest acks take about twice as long.
     target_round_seconds: float = 0.7

@@ -4,12 +4,15 @@ import math
 
 import msgspec
 
+from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import TensorEncoding
 
 # The activations of one round. A server takes no more tokens than fit: 3,500 with Pythia-1.4b.
 MAX_ACTIVATION_BYTES = 5 << 30
 LARGE_POOL_SERVER_COUNT = 24
+# The free space that a copy of the whole state needs, as for a backup, including what it must leave.
+EXPORT_BYTES_PER_WEIGHT = 12
 
 _PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
 _ROUND_TOKEN_COUNT = 4096
@@ -27,27 +30,30 @@ _UPDATE_BYTES = {
 }
 _GRADIENT_COPY_COUNT = 3  # Of overlapping rounds.
 _UPDATE_COPY_COUNT = 4  # The last one, staged ones, and those that a checkpoint defers.
-_EXPORT_BYTES = 12  # The temporary file of a backup, and the space that it must leave.
 _HOLDER_COUNT = 4  # Of each tile.
-_TRUNCATION_DELAY_ROUNDS = 4  # From the start of a short snapshot until it replaces the rounds before it.
+_PIN_BYTES = 8  # An automatic pin and its successor.
 
 
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     memory_bytes: int
-    log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 4.
+    log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 7.
     export_bytes: int  # The free space that a server needs in order to send a backup.
+    pin_bytes: int
 
-    def get_log_bytes(self, server_count: int) -> int:
-        return self.log_bytes * _HOLDER_COUNT // max(server_count, _HOLDER_COUNT)
+    def get_log_bytes(self, member_count: int) -> int:
+        """Return the largest log. With several zones, one member may hold every tile of its group."""
+        group_count = max(1, member_count // _HOLDER_COUNT)
+        return self.log_bytes * math.ceil(member_count / group_count) // member_count
 
     def describe_memory(self) -> str:
         return f"about {self.memory_bytes / 2**30:,.1f} GiB"
 
     def describe_disk(self) -> str:
-        share_bytes = self.get_log_bytes(LARGE_POOL_SERVER_COUNT)
+        share_bytes = self.get_log_bytes(LARGE_POOL_SERVER_COUNT - 1)
         return (
-            f"about {self.log_bytes / 1e9:,.1f} GB for the log in a pool of up to {_HOLDER_COUNT} "
-            f"({share_bytes / 1e9:,.1f} GB with {LARGE_POOL_SERVER_COUNT} servers), "
+            f"up to {self.log_bytes / 1e9:,.1f} GB for the log "
+            f"({share_bytes / 1e9:,.1f} GB with {LARGE_POOL_SERVER_COUNT} servers, or one fewer), "
+            f"{self.pin_bytes / 1e9:,.1f} GB for automatic pins, "
             f"and {self.export_bytes / 1e9:,.1f} GB during a backup"
         )
 
@@ -70,11 +76,12 @@ def estimate_server_cost(settings: JobSettings) -> ServerCost:
         + _UPDATE_COPY_COUNT * update_bytes
     )
     activation_bytes = _ACTIVATION_PADDING * min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
-    # A snapshot is deleted only once the next one is complete.
-    round_count = settings.pool.snapshot_interval_versions + _TRUNCATION_DELAY_ROUNDS
+    # `LogWriter` enforces this bound. The further round is the first one of a new epoch.
+    round_count = get_max_logged_round_count(settings.pool.snapshot_interval_versions) + 1
     log_bytes = 2 * (_STATE_BYTES + update_bytes) + round_count * update_bytes
     return ServerCost(
         memory_bytes=round(_PROCESS_BYTES + weight_count * weight_bytes + activation_bytes),
         log_bytes=round(weight_count * log_bytes),
-        export_bytes=weight_count * _EXPORT_BYTES,
+        export_bytes=weight_count * EXPORT_BYTES_PER_WEIGHT,
+        pin_bytes=weight_count * _PIN_BYTES,
     )

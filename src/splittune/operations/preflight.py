@@ -146,11 +146,11 @@ def check_disk_space(data_directory: Path, job: JobDirectory, *, is_single_serve
     free_bytes = psutil.disk_usage(str(_find_existing_directory(data_directory))).free
     message = (
         f"{free_bytes / 1e9:,.1f} GB free; a server of this job needs {cost.describe_disk()}, "
-        "besides the step history and pinned checkpoints"
+        "besides the step history"
     )
     if free_bytes < cost.get_log_bytes(1 if is_single_server else LARGE_POOL_SERVER_COUNT):
         return Severity.ERROR, message
-    required_bytes = cost.log_bytes + cost.export_bytes + _HISTORY_RESERVE_BYTES
+    required_bytes = cost.log_bytes + cost.pin_bytes + cost.export_bytes + _HISTORY_RESERVE_BYTES
     return Severity.WARNING if free_bytes < required_bytes else Severity.OK, message
 
 

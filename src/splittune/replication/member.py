@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, suppress
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
 from splittune.engine.interface import Trainer
+from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.protocol.control import Command
 from splittune.protocol.messages import Ack, Rejection
 from splittune.protocol.operator import PoolSize, ShrinkRequest
@@ -89,7 +90,13 @@ class Member:
             log=log,
             committed_log=committed_log,
             log_writer=LogWriter(
-                log, committed_log, replica, self.history.flush_records, write_timeout_seconds
+                log,
+                committed_log,
+                replica,
+                self.history.flush_records,
+                lambda: view.record,
+                write_timeout_seconds,
+                get_max_logged_round_count(settings.snapshot_interval_versions),
             ),
             spilled_tiles=SpilledTiles(disk),
             history=self.history,
@@ -310,7 +317,6 @@ class Member:
         truncated_at = None
         while True:
             record = self._context.view.record
-            # A round that lacks copies may be lost with one disk, and its parent is acked.
             if not record.lacks_copies and truncated_at != (record.epoch, record.snapshot_version):
                 truncated_at = (record.epoch, record.snapshot_version)
                 await self._context.committed_log.delete_obsolete_entries(record)

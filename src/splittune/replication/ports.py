@@ -34,6 +34,9 @@ class Disk(Protocol):
         find_next may run on another thread.
         """
 
+    async def get_free_bytes(self) -> int:
+        """Return the space that further files may take."""
+
     async def list_sizes(self) -> dict[str, int]:
         """Return the size in bytes of each file."""
 

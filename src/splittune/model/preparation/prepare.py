@@ -36,7 +36,7 @@ _REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default r
 _ROUND_TIME_POWER = 0.8
 # A large model's rounds are so long that snapshots cost little, and a restart must read all rounds since one.
 _LARGE_SIZE_RATIO = 10
-_LARGE_SNAPSHOT_INTERVAL_VERSIONS = 12
+_LARGE_SNAPSHOT_INTERVAL_VERSIONS = 10
 
 
 @dataclass(frozen=True, kw_only=True)

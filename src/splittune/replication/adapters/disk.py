@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import os
+import shutil
 import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -81,6 +82,9 @@ class DirectoryDisk:
             return rows
 
         return await self._run_ordered(name, read_rows)
+
+    async def get_free_bytes(self) -> int:
+        return await self._run_ordered("", lambda: shutil.disk_usage(self._path).free)
 
     async def list_sizes(self) -> dict[str, int]:
         def list_files() -> dict[str, int]:

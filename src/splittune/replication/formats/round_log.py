@@ -84,6 +84,9 @@ class RoundLog:
         matches = (re.fullmatch(r"(round|snapshot|optimizer)-(\d+)-(\d+)", name) for name in names)
         return [LogEntry(EntryKind(match[1]), int(match[2]), int(match[3])) for match in matches if match]
 
+    async def get_free_bytes(self) -> int:
+        return await self._disk.get_free_bytes()
+
     async def read_pool_id(self) -> str | None:
         """Return the pool that owns this disk. Also checks the directory's format version."""
         pool_id = await (await BlobFile.open(self._disk, _IDENTITY_NAME)).read_blob("pool_id")

@@ -16,8 +16,8 @@ from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 
 _POLL_INTERVAL_SECONDS = 0.25
-# The next commit restores the copies at less cost, so each remaining copy gives it this much time.
-_DELAY_PER_COPY_SECONDS = 0.75
+# The next commit restores the copies at less cost, so each remaining copy gives it the time of a round.
+_MIN_DELAY_PER_COPY_SECONDS = 0.75
 _CONFIRMATION_TIMEOUT_FRACTION = 0.4  # Of the peer timeout: two heartbeat intervals.
 _logger = logging.getLogger(__name__)
 
@@ -34,6 +34,7 @@ class VersionRescue:
 
     async def watch_copies_forever(self) -> None:
         context = self._context
+        delay_per_copy_seconds = max(_MIN_DELAY_PER_COPY_SECONDS, context.settings.target_round_seconds)
         exposure: tuple[int, float] | None = None  # A version that lacks copies, and since when it does.
         while True:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
@@ -44,8 +45,11 @@ class VersionRescue:
             elif exposure is None or exposure[0] != record.version:
                 # After a pause of this process, one poll may precede the peers' heartbeats.
                 exposure = record.version, get_time()
-            elif get_time() - exposure[1] >= copy_count * _DELAY_PER_COPY_SECONDS:
-                if not await self._write_version(record, copy_count):
+            elif get_time() - exposure[1] >= copy_count * delay_per_copy_seconds:
+                # A full disk would also fail the commit that restores the copies.
+                if not (has_space := await context.log_writer.reclaim_space()):
+                    _logger.warning("the disk has no space to write version=%d from memory", record.version)
+                if not (has_space and await self._write_version(record, copy_count)):
                     await asyncio.sleep(context.settings.lag_timeout_seconds)
                 exposure = None
 

@@ -118,15 +118,10 @@ class RoundCommit:
             return self._entry.version, True
         last_version = coverage.snapshot_version
         interval = context.settings.snapshot_interval_versions
-        # A further snapshot is useless while the last one awaits a quorum.
-        is_awaiting_quorum = last_version >= record.get_next_watermark() + interval
-        if (
-            record.commit_epoch == epoch
-            and (not last_version or record.version >= last_version + interval)
-            and not (is_awaiting_quorum or context.log_writer.is_writing_snapshot)
-        ):
+        is_due = not last_version or record.version >= last_version + interval
+        if is_due and not context.log_writer.is_writing_snapshot:
             context.log_writer.submit_snapshot(
-                LogEntry(EntryKind.SNAPSHOT, epoch, record.version), self._parts
+                LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.version), self._parts
             )
         return last_version, False
 

@@ -127,14 +127,40 @@ class CommittedLog:
             return PartDelta(held_version, None, updates)
         return await read_snapshot(held_version + 1)
 
-    async def delete_obsolete_entries(self, record: PoolRecord) -> None:
+    def count_rounds(self) -> int:
+        return sum(entry.kind is EntryKind.ROUND for entry in self._items)
+
+    async def delete_obsolete_entries(self, record: PoolRecord, *, includes_superseded: bool = False) -> None:
+        """With includes_superseded, also delete what this disk's latest snapshot stands for, and torn files.
+
+        Otherwise that waits for the watermark, by which time the pool has checked the snapshot's digest.
+        """
+
+        def is_deletable(entry: LogEntry) -> bool:
+            # A round that lacks copies may be lost with one disk, and its parent is acked.
+            if entry in self.open_entries or record.lacks_copies:
+                return False
+            return record.is_entry_obsolete(entry) or (
+                includes_superseded and self._is_superseded(record, entry)
+            )
+
         try:
-            for entry in filter(record.is_entry_obsolete, await self._log.list_entries()):
-                if entry not in self.open_entries:  # The next call deletes it.
-                    self.remove_entry(entry)
-                    await self._log.delete_entry(entry)
+            for entry in filter(is_deletable, await self._log.list_entries()):
+                self.remove_entry(entry)
+                await self._log.delete_entry(entry)
         except OSError as error:
             _logger.warning("cannot truncate the round log: %s", error)
+
+    def _is_superseded(self, record: PoolRecord, entry: LogEntry) -> bool:
+        if not record.is_entry_needed(entry) or entry in (self._unread_entries or ()):
+            return False
+        snapshots = (e for e in self._select_items(record) if e.kind is EntryKind.SNAPSHOT)
+        latest_snapshot = max(snapshots, default=None)
+        if latest_snapshot is None or latest_snapshot in self._suspect_entries:
+            return False
+        if entry.kind is EntryKind.SNAPSHOT:
+            return entry != latest_snapshot
+        return entry.version < min(latest_snapshot.version, record.version)
 
     async def _read_item(self, entry: LogEntry, *, is_last: bool) -> _Item | None:
         file, item = await self._log.open_entry(entry), _Item()

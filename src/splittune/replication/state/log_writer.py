@@ -1,16 +1,20 @@
 """Writes a member's log in the background, so that a commit waits only for the fastest disks (journal/0251).
 
 One round and one snapshot are written at a time. A disk that falls behind skips to the latest round.
+
+A disk has spare space while a copy of the whole state fits. Without that, the log has at most two snapshots,
+including a partial one, and one round more than max_round_count (journal/0360).
 """
 
 import errno
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all, run_until_first
-from splittune.replication.formats.pool_record import get_part_blob_name
+from splittune.job.server_cost import EXPORT_BYTES_PER_WEIGHT
+from splittune.replication.formats.pool_record import PoolRecord, get_part_blob_name
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, get_snapshot_blob_name
 from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.replica import Replica
@@ -41,14 +45,21 @@ class LogWriter:
         committed_log: CommittedLog,
         replica: Replica,
         flush_history: Callable[[], Awaitable[None]],
+        get_record: Callable[[], PoolRecord],
         timeout_seconds: float,
+        max_round_count: int,
     ) -> None:
-        """A disk counts as failed if one round's write takes longer than timeout_seconds."""
+        """A disk counts as failed if one round's write takes longer than timeout_seconds.
+
+        Without spare space, a round beyond max_round_count waits for the snapshot that replaces them.
+        """
         self._log = log
         self._committed_log = committed_log
         self._replica = replica
         self._flush_history = flush_history
+        self._get_record = get_record
         self._timeout_seconds = timeout_seconds
+        self._max_round_count = max_round_count
         self._signal = ChangeSignal()
         self._next_round: _Round | None = None
         self._snapshot: _Snapshot | None = None  # The latest request, until it has ended.
@@ -87,6 +98,15 @@ class LogWriter:
         await self._signal.wait_until(lambda: entry in self._committed_log or entry.epoch in self._errors)
         self.check_disk(entry.epoch)
 
+    async def reclaim_space(self) -> bool:
+        """Return True if the disk has spare space. Otherwise delete every entry that the pool can do without."""
+        required_bytes = EXPORT_BYTES_PER_WEIGHT * sum(self._replica.trainer.tile_sizes)
+        with suppress(OSError):  # The next write reports a failed disk.
+            if await self._log.get_free_bytes() >= required_bytes:
+                return True
+        await self._committed_log.delete_obsolete_entries(self._get_record(), includes_superseded=True)
+        return False
+
     async def write_forever(self) -> None:
         await run_until_first(self._write_rounds(), self._write_snapshots())
 
@@ -112,13 +132,16 @@ class LogWriter:
 
         if entry in self._committed_log.open_entries:
             return False
-        try:
+        with suppress(_SnapshotAbandonedError):
             async with self._open_entry(entry):
-                await self._log.stream_entry(entry, export_parts())
-        except _SnapshotAbandonedError:
-            return False
-        self._committed_log.add_entry(entry, part_count=len(parts))
-        return True
+                try:
+                    await self._log.stream_entry(entry, export_parts())
+                except (_SnapshotAbandonedError, OSError):
+                    await self._log.delete_entry(entry)
+                    raise
+            self._committed_log.add_entry(entry, part_count=len(parts))
+            return True
+        return False
 
     async def _write_snapshots(self) -> None:
         while True:
@@ -130,6 +153,7 @@ class LogWriter:
         snapshot = self._snapshot
         assert snapshot is not None
         try:
+            await self.reclaim_space()
             await self.write_snapshot(*snapshot, lambda: self._snapshot is snapshot)
         except OSError as error:
             self._errors = {snapshot.entry.epoch: error}
@@ -139,7 +163,11 @@ class LogWriter:
     async def _write_rounds(self) -> None:
         while True:
             await self._signal.wait_until(self._is_round_ready)
-            await self._write_next_round()
+            if self._is_log_full() and not await self.reclaim_space() and self._is_log_full():
+                await self._signal.wait_until(lambda: not self.is_writing_snapshot)
+                await self.reclaim_space()
+            if self._is_round_ready():  # A later round may have replaced it.
+                await self._write_next_round()
             self._signal.notify()
 
     def _is_round_ready(self) -> bool:
@@ -148,6 +176,9 @@ class LogWriter:
             not pending.follows_snapshot
             or pending.entry._replace(kind=EntryKind.SNAPSHOT) in self._committed_log
         )
+
+    def _is_log_full(self) -> bool:
+        return self._committed_log.count_rounds() >= self._max_round_count
 
     async def _write_next_round(self) -> None:
         pending, self._next_round, self._write_start_time = self._next_round, None, get_time()

@@ -1,0 +1,93 @@
+"""Without spare space, the round log stays within the size that `job.server_cost` states, through any changes of members."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from splittune.job.pool_settings import get_max_logged_round_count
+from tests.simulation.harness import Simulation
+from tests.simulation.ports import SimulatedDisk
+from tests.simulation.schedules import run_schedule
+from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
+
+
+@pytest.fixture
+def no_spare_space(monkeypatch):
+    monkeypatch.setattr(SimulatedDisk, "get_free_bytes", lambda _: asyncio.sleep(0, 0))
+
+
+@pytest.fixture
+def peak_counts(monkeypatch, no_spare_space):
+    """The largest number of files of each kind on any disk. A snapshot's sync takes several rounds."""
+    counts, write_file, sync_file = Counter(), SimulatedDisk.write, SimulatedDisk.sync
+
+    async def write_and_count(disk, name, offset, buffers):
+        await write_file(disk, name, offset, buffers)
+        for deleted_name in disk.image.synced_files.keys() - disk.image.files.keys():
+            del disk.image.synced_files[
+                deleted_name
+            ]  # A file system cannot restore space that it has reused.
+        counts.__ior__(Counter(file_name.partition("-")[0] for file_name in disk.image.files))
+
+    async def sync_slowly(disk, name):
+        if name.startswith("snapshot"):
+            await disk.process.sleep(0.8)
+        await sync_file(disk, name)
+
+    monkeypatch.setattr(SimulatedDisk, "write", write_and_count)
+    monkeypatch.setattr(SimulatedDisk, "sync", sync_slowly)
+    return counts
+
+
+def check_bound(simulation, peak_counts):
+    assert peak_counts["snapshot"] == 2
+    max_round_count = get_max_logged_round_count(simulation.settings.snapshot_interval_versions)
+    assert peak_counts["round"] <= max_round_count + 1
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_log_is_bounded_while_members_leave_and_join(seed, peak_counts):
+    simulation = Simulation(seed, server_count=9, zone_count=3)
+
+    @run_after_warm_up(simulation)
+    async def change_members():
+        rng, first_epoch = simulation.rng, simulation.record.epoch
+        for _ in range(12):
+            name = rng.choice(simulation.names)
+            simulation.cut_power([name])
+            await asyncio.sleep(2 * rng.random())
+            simulation.start_server(name)
+            await asyncio.sleep(4 * rng.random())
+        assert simulation.record.epoch >= first_epoch + 12
+
+    check_bound(simulation, peak_counts)
+
+
+def test_log_is_bounded_while_snapshots_are_slower_than_rounds(peak_counts):
+    simulation = Simulation(5, server_count=4, min_round_seconds=0.02)
+
+    @run_after_warm_up(simulation)
+    async def commit_rounds():
+        await simulation.wait_until(lambda: simulation.record.version > 100)
+
+    check_bound(simulation, peak_counts)
+
+
+def test_log_is_bounded_if_every_epoch_has_one_round(peak_counts):
+    simulation = Simulation(6, server_count=1, min_round_seconds=5.0)
+
+    async def restart_repeatedly():
+        for _ in range(20):
+            version = simulation.record.version
+            await simulation.wait_until(lambda version=version: simulation.record.version > version)
+            await asyncio.sleep(simulation.rng.choice([0.3, 3.0]))  # The former tears a snapshot.
+            restart_pool(simulation)
+
+    simulation.run(restart_repeatedly)
+    check_bound(simulation, peak_counts)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_promises_hold_while_disks_delete_what_their_snapshots_replace(seed, no_spare_space):
+    run_schedule(seed)
