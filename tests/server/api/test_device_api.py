@@ -219,9 +219,21 @@ def test_site_pause_and_rate_limit_affect_only_that_site(operator, create_device
     assert device.take_step().sequence == 1
 
 
-def test_bundle_file_supports_ranges(pool, device):
+@pytest.mark.parametrize(
+    ("byte_range", "expected_status", "expected_slice"),
+    [
+        ("10-19", 206, slice(10, 20)),
+        ("10-", 206, slice(10, None)),
+        ("-10", 206, slice(-10, None)),
+        ("10-9999999999", 206, slice(10, None)),
+        ("9999999999-", 416, slice(0)),
+        ("19-10", 416, slice(0)),
+    ],
+)
+def test_bundle_file_supports_ranges(pool, device, byte_range, expected_status, expected_slice):
+    headers = {"Range": f"bytes={byte_range}"}
     response = device.connection.send_request(
-        "GET", "/v1/bundle/front.onnx", timeout_seconds=TIMEOUT_SECONDS, headers={"Range": "bytes=10-19"}
+        "GET", "/v1/bundle/front.onnx", timeout_seconds=TIMEOUT_SECONDS, headers=headers
     )
-    assert response.status == 206
-    assert response.body == (pool.job.bundle_directory / "front.onnx").read_bytes()[10:20]
+    assert response.status == expected_status
+    assert response.body == (pool.job.bundle_directory / "front.onnx").read_bytes()[expected_slice]

@@ -10,7 +10,7 @@ from aiohttp.typedefs import Handler
 from splittune.common.credentials import Role
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
-from splittune.job.bundle import BUNDLE_FILE_NAMES, list_file_names
+from splittune.job.bundle import list_file_names
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
     BundleFile,
@@ -21,6 +21,7 @@ from splittune.protocol.messages import (
     RejectionCause,
 )
 from splittune.server.admission.shared_call import SharedCall
+from splittune.server.api.downloads import stream_file
 from splittune.server.interface import Caller, build_caller, build_refusal, build_rejection
 from splittune.server.replies import (
     REQUEST_ERRORS,
@@ -95,11 +96,12 @@ class DeviceApi:
 
         return handle_request
 
-    async def _get_bundle_file(self, request: web.Request, caller: Caller) -> web.FileResponse:
-        if (name := request.match_info["name"]) not in BUNDLE_FILE_NAMES:
-            raise InvalidInputError(f"name={name!r:.100} must be one of {', '.join(BUNDLE_FILE_NAMES)}")
+    async def _get_bundle_file(self, request: web.Request, caller: Caller) -> web.StreamResponse:
+        names = [file.name for file in self._bundle_files]
+        if (name := request.match_info["name"]) not in names:
+            raise InvalidInputError(f"name={name!r:.100} must be one of {', '.join(names)}")
         await self._check_current_access(caller)
-        return web.FileResponse(self._services.job.bundle_directory / name)
+        return await stream_file(request, self._services.job.bundle_directory / name, accepts_range=True)
 
     async def _read_history(self, request: web.Request, caller: Caller) -> web.Response:
         message = decode_message(
