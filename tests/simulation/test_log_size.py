@@ -1,4 +1,4 @@
-"""Without spare space, the round log stays within the size that `job.server_cost` states, through any changes of members."""
+"""Without spare space, the round log stays within the size that `job.server_cost` states."""
 
 import asyncio
 from collections import Counter

@@ -25,15 +25,16 @@ from splittune.replication.formats.peer_messages import (
 from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
 from splittune.replication.interface import MemberInfo
 from splittune.replication.recovery.stored_optimizer_state import StoredOptimizerState
+from splittune.replication.state.replica import is_replay_cheaper
 
 RETRY_INTERVAL_SECONDS = 0.2
 _CONCURRENT_FETCH_COUNT = 32  # The trainer applies the parts that have arrived as one batch, on all threads.
-_MAX_RECENT_ROUND_COUNT = 16  # The updates of this many rounds are about as large as a tile's state.
 _logger = logging.getLogger(__name__)
 
 
 def _is_recent(held_version: int | None, version: int) -> bool:
-    return held_version is not None and 0 < held_version >= version - _MAX_RECENT_ROUND_COUNT
+    """Version 0 is that of a process that has just started."""
+    return held_version is not None and held_version > 0 and is_replay_cheaper(held_version, version)
 
 
 class StateTransfer:

@@ -4,6 +4,7 @@ The log may have holes, because a commit does not wait for every holder.
 """
 
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -13,9 +14,9 @@ from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import PartDelta
 from splittune.replication.formats.pool_record import MANIFEST_BLOB, Manifest, PoolRecord, get_part_blob_name
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
+from splittune.replication.state.replica import is_replay_cheaper
 
 _MAX_DELTA_SIZE_BYTES = 4 << 20
-_MAX_REPLAYED_ROUND_COUNT = 8  # Beyond this many rounds, a tile's state is about as small as its updates.
 _logger = logging.getLogger(__name__)
 
 
@@ -108,24 +109,26 @@ class CommittedLog:
                 updates.append(memoryview(update))
             return updates
 
-        async def read_snapshot(min_version: int) -> PartDelta | None:
+        async def read_snapshot(is_useful: Callable[[int], bool]) -> PartDelta | None:
             for entry in sorted((e for e in items if e.kind is EntryKind.SNAPSHOT), reverse=True):
                 file, item = await self._open_file(entry, items[entry]), items[entry]
                 item.snapshot_parts = item.snapshot_parts or list_snapshot_parts(file, entry)
                 version, blob_name = item.snapshot_parts.get(name, (-1, ""))
-                if min_version <= version <= record.version and (
-                    state := await self._read_blob(entry, file, blob_name)
+                if (
+                    0 <= version <= record.version
+                    and is_useful(version)
+                    and (state := await self._read_blob(entry, file, blob_name))
                 ):
                     return PartDelta(version, memoryview(state), await read_updates(version))
             return None
 
         if held_version is None:
-            return await read_snapshot(0)
-        if delta := await read_snapshot(held_version + _MAX_REPLAYED_ROUND_COUNT):
+            return await read_snapshot(lambda _: True)
+        if delta := await read_snapshot(lambda version: not is_replay_cheaper(held_version, version)):
             return delta
         if updates := await read_updates(held_version):
             return PartDelta(held_version, None, updates)
-        return await read_snapshot(held_version + 1)
+        return await read_snapshot(lambda version: version > held_version)
 
     def count_rounds(self) -> int:
         return sum(entry.kind is EntryKind.ROUND for entry in self._items)

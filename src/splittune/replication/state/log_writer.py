@@ -99,7 +99,7 @@ class LogWriter:
         self.check_disk(entry.epoch)
 
     async def reclaim_space(self) -> bool:
-        """Return True if the disk has spare space. Otherwise delete every entry that the pool can do without."""
+        """Return True if the disk has spare space. Otherwise delete all entries that are superseded."""
         required_bytes = EXPORT_BYTES_PER_WEIGHT * sum(self._replica.trainer.tile_sizes)
         with suppress(OSError):  # The next write reports a failed disk.
             if await self._log.get_free_bytes() >= required_bytes:

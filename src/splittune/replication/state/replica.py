@@ -12,10 +12,15 @@ from splittune.replication.formats.peer_messages import PartDelta
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.state.ledger import Ledger
 
-# Beyond this many rounds, a tile's state is about as small as its updates.
-_RECENT_ROUND_COUNT = 3
-# Above this size, only the last round stays, which the trainer keeps anyway. Logs have the others.
-_MAX_RECENT_BYTES = 256 << 20
+# A tile's state has about 9 bytes a weight, and each update has 0.6 to 0.9.
+_MAX_REPLAYED_ROUND_COUNT = 12
+# Of the updates in memory. The last round always stays, since the trainer keeps it. Logs have the others.
+_MAX_RECENT_BYTES = 64 << 20
+
+
+def is_replay_cheaper(held_version: int, version: int) -> bool:
+    """Return whether the updates from held_version to version are smaller than the state at version."""
+    return version - held_version <= _MAX_REPLAYED_ROUND_COUNT
 
 
 class Replica:
@@ -72,9 +77,12 @@ class Replica:
             await self.trainer.commit_version(version)
             self._set_version(version)
             self._recent_updates[version] = updates
-            max_count = min(_RECENT_ROUND_COUNT, _MAX_RECENT_BYTES // max(1, sum(map(len, updates.values()))))
-            while len(self._recent_updates) > max(1, max_count):
-                del self._recent_updates[min(self._recent_updates)]
+            max_count = max(1, _MAX_RECENT_BYTES // max(1, sum(map(len, updates.values()))))
+            self._recent_updates = {
+                key: value
+                for key, value in self._recent_updates.items()
+                if key > version - max_count and is_replay_cheaper(key - 1, version)
+            }
             self._signal.notify()
             # By then the acks are sent, and the caller has started the next round.
             asyncio.get_running_loop().call_soon(self.ledger.update_statistics)
