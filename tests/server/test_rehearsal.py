@@ -4,7 +4,6 @@ import asyncio
 import platform
 import random
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -15,7 +14,9 @@ from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.pool_settings import PoolSettings
+from splittune.job.server_cost import estimate_server_cost
 from splittune.job.training_settings import TrainingSettings
+from splittune.model.generation import estimate_generation_bytes
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence
 from splittune.operations.verification.report import PromiseOutcome
 from splittune.operations.verification.verifier import verify_run
@@ -23,7 +24,7 @@ from splittune.protocol.control import SetRevoked, SetSiteLimit
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.server.admission.scheduler import StepScheduler
-from splittune.server.rehearsal import RehearsalService
+from splittune.server.rehearsal import RehearsalService, count_missing_bytes
 from tests.engine.rehearsal.test_planner import FakeTeacher
 from tests.support.instruction_levels import build_level_environment
 from tests.support.jobs import copy_tiny_job
@@ -110,7 +111,7 @@ class StubTeacher(FakeTeacher):
 def count_generated_steps(monkeypatch, commands, day_loss, round_fill):
     """Return the steps that one of two members submits after the site `day` stops and commands commit."""
     monkeypatch.setattr("splittune.engine.rehearsal.planner.Teacher", StubTeacher)
-    monkeypatch.setattr("splittune.server.rehearsal._TEACHER_COPY_COUNT", 0)
+    monkeypatch.setattr("splittune.server.rehearsal.count_missing_bytes", lambda *_: 0)
     monkeypatch.setattr(
         asyncio, "to_thread", lambda function, *arguments: asyncio.sleep(0, function(*arguments))
     )
@@ -118,8 +119,8 @@ def count_generated_steps(monkeypatch, commands, day_loss, round_fill):
     status = SimpleNamespace(member_id="0", members=[SimpleNamespace(member_id=name) for name in "01"])
     member = SimpleNamespace(is_serving=True, ledger=ledger, get_status=lambda: status)
     back = SimpleNamespace(pool_version=ledger, weights={})
-    reader = SimpleNamespace(read_weights=lambda: asyncio.sleep(0, back))
-    job, settings = SimpleNamespace(back_weights_path=Path()), SimpleNamespace(training=TrainingSettings())
+    reader = SimpleNamespace(weight_bytes=0, read_weights=lambda: asyncio.sleep(0, back))
+    job, settings = None, SimpleNamespace(training=TrainingSettings())
     day, night = (
         [ScoredStep(f"{site}-{index}", site, loss) for index in range(20)]
         for site, loss in (("day", day_loss), ("night", 3.0))
@@ -162,3 +163,18 @@ def test_rehearsal_follows_operator_commands_and_load(
 ):
     assert count_generated_steps(monkeypatch, commands, day_loss, round_fill) == expected_count
     assert "rehearsal failed" not in caplog.text
+
+
+def test_teacher_leaves_the_memory_that_a_lightly_loaded_server_has_not_used_yet(monkeypatch, tmp_path):
+    settings = copy_tiny_job(tmp_path / "job").load_settings()
+    peak_bytes, weight_bytes = estimate_server_cost(settings).memory_bytes, 10**6
+    available_bytes = weight_bytes + estimate_generation_bytes(settings)
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=available_bytes))
+
+    def count_at(resident_bytes, teacher_count):
+        monkeypatch.setattr(psutil.Process, "memory_info", lambda _: SimpleNamespace(rss=resident_bytes))
+        return count_missing_bytes(settings, weight_bytes, teacher_count)
+
+    assert count_at(peak_bytes, 0) == 0
+    assert count_at(peak_bytes - 1000, 0) == 1000
+    assert count_at(peak_bytes, 1) > 0

@@ -14,6 +14,7 @@ from multiprocessing.connection import Connection
 from typing import Generic, TypeVar
 
 import numpy as np
+import numpy.typing as npt
 
 from splittune.model.weight_arrays import WeightSource
 
@@ -41,7 +42,7 @@ class BackgroundProcess(Generic[_Request, _Result]):
     ) -> None:
         self._keeps_priority = keeps_priority
         self._load_function = load_function
-        self._weights: WeightSource | None = weights
+        self._weights: dict[str, npt.ArrayLike] | None = dict(weights)
         context = multiprocessing.get_context("spawn")
         self._connection, self._child_connection = context.Pipe()
         arguments = self._child_connection, keeps_priority
@@ -71,7 +72,8 @@ class BackgroundProcess(Generic[_Request, _Result]):
         result: _Result = self._connection.recv()
         return result
 
-    def _start_process(self, weights: WeightSource) -> None:
+    def _start_process(self, weights: dict[str, npt.ArrayLike]) -> None:
+        """Empties weights as it sends them, so that the two processes together hold about one copy."""
         with self._lock, self._child_connection:  # Raises OSError after close().
             self._process.start()
             assert self._process.pid is not None
@@ -80,8 +82,8 @@ class BackgroundProcess(Generic[_Request, _Result]):
         self._connection.send(
             (self._load_function, {name: np.shape(array) for name, array in weights.items()})
         )
-        for array in weights.values():  # Pickling would hold the GIL for seconds with a large model.
-            self._connection.send_bytes(np.ascontiguousarray(array, np.float32).reshape(-1).data)
+        for name in list(weights):  # Pickling would hold the GIL for seconds with a large model.
+            self._connection.send_bytes(np.ascontiguousarray(weights.pop(name), np.float32).reshape(-1).data)
 
 
 def _serve_requests(connection: Connection, keeps_priority: bool) -> None:

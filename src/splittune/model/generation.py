@@ -3,6 +3,8 @@
 With one BLAS thread, on one CPU type, the results are a pure function of the weights and the seed.
 """
 
+import math
+
 import numpy as np
 
 from splittune.device.notes.packer import TokenIds
@@ -14,9 +16,11 @@ from splittune.model.scoring import group_segments
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import StepPayload
 
-_BATCH_NOTE_COUNT = 128
+_MAX_BATCH_NOTE_COUNT = 128
+_MAX_CACHE_BYTES = 512 << 20  # Of a batch's keys and values.
 _MAX_NOTE_TOKENS = 64
 _MAX_STEP_TOKENS = 128
+_FLOAT_BYTES = 4
 
 
 class _DecodingOperations(NumpyOperations):
@@ -57,13 +61,32 @@ def sample_notes(settings: JobSettings, weights: WeightSource, note_count: int, 
             note.append(token_id)
         if not (open_notes := [note for note in open_notes if note[-1] != end_of_text_id]):
             break
-        caches = [cache[:, :, token_ids != end_of_text_id] for cache in caches]
+        for index, cache in enumerate(caches):  # In place, because a second list would double the memory.
+            caches[index] = cache[:, :, token_ids != end_of_text_id]
     return [np.array(note, np.int32) for note in notes]
+
+
+def estimate_generation_bytes(settings: JobSettings) -> int:
+    """Return the memory that `generate_steps` needs besides the back: the front, caches and logits."""
+    architecture = settings.architecture
+    front_shapes = architecture.get_block_shapes(range(settings.cut_layer)).values()
+    value_count = architecture.vocabulary_size * (architecture.hidden_size + 4 * _MAX_BATCH_NOTE_COUNT)
+    cache_bytes = _count_batch_notes(architecture) * _get_note_cache_bytes(architecture)
+    return _FLOAT_BYTES * (sum(map(math.prod, front_shapes)) + value_count) + cache_bytes
+
+
+def _get_note_cache_bytes(architecture: Architecture) -> int:
+    width = 2 * architecture.key_value_head_count * architecture.head_size
+    return _FLOAT_BYTES * _MAX_NOTE_TOKENS * architecture.layer_count * width
+
+
+def _count_batch_notes(architecture: Architecture) -> int:
+    return max(1, min(_MAX_BATCH_NOTE_COUNT, _MAX_CACHE_BYTES // _get_note_cache_bytes(architecture)))
 
 
 def generate_steps(settings: JobSettings, weights: WeightSource, seed: int) -> list[StepPayload]:
     """Return one batch of sampled notes as uploads of the unperturbed front in weights."""
-    notes, payloads = sample_notes(settings, weights, _BATCH_NOTE_COUNT, seed), []
+    notes, payloads = sample_notes(settings, weights, _count_batch_notes(settings.architecture), seed), []
     for group in group_segments(notes, min(_MAX_STEP_TOKENS, settings.device.max_step_tokens)):
         lengths = [len(note) - 1 for note in group]
         operations = NumpyOperations(settings.architecture, weights, lengths)

@@ -11,7 +11,9 @@ import psutil
 from splittune.common.machine import get_memory_headroom_bytes
 from splittune.engine.background_process import PROCESS_ERRORS
 from splittune.engine.rehearsal.planner import Rehearsal
+from splittune.job.server_cost import estimate_server_cost
 from splittune.job.settings import JobDirectory, JobSettings
+from splittune.model.generation import estimate_generation_bytes
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.interface import PoolUnavailableError, RoundReport
 from splittune.replication.member import Member
@@ -24,7 +26,6 @@ _logger = logging.getLogger(__name__)
 _DEVICES_PER_MEMBER = 64  # A device has one step in flight.
 # Every member waits for the fullest one, so a pool near its peak rate must get no steps (journal/0227).
 _MAX_ROUND_FILL = 0.6
-_TEACHER_COPY_COUNT = 3  # Peak memory while a teacher starts, in units of the back's size.
 _RETRY_SECONDS = 30.0
 
 
@@ -34,6 +35,17 @@ def find_excluded_sites(ledger: Ledger) -> set[str]:
     if REHEARSAL_SITE in paused_sites:
         return set(ledger.statistics.site_indexes)
     return paused_sites | ledger.statistics.find_rejected_sites(ledger.revoked_device_keys)
+
+
+def count_missing_bytes(settings: JobSettings, weight_bytes: int, teacher_count: int) -> int:
+    """Return the memory that a further teacher lacks, or 0.
+
+    Neither a server at light load nor a new teacher has reached its peak, so the rest of each is reserved.
+    """
+    growth_bytes = max(0, estimate_server_cost(settings).memory_bytes - psutil.Process().memory_info().rss)
+    required_bytes = growth_bytes + weight_bytes + (teacher_count + 1) * estimate_generation_bytes(settings)
+    available_bytes = min(psutil.virtual_memory().available, get_memory_headroom_bytes())
+    return max(0, required_bytes - int(available_bytes))
 
 
 class RehearsalService:
@@ -53,6 +65,7 @@ class RehearsalService:
         self._last_steps: dict[int, QueuedStep] = {}  # By device key.
         self._spare_token_count = 0.0
         self._member_count = 1
+        self._lacks_memory = False
         self._has_new_round = asyncio.Event()
         scheduler.round_observers.append(self._record_round)
 
@@ -95,10 +108,16 @@ class RehearsalService:
                     await self._submit_step(rehearsal, device_key)
 
     async def _add_teacher(self, rehearsal: Rehearsal) -> None:
-        required_bytes = _TEACHER_COPY_COUNT * self._job.back_weights_path.stat().st_size
-        available_bytes = min(psutil.virtual_memory().available, get_memory_headroom_bytes())
-        if available_bytes < required_bytes:
-            raise MemoryError(f"{available_bytes=} is below {required_bytes=}")
+        missing_bytes = count_missing_bytes(
+            self._settings, self._reader.weight_bytes, rehearsal.teacher_count
+        )
+        if missing_bytes and not self._lacks_memory:
+            _logger.warning(
+                "cannot rehearse further absent sites: memory has missing_bytes=%d", missing_bytes
+            )
+        self._lacks_memory = missing_bytes > 0
+        if self._lacks_memory:
+            return
         try:
             back = await self._reader.read_weights()
         except PoolUnavailableError:

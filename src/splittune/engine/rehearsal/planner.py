@@ -102,6 +102,10 @@ class Rehearsal:
         """Whether the caller should pass the averaged weights to add_teacher, before they forget."""
         return self._max_ratio > 0 and self._sum_shares(self._find_uncovered_sites()) >= _MIN_TEACHER_SHARE
 
+    @property
+    def teacher_count(self) -> int:
+        return len(self._teachers)
+
     def close(self) -> None:
         for teacher in list(self._teachers):
             self._remove_teacher(teacher)
