@@ -17,6 +17,7 @@ from splittune.engine.kernels.int8_microkernel import MAX_CODE
 from splittune.engine.kernels.precision import LAYER_KINDS, Product
 from splittune.engine.scheduler import RoundControl
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
+from splittune.protocol.activations import encode_passes
 from splittune.protocol.messages import Encoding, StepPayload
 from tests.support.engines import (
     ARCHITECTURES,
@@ -125,6 +126,35 @@ def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default():
         weights[f"blocks.{layer}.mlp_input.weight"][settings.architecture.mlp_size] *= 1024
         weights[f"blocks.{layer}.mlp_output.weight"][:, 0] /= 1024
     payloads = generate_payloads(settings.architecture, 30)
+
+    with closing(Engine(settings, weights)) as engine:
+        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
+
+    expected = [score.scalar for score in compute_reference(settings, weights, payloads)[0]]
+    assert np.corrcoef(scalars, expected)[0, 1] > 0.98
+
+
+@pytest.mark.parametrize("magnitude", [30, 100, -30])
+def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnitude):
+    settings, weights = build_settings("llama", start_token_id=5), generate_weights(ARCHITECTURES["llama"])
+    # Only the start token has feature 0. The norms scale it by 1024 without changing any layer's output.
+    weights["embedding.weight"][:, 0] = 0
+    weights["embedding.weight"][5, 0] = 100
+    for name, weight in weights.items():
+        if name.endswith("_output.weight"):
+            weight[0] = 0
+        elif name.startswith("blocks") and name.endswith("norm.weight"):
+            weight[0] *= 1024
+        elif name.endswith("_input.weight"):
+            weight[:, 0] /= 1024
+    payloads, rng = [], np.random.default_rng(0)
+    for payload in generate_payloads(settings.architecture, 40):
+        center, direction = rng.normal(size=(2, payload.token_count, settings.architecture.hidden_size))
+        center[:, 0] = direction[:, 0] = 0
+        center[0, 0] = magnitude
+        plus, minus = encode_passes(np.stack([center + 0.01 * direction, center]), Encoding.FLOAT16)
+        note_lengths = np.array([payload.token_count], "<u2").tobytes()
+        payloads.append(msgspec.structs.replace(payload, note_lengths=note_lengths, plus=plus, minus=minus))
 
     with closing(Engine(settings, weights)) as engine:
         scalars = [score.scalar for score in compute_round(engine, payloads)[0]]

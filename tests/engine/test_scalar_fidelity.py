@@ -1,3 +1,5 @@
+import dataclasses
+
 import numpy as np
 
 from benchmarks.scalar_fidelity import StepSample
@@ -22,3 +24,6 @@ def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_mod
 
     assert np.corrcoef(scalars, derivatives)[0, 1] >= 0.9
     assert 0.8 < np.std(scalars) / np.std(derivatives) < 1.2
+    # With int8 queries and keys in the plus pass, the median error is twice as large.
+    expected = sample.compute_scalars(dataclasses.replace(settings, precision="float32"), weights)
+    assert np.median(np.abs(np.subtract(scalars, expected))) < 0.055 * np.std(expected)

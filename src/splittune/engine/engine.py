@@ -44,7 +44,11 @@ class Engine:
         packed_weights = PackedWeights(settings.architecture, settings.cut_layer, settings.product_types)
         # The front runs on one thread, for seconds with a large model, so it overlaps with loading the back.
         calibration = self.workers.submit(
-            build_calibration_steps, settings.architecture, settings.cut_layer, weights
+            build_calibration_steps,
+            settings.architecture,
+            settings.cut_layer,
+            weights,
+            settings.start_token_id,
         )
         self.store = WeightStore(self.tiles, packed_weights, weights, self.workers)
         self._scheduler = RoundScheduler(settings, packed_weights, self.store, self.tiles)
@@ -142,7 +146,7 @@ class Engine:
         with packed_weights.calibrate_centers(payloads[0].token_count):
             self._scheduler.run_round(payloads[:1], lambda tile_index, gradient: None, RoundControl())
         self.store.discard_staged(self.store.version)  # Forces a repacking.
-        tokens = self._scheduler.run_round(payloads, lambda tile_index, gradient: None, RoundControl())
+        tokens = self._scheduler.run_round(payloads[1:], lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
         self.compute_update(0, [], b"", progress)

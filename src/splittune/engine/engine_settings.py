@@ -17,6 +17,7 @@ class EngineSettings:
     architecture: Architecture
     cut_layer: int
     epsilon: float  # The size of the devices' perturbation.
+    start_token_id: int = 0  # Affects only the rounding errors.
     training: TrainingSettings = field(default_factory=TrainingSettings)
     precision: Precision = "auto"
     thread_count: int = 1
@@ -34,6 +35,7 @@ class EngineSettings:
             architecture=job.architecture,
             cut_layer=job.cut_layer,
             epsilon=job.device.epsilon,
+            start_token_id=job.build_manifest().delimiters[0],
             training=job.training,
             precision=job.pool.precision,
             uses_midpoint_gradient=job.pool.uses_midpoint_gradient,

@@ -17,33 +17,38 @@ _NOTE_LENGTH = 16
 
 
 def build_calibration_steps(
-    architecture: Architecture, cut_layer: int, weights: WeightSource
+    architecture: Architecture, cut_layer: int, weights: WeightSource, start_token_id: int = 0
 ) -> list[StepPayload]:
     """Return the front's activations on a fixed sample of random tokens.
 
-    The first step also calibrates the centers. The others have one note each, because random labels give
-    all tokens a common gradient, which would inflate the size of a longer segment.
+    The first step calibrates only the centers: it is the start token, followed by the notes of the second.
+    The later steps have one note each, because random labels give all tokens a common gradient, which would
+    inflate the size of a longer segment.
     """
     note_length = min(_NOTE_LENGTH, architecture.max_position_count)
     # RandomState's stream is the same in every NumPy version.
     token_ids, labels = np.random.RandomState(0).randint(
         architecture.vocabulary_size, size=(2, _NOTE_COUNT * note_length)
     )
+    token_ids, labels = np.append(start_token_id, token_ids), np.append(0, labels).astype("<i4")
+    note_lengths = np.array([1] + [note_length] * _NOTE_COUNT, "<u2")
     limit_blas_threads(1)  # The rounding of a product can depend on its number of threads.
-    operations = NumpyOperations(architecture, weights, [note_length] * _NOTE_COUNT)
+    operations = NumpyOperations(architecture, weights, note_lengths.tolist())
     hidden = run_blocks(operations, operations.embed_tokens(token_ids).astype(np.float64), range(cut_layer))
-    starts = note_length * np.arange(_FIRST_STEP_NOTE_COUNT, _NOTE_COUNT)
-    return [
-        StepPayload(
-            note_lengths=np.full(len(rows) // note_length, note_length, "<u2").tobytes(),
-            labels=step_labels.tobytes(),
-            plus=rows.tobytes(),
-            minus=rows.tobytes(),
+    token_starts, first_stop = np.append(0, note_lengths.cumsum(dtype=np.int64)), 1 + _FIRST_STEP_NOTE_COUNT
+
+    def build_step(note_start: int, note_stop: int) -> StepPayload:
+        tokens = slice(token_starts[note_start], token_starts[note_stop])
+        rows = hidden[tokens].astype("<f2").tobytes()
+        return StepPayload(
+            note_lengths=note_lengths[note_start:note_stop].tobytes(),
+            labels=labels[tokens].tobytes(),
+            plus=rows,
+            minus=rows,
         )
-        for rows, step_labels in zip(
-            np.split(hidden.astype("<f2"), starts), np.split(labels.astype("<i4"), starts), strict=True
-        )
-    ]
+
+    later_steps = (build_step(index, index + 1) for index in range(first_stop, len(note_lengths)))
+    return [build_step(0, first_stop), build_step(1, first_stop), *later_steps]
 
 
 def compute_limits(gradient_sizes: npt.NDArray[np.float64]) -> npt.NDArray[np.float64]:

@@ -299,7 +299,7 @@ class WeightStore:
             addresses = self._packed_weights.locate_block(tile.matrix_name, tile.rows, tile.columns)
         sources = self._weights, self._average, self._base_weights
         arrays = *(source.get_tile(tile) for source in sources), *column_hashes[:, None]
-        return [*(field for array in arrays for field in view_array(array)), *addresses]
+        return [*(field for array in arrays for field in view_array(array)), *addresses.list_fields()]
 
     def _run_shares(self, function: Callable[[list[int]], Result], indexes: Iterable[int]) -> list[Result]:
         # One tile takes less time than passing the GIL to another thread, so each thread gets one task.

@@ -24,12 +24,14 @@ from splittune.engine.kernels.matrices import (
     ABSENT_MATRIX,
     Matrix,
     add_rows,
+    get_address,
     round_up,
     slice_columns,
     slice_rows,
 )
+from splittune.engine.kernels.memory import load_full_vector, load_scalar, store_full_vector
 from splittune.engine.kernels.microkernel import BLOCK_WIDTH
-from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.kernels.vectors import VECTOR_BYTES, multiply_add
 
 _BLOCK_HEIGHT = 6 if HAS_AVX512 else 4
 _INT7_BLOCK_HEIGHT = 5
@@ -57,6 +59,28 @@ class PassOperands(NamedTuple):
     inputs: Matrix
     addend: Matrix
     outputs: Matrix
+
+
+class StartRows(NamedTuple):
+    """The first row of each segment, whose inputs lack a multiple of the start direction."""
+
+    segment_lengths: npt.NDArray[np.int64]  # By row.
+    coefficients: Matrix  # Optional; see `quantization.quantize_start_row`.
+
+
+@compile_kernel
+def _add_start_terms(terms: int, start_rows: StartRows, outputs: Matrix) -> None:
+    """Add each start row's coefficient times the 64 values at the address terms to its outputs."""
+    row = 0
+    while row < outputs.row_count:
+        coefficient = load_scalar(get_address(start_rows.coefficients, row, 0))
+        address = outputs.address + row * outputs.row_stride
+        for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
+            total = load_full_vector(address + offset)
+            store_full_vector(
+                address + offset, multiply_add(load_full_vector(terms + offset), coefficient, total)
+            )
+        row += start_rows.segment_lengths[row]
 
 
 @compile_kernel
@@ -116,11 +140,19 @@ def _multiply_panel(
 
 
 @compile_kernel
-def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: PassOperands) -> None:
+def multiply_passes(
+    weights: int,
+    bias: int,
+    plus: PassOperands,
+    difference: PassOperands,
+    start_rows: StartRows,
+    plus_start: int,
+) -> None:
     """Set each pass's outputs to inputs @ weights + addend, and add centers @ weights + bias for plus.
 
     bias, difference and the addends are optional. The addend of difference may be the outputs of plus. Rows
-    of bias and the outputs are padded to whole panels.
+    of bias and the outputs are padded to whole panels. The outputs of plus before the column plus_start are
+    already set.
     """
     depth, panel = plus.inputs.column_count, weights
     pass_count = 2 if difference.inputs.address else 1
@@ -131,13 +163,14 @@ def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: Pas
         panel_bytes = get_weights_size(
             min(DEPTH_BLOCK_SIZE, depth - depth_start), PANEL_WIDTH, ElementType.INT8
         )
-        prefetch_bytes = panel_bytes // pass_count
         for column in range(0, plus.outputs.column_count, PANEL_WIDTH):
+            first_index = int(column < plus_start)
+            prefetch_bytes = panel_bytes // max(pass_count - first_index, 1)
             constants = (
                 panel + TERMS_OFFSET,
                 bias + column * FLOAT32_BYTES if bias and depth_start == 0 else 0,
             )
-            for index in range(pass_count):
+            for index in range(first_index, pass_count):
                 inputs, addend, outputs = difference if index else plus
                 addend = outputs if depth_start else addend
                 _multiply_panel(
@@ -147,8 +180,11 @@ def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: Pas
                     (0, 0) if index else constants,
                     slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend,
                     slice_columns(outputs, column, PANEL_WIDTH),
-                    (panel + panel_bytes + index * prefetch_bytes, prefetch_bytes),
+                    (panel + panel_bytes + (index - first_index) * prefetch_bytes, prefetch_bytes),
                 )
+                if index == 0 and start_rows.coefficients.address:
+                    terms = panel + panel_bytes - PANEL_STRIDE
+                    _add_start_terms(terms, start_rows, slice_columns(outputs, column, PANEL_WIDTH))
             if adds_plus_last and depth_start + DEPTH_BLOCK_SIZE >= depth:
                 add_rows(
                     slice_columns(plus.outputs, column, PANEL_WIDTH),

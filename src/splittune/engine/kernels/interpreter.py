@@ -20,10 +20,10 @@ from splittune.engine.kernels import (
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.elements import cast_element_type, has_byte_codes
 from splittune.engine.kernels.layouts import get_row_capacity
-from splittune.engine.kernels.matrices import Matrix, add_rows, clear_matrix, copy_matrix
+from splittune.engine.kernels.matrices import Matrix, add_rows, clear_matrix, copy_matrix, slice_columns
 
 _STRIP_HEIGHT = 16
-MAX_OPERAND_COUNT = 8
+MAX_OPERAND_COUNT = 11
 OPERAND_DTYPE = np.dtype(
     [
         (name, np.int64)
@@ -54,11 +54,12 @@ class Opcode(IntEnum):
     # These work on one segment at a time.
     ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
+    ROUND_START = auto()  # source, centers, start direction, result of ROUND, coefficient; for the first row
     CLIP = auto()  # gradients, [row weights], clipped gradients (may be the first)
     # These work on the whole microbatch.
-    MULTIPLY = (
-        auto()
-    )  # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference]
+    # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference],
+    # [coefficients of ROUND_START], [floating-point weights and inputs for the leading outputs]
+    MULTIPLY = auto()
     PACK_INPUTS = auto()  # source, packed
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
 
@@ -189,13 +190,27 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             _resolve_operand(operands[7], rows),
         )
         if has_byte_codes(third.element_type):
-            int8_products.multiply_passes(first.address, second.address, plus, difference)
+            start_rows = int8_products.StartRows(
+                microbatch.segment_lengths, _resolve_operand(operands[8], rows)
+            )
+            float_weights = _resolve_operand(operands[9], rows)
+            if float_weights.address:
+                float_inputs = _resolve_operand(operands[10], rows)
+                float_outputs = slice_columns(fifth, 0, float_weights.column_count)
+                products.multiply_packed(
+                    float_inputs, float_weights.address, second.address, fourth, float_outputs
+                )
+            int8_products.multiply_passes(
+                first.address, second.address, plus, difference, start_rows, float_weights.column_count
+            )
         else:
             products.multiply_packed(third, first.address, second.address, fourth, fifth)
             if difference.inputs.address:
                 products.multiply_packed(
                     difference.inputs, first.address, 0, difference.addend, difference.outputs
                 )
+    elif opcode == Opcode.ROUND_START:
+        quantization.quantize_start_row(first, second, third, fourth, fifth, workspace)
     elif opcode == Opcode.CLIP:
         clip_index = code.clip_indexes[index]
         size = clipping.clip_gradients(first, second, third, code.max_gradient_sizes[clip_index])

@@ -56,9 +56,13 @@ def get_packed_size(row_count: int, column_count: int, element_type: ElementType
 
 @compile_inline
 def get_weights_size(depth: int, column_count: int, element_type: ElementType) -> int:
-    """Return the size in bytes of packed weights. In int8, the depth is padded to whole groups."""
-    block_count, remainder = divmod(
-        round_up(depth, PANEL_WIDTH if has_byte_codes(element_type) else 1), DEPTH_BLOCK_SIZE
-    )
-    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, element_type)
-    return size_bytes + (get_packed_size(remainder, column_count, element_type) if remainder else 0)
+    """Return the size in bytes of packed weights.
+
+    In int8, the depth is padded to whole groups, and a panel ends with a row of float32 start terms.
+    """
+    multiple, extra_depth = (PANEL_WIDTH, WORD_BYTES) if has_byte_codes(element_type) else (1, 0)
+    block_count, remainder = divmod(round_up(depth, multiple), DEPTH_BLOCK_SIZE)
+    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE + extra_depth, column_count, element_type)
+    if remainder:
+        size_bytes += get_packed_size(remainder + extra_depth, column_count, element_type)
+    return size_bytes

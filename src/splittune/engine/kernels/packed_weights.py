@@ -2,8 +2,8 @@
 
 import contextlib
 import itertools
+import math
 from collections.abc import Iterator
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +11,7 @@ import numpy as np
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, has_byte_codes
 from splittune.engine.kernels.interpreter import Region
 from splittune.engine.kernels.layouts import PANEL_WIDTH, get_row_capacity, get_weights_size
-from splittune.engine.kernels.matrices import Arena
+from splittune.engine.kernels.matrices import ABSENT_MATRIX, Arena, Matrix, round_up, view_array
 from splittune.engine.kernels.precision import Product, ProductTypes
 from splittune.engine.kernels.program import ABSENT, Operand
 from splittune.job.architecture import Architecture
@@ -19,20 +19,27 @@ from splittune.model.numpy_operations import compute_rotation
 
 
 class BlockLocation(NamedTuple):
-    """The addresses and element types of the copies of a tile. A vector tile has only one address."""
+    """The copies of a tile. A packed copy has no row_stride, and may omit the tile's last rows."""
 
-    address: int
-    element_type: ElementType = ElementType.FLOAT32
-    transposed_address: int = 0
-    transposed_element_type: ElementType = ElementType.FLOAT32
-    centers_address: int = 0
+    forward: Matrix = ABSENT_MATRIX
+    float_forward: Matrix = ABSENT_MATRIX
+    backward: Matrix = ABSENT_MATRIX
+    centers: Matrix = ABSENT_MATRIX  # See `quantization.pack_weight_panel`.
+    vectors: Matrix = ABSENT_MATRIX  # The only copy of a vector tile.
+
+    def list_fields(self) -> list[int]:
+        return [field for matrix in self for field in matrix]
 
 
 class PackedWeights:
     """Holds each matrix packed twice: transposed for the forward pass, and as it is for the backward pass.
 
     An int8 forward product subtracts a constant center from each input, and adds centers @ weights in
-    float32. Otherwise the large means of some inputs would take most of the codes' range.
+    float32. Otherwise the large means of some inputs would take most of the codes' range. A start token's
+    inputs can be hundreds of times as large as the others, and every token attends to it. So its component
+    along one constant start direction is also multiplied in float32 (journal/0350).
+
+    The rows for queries and keys can have a third copy, in floating point; see `ProductTypes`.
     """
 
     def __init__(self, architecture: Architecture, cut_layer: int, types: ProductTypes) -> None:
@@ -48,19 +55,7 @@ class PackedWeights:
         self._vectors = np.zeros(self.vector_size + PANEL_WIDTH, np.float32)
 
         names = [name for name, shape in self.shapes.items() if len(shape) == 2]
-        uses = [(name, Product.FORWARD) for name in names] + [
-            (name, Product.INPUT_GRADIENT) for name in names[::-1]
-        ]
-        matrix_sizes = {}  # In order of use, so that prefetching continues from one matrix into the next.
-        for name, product in uses:
-            depth, width = self.shapes[name][:: -1 if product is Product.FORWARD else 1]
-            matrix_sizes[name, product] = get_weights_size(
-                depth, width, types.get_element_type(name, product)
-            )
-        self._arena = Arena()
-        base_address = self._arena.reserve_bytes(sum(matrix_sizes.values()))
-        addresses = itertools.accumulate(matrix_sizes.values(), initial=base_address)
-        self._matrix_addresses = dict(zip(matrix_sizes, addresses, strict=False))
+        self._matrices = self._allocate_matrices(names)
 
         widths = {
             name: self.shapes[name][1]
@@ -69,61 +64,100 @@ class PackedWeights:
         }
         *starts, center_count = itertools.accumulate(widths.values(), initial=0)
         self._center_starts = dict(zip(widths, starts, strict=True))
-        self._centers = np.zeros(center_count, np.float32)
+        self._centers = np.zeros((2, center_count), np.float32)  # And the start directions.
         self.samples_address = np.zeros(1, np.int64)  # See `Code.samples_address`.
 
         self.max_note_length = min(architecture.max_position_count, np.iinfo(np.uint16).max)
         self._rotation = compute_rotation(architecture, np.arange(self.max_note_length))
 
+    def _allocate_matrices(self, names: list[str]) -> dict[tuple[str, Product | None], Operand]:
+        """Return each packed matrix by name and product, which is None for a floating-point copy."""
+        architecture, types = self.architecture, self.types
+        key_stop = (architecture.head_count + architecture.key_value_head_count) * architecture.head_size
+        # In order of use, so that prefetching continues from one matrix into the next.
+        layouts: dict[tuple[str, Product | None], tuple[int, int, ElementType]] = {}
+        for name in names:
+            width, depth = self.shapes[name]
+            if types.has_float_scores and name.endswith("attention_input.weight"):
+                layouts[name, None] = depth, min(round_up(key_stop, PANEL_WIDTH), width), types.float_type
+            layouts[name, Product.FORWARD] = depth, width, types.get_element_type(name, Product.FORWARD)
+        for name in reversed(names):
+            depth, width = self.shapes[name]
+            element_type = types.get_element_type(name, Product.INPUT_GRADIENT)
+            layouts[name, Product.INPUT_GRADIENT] = depth, width, element_type
+        sizes_bytes = list(itertools.starmap(get_weights_size, layouts.values()))
+        self._arena = Arena()
+        addresses = itertools.accumulate(sizes_bytes, initial=self._arena.reserve_bytes(sum(sizes_bytes)))
+        return {
+            key: Operand(width, element_type, Region.ABSOLUTE, address)
+            for (key, (_, width, element_type)), address in zip(layouts.items(), addresses, strict=False)
+        }
+
     @contextlib.contextmanager
     def calibrate_centers(self, token_count: int) -> Iterator[None]:
-        """Set the centers to the medians over the one microbatch that runs in this context.
+        """Set the centers and start directions from the one microbatch that runs in this context.
 
-        The caller then repacks all weights. Unlike a mean, a median ignores the outliers of first tokens.
+        Its first token must be the start token, and the centers are the medians over the others. Unlike a
+        mean, a median ignores the outliers of first tokens. The caller then repacks all weights.
         """
-        samples = np.zeros((get_row_capacity(token_count), len(self._centers)), np.float32)
+        samples = np.zeros((get_row_capacity(token_count), self._centers.shape[1]), np.float32)
         self.samples_address[0] = samples.ctypes.data
         try:
             yield
         finally:
             self.samples_address[0] = 0
-        self._centers[:] = np.median(samples[:token_count], axis=0)
+        self._centers[0] = np.median(samples[1:token_count], axis=0)
+        self._centers[1] = samples[0] - self._centers[0]
+        for direction in np.split(self._centers[1], [*self._center_starts.values()]):
+            direction /= math.sqrt(np.square(direction, dtype=np.float64).sum()) or 1
 
     def locate_block(self, name: str, rows: slice, columns: slice) -> BlockLocation:
         """Locate the copies of a matrix's 512 x 512 block, which is smaller at an edge."""
-        copies = []
-        for product, depths, others, width in (
-            (Product.INPUT_GRADIENT, rows, columns, self.shapes[name][1]),
-            (Product.FORWARD, columns, rows, self.shapes[name][0]),
-        ):
-            matrix = self.get_matrix(name, product)
-            get_size = partial(get_weights_size, element_type=matrix.element_type)
-            offset = get_size(depths.start, width) + get_size(depths.stop - depths.start, others.start)
-            copies.append((matrix.offset + offset, matrix.element_type))
-        centers = self.get_centers(name)
-        centers_address = 0 if centers is ABSENT else centers.offset + columns.start * FLOAT32_BYTES
-        return BlockLocation(*copies[0], *copies[1], centers_address)
+
+        def locate_copy(matrix: Operand, is_transposed: bool) -> Matrix:
+            depths, others = (columns, rows) if is_transposed else (rows, columns)
+            if others.start >= matrix.width:
+                return ABSENT_MATRIX
+            address = matrix.offset + get_weights_size(depths.start, matrix.width, matrix.element_type)
+            address += get_weights_size(depths.stop - depths.start, others.start, matrix.element_type)
+            row_stop = min(rows.stop, matrix.width) if is_transposed else rows.stop
+            return Matrix(
+                address, 0, row_stop - rows.start, columns.stop - columns.start, matrix.element_type
+            )
+
+        start = self._center_starts.get(name)
+        return BlockLocation(
+            forward=locate_copy(self.get_matrix(name, Product.FORWARD), True),
+            float_forward=locate_copy(self.get_float_matrix(name), True),
+            backward=locate_copy(self.get_matrix(name, Product.INPUT_GRADIENT), False),
+            centers=ABSENT_MATRIX if start is None else view_array(self._centers[:, start:][:, columns]),
+        )
 
     def locate_vectors(self, columns: slice) -> BlockLocation:
         """Like locate_block, for a part of the concatenated vectors."""
-        return BlockLocation(self._vectors[columns].ctypes.data)
+        return BlockLocation(vectors=view_array(self._vectors[None, columns]))
 
     def get_matrix(self, name: str, product: Product) -> Operand:
-        element_type = self.types.get_element_type(name, product)
-        return Operand(0, element_type, Region.ABSOLUTE, self._matrix_addresses[name, product])
+        return self._matrices[name, product]
 
-    def get_centers(self, name: str) -> Operand:
-        """Return the centers of a matrix's inputs as one repeated row, or ABSENT if it has none."""
+    def get_float_matrix(self, name: str) -> Operand:
+        """Return the floating-point copy for the leading outputs of the plus pass, or ABSENT."""
+        return self._matrices.get((name, None), ABSENT)
+
+    def get_centers(self, name: str) -> list[Operand]:
+        """Return the centers and the start direction of a matrix's inputs as repeated rows, or ABSENT."""
         if name not in self._center_starts:
-            return ABSENT
-        address = self._centers[self._center_starts[name] :].ctypes.data
-        return Operand(self.shapes[name][1], region=Region.ABSOLUTE, offset=address)
+            return [ABSENT, ABSENT]
+        return [
+            Operand(self.shapes[name][1], region=Region.ABSOLUTE, offset=row.ctypes.data)
+            for row in self._centers[:, self._center_starts[name] :]
+        ]
 
     def get_samples(self, name: str) -> Operand:
         """Return the operand to which calibration copies a matrix's inputs."""
         offset = self._center_starts[name] * FLOAT32_BYTES
         return Operand(
-            self.shapes[name][1], region=Region.SAMPLES, offset=offset, row_stride=self._centers.nbytes
+            self.shapes[name][1], region=Region.SAMPLES, offset=offset, row_stride=self._centers.strides[0]
         )
 
     def get_vector(self, name: str, *, is_gradient: bool = False) -> Operand:

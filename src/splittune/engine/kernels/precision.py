@@ -20,12 +20,8 @@ class Product(StrEnum):
 LAYER_KINDS = ("attention_input", "attention_output", "mlp_input", "mlp_output", "head")
 _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
 _GRADIENT_PRODUCTS = frozenset(pair for pair in _INT8_PRODUCTS if pair[1] is not Product.FORWARD)
-# A gated MLP's activations have outliers that take most of the codes' range (journal/0192). Such a model's
-# attention inputs add less error, which is worth removing only in bfloat16 (journal/0282).
-_GATED_FLOAT_PRODUCTS = frozenset(
-    (kind, Product.FORWARD)
-    for kind in (("mlp_output", "attention_input") if HAS_NATIVE_BFLOAT16 else ("mlp_output",))
-)
+# A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
+_GATED_FLOAT_PRODUCTS = frozenset([("mlp_output", Product.FORWARD)])
 
 
 @dataclass(frozen=True)
@@ -33,6 +29,9 @@ class ProductTypes:
     float_type: ElementType  # Of Muon's products, and of those that are not in int8_products.
     int8_products: frozenset[tuple[str, Product]] = frozenset()  # By layer kind.
     int7_products: frozenset[tuple[str, Product]] = frozenset()  # Those of int8_products with 7-bit codes.
+    # Whether the plus pass computes queries and keys in float_type, although the attention input is in int8.
+    # A saturated softmax amplifies their rounding errors, but not those of the difference (journal/0350).
+    has_float_scores: bool = False
 
     @property
     def name(self) -> Precision:
@@ -61,4 +60,4 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
     # Scalars do not depend on the gradients' products, so those have 7 bits if that is faster (journal/0280).
     int7_products = _GRADIENT_PRODUCTS if HAS_SEPARATE_ADDERS else frozenset()
     int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
-    return ProductTypes(float_type, int8_products, int7_products)
+    return ProductTypes(float_type, int8_products, int7_products, has_float_scores=True)

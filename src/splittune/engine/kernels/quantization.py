@@ -318,29 +318,58 @@ def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool
                     memory.store_float32(total_address, 1, _negate_totals(_sum_runs(totals)))
 
 
+@compile_kernel
+def quantize_start_row(
+    source: Matrix, centers: Matrix, direction: Matrix, target: Matrix, coefficient: Matrix, workspace: int
+) -> None:
+    """Like `quantize_rows` for the first row, without its component along the unit vector direction.
+
+    Stores the size of that component in coefficient. It uses one row of workspace more.
+    """
+    width, products = source.column_count, broadcast_scalar(0.0)
+    for column in range(0, width, LANE_COUNT):
+        centered = load_vector(source, 0, column) - load_vector(centers, 0, column)
+        products = multiply_add(centered, load_vector(direction, 0, column), products)
+    size = reduce_sum(products)
+    store_vector(coefficient, 0, 0, broadcast_scalar(size))
+    remainder = Matrix(workspace + ROW_WORKSPACE_BYTES, 0, 1, width, ElementType.FLOAT32)
+    for column in range(0, width, LANE_COUNT):
+        value = multiply_add(load_vector(direction, 0, column), -size, load_vector(source, 0, column))
+        store_vector(remainder, 0, column, value)
+    quantize_rows(remainder, centers, target, True, workspace)
+
+
 _ROW_STRIDE = DEPTH_BLOCK_SIZE + VECTOR_BYTES
-WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * _ROW_STRIDE + WORDS_OFFSET + PANEL_WIDTH * DEPTH_BLOCK_SIZE
+WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * (_ROW_STRIDE + DEPTH_BLOCK_SIZE) + WORDS_OFFSET + PANEL_STRIDE
 
 
 @compile_kernel
 def pack_weight_panel(
     columns: Matrix, centers: Matrix, address: int, element_type: ElementType, workspace: int
 ) -> None:
-    """Write one panel, given its transpose. Its terms are centers @ weights, or 0 if centers is absent."""
+    """Write one panel, given its transpose.
+
+    centers has two rows: the centers and the start direction. Their products with the weights are the panel's
+    terms and its start terms, which are 0 if centers is absent.
+    """
     depth, panel = columns.column_count, workspace + PANEL_WIDTH * _ROW_STRIDE
     word_count = round_up(depth, _GROUP_SIZE) // WORD_BYTES
     rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, element_type)
     quantize_rows(columns, ABSENT_MATRIX, rows, False, panel)
+    start_terms_offset = WORDS_OFFSET + word_count * PANEL_STRIDE
     for index in range(PANEL_WIDTH):
-        scale, products = 0.0, broadcast_scalar(0.0)
+        scale, products, start_products = 0.0, broadcast_scalar(0.0), broadcast_scalar(0.0)
         if index < columns.row_count:
             scale = memory.load_scalar(get_scale_address(rows, index, 0))
             for column in range(0, depth if centers.address else 0, LANE_COUNT):
-                products = multiply_add(
-                    load_vector(columns, index, column), load_vector(centers, 0, column), products
-                )
+                weights = load_vector(columns, index, column)
+                products = multiply_add(weights, load_vector(centers, 0, column), products)
+                start_products = multiply_add(weights, load_vector(centers, 1, column), start_products)
         memory.store_float32(panel + index * FLOAT32_BYTES, 1, scale)
         memory.store_float32(panel + TERMS_OFFSET + index * FLOAT32_BYTES, 1, reduce_sum(products))
+        memory.store_float32(
+            panel + start_terms_offset + index * FLOAT32_BYTES, 1, reduce_sum(start_products)
+        )
     transpose_matrix(
         Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, ElementType.FLOAT32),
         Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
@@ -356,7 +385,7 @@ def pack_weight_panel(
                 totals, previous, words, _get_run_position(index, word_count, element_type), False
             )
         memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
-    for offset in range(0, WORDS_OFFSET + word_count * PANEL_STRIDE, VECTOR_BYTES):
+    for offset in range(0, start_terms_offset + PANEL_STRIDE, VECTOR_BYTES):
         memory.store_nontemporal(address + offset, memory.load_full_vector(panel + offset))
 
 

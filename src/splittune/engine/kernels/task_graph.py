@@ -163,7 +163,8 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
         ACCUMULATOR_BYTES + get_factors_size(DEPTH_BLOCK_SIZE, DEPTH_BLOCK_SIZE),
         REPACKING_SCRATCH_BYTES,
         buffer_bytes
-        + max(attention.get_workspace_size(max_note_length, max_row_bytes), quantization.ROW_WORKSPACE_BYTES),
+        + attention.get_workspace_size(max_note_length, max_row_bytes)
+        + quantization.ROW_WORKSPACE_BYTES,
     )
 
 

@@ -19,7 +19,7 @@ from splittune.model.definition import run_back
 # stage starts only when all weights that it reads have arrived.
 _FORWARD_STAGE_WEIGHT_COUNT = 3_000_000
 _BACKWARD_STAGE_WEIGHT_COUNT = 3_000_000
-_PRODUCT_ADDENDS = slice(3, None, 3)  # Among the operands of Opcode.MULTIPLY.
+_PRODUCT_ADDENDS = 3, 6  # Among the operands of Opcode.MULTIPLY.
 
 
 @dataclass(frozen=True)
@@ -107,18 +107,26 @@ class Trace:
             weights.shapes[weight_name],
         )
         packed_type = weights.types.get_element_type(weight_name, Product.WEIGHT_GRADIENT)
-        if (centers := weights.get_centers(weight_name)) is not ABSENT:
+        centers, start_direction = weights.get_centers(weight_name)
+        if centers is not ABSENT:
             self._emit_instruction(Opcode.SAMPLE, inputs.plus, weights.get_samples(weight_name))
         factors = [
             self._emit_rounding(operand, subtrahend, matrix.element_type)
             for operand, subtrahend in zip(inputs.passes, (centers, inputs.plus), strict=False)
         ]
+        float_matrix, float_factor, coefficients = weights.get_float_matrix(weight_name), ABSENT, ABSENT
+        if float_matrix is not ABSENT:
+            float_factor = self._emit_rounding(inputs.plus, ABSENT, float_matrix.element_type)
+        if centers is not ABSENT:
+            operands = inputs.plus, centers, start_direction, factors[0], Operand(1)
+            coefficients = self._emit_instruction(Opcode.ROUND_START, *operands)
         packed_inputs = self._emit_instruction(
             Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_type)
         )
         outputs, bias = _Value(*(Operand(output_width) for _ in factors)), weights.get_vector(f"{name}.bias")
         passes = zip(factors, (ABSENT, outputs.plus), outputs.passes, strict=False)
-        self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *itertools.chain(*passes))
+        product_operands = [matrix, bias, *itertools.chain(*passes), ABSENT, ABSENT, ABSENT][:8]
+        self._emit_instruction(Opcode.MULTIPLY, *product_operands, coefficients, float_matrix, float_factor)
         outputs.product = self._stages[-1][-1]
         self._stage_weight_count += input_width * output_width
         input_norms, has_gated_mlp = ABSENT, self.architecture.has_gated_mlp
@@ -238,7 +246,8 @@ class Trace:
 
     def add_residual(self, hidden: _Value, branch: _Value) -> _Value:
         assert branch.product is not None, "a branch ends with a linear layer"
-        branch.product.operands[_PRODUCT_ADDENDS] = hidden.passes
+        for index, addend in zip(_PRODUCT_ADDENDS, hidden.passes, strict=False):
+            branch.product.operands[index] = addend
         # hidden takes over the gradient's buffer, so the product's backward step must read it first.
         self._backward_steps.insert(-1, lambda: self._add_gradient(hidden, branch.gradients))
         self._backward_steps.append(lambda: self._limit_stage(_BACKWARD_STAGE_WEIGHT_COUNT))

@@ -29,14 +29,14 @@ def _transpose_strip(strip: Matrix, workspace: int) -> Matrix:
 def pack_weights(
     weights: Matrix,
     is_transposed: bool,
-    centers_address: int,
+    centers: Matrix,
     address: int,
     element_type: ElementType,
     workspace: int,
 ) -> None:
     """Pack at most 512 x 512 float32 weights or their transpose, using PACKING_WORKSPACE_BYTES bytes.
 
-    centers_address is 0, or that of the values which an int8 product's left operand has subtracted.
+    See `quantization.pack_weight_panel` for the optional centers.
     """
     depth = weights.column_count if is_transposed else weights.row_count
     for start in range(0, weights.row_count if is_transposed else weights.column_count, PANEL_WIDTH):
@@ -49,7 +49,6 @@ def pack_weights(
             strip = _transpose_strip(strip, workspace)
         panel = address + get_weights_size(depth, start, element_type)
         if has_byte_codes(element_type):
-            centers = Matrix(centers_address, 0, 1, depth, ElementType.FLOAT32)
             quantization.pack_weight_panel(
                 strip, centers, panel, element_type, workspace + 2 * _STAGING_BYTES
             )

@@ -7,15 +7,17 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.encodings import add_encoded
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.kernels.matrices import (
+    ABSENT_MATRIX,
     Matrix,
     clear_matrix,
     copy_matrix,
     load_vector,
     read_matrix,
+    slice_rows,
     store_vector,
     view_array,
 )
@@ -37,9 +39,10 @@ MUTEX_DTYPE = np.dtype([("bytes", np.uint8, MUTEX_BYTES)])
 REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPACE_BYTES
 
 # The offsets of five matrices within a row of `WeightTiles.locations`. A `BlockLocation` follows them.
-_WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, _ADDRESSES = (
-    index * len(Matrix._fields) for index in range(6)
+_WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, *_BLOCK_LOCATION = (
+    index * len(Matrix._fields) for index in range(10)
 )
+_FORWARD_COPY, _FLOAT_COPY, _BACKWARD_COPY, _CENTERS, _VECTORS = _BLOCK_LOCATION
 
 
 class WeightTiles(NamedTuple):
@@ -63,7 +66,7 @@ def relocate_tile(
     location = location.copy()
     location[_WEIGHTS:_BASE] = *view_array(copies[0]), *view_array(copies[1])
     if hashes is not None:
-        location[_HASHES:_ADDRESSES] = *view_array(hashes[0]), *view_array(hashes[1])
+        location[_HASHES:_FORWARD_COPY] = *view_array(hashes[0]), *view_array(hashes[1])
     return location[None]
 
 
@@ -132,16 +135,18 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
     unlock_mutex(mutex)
     if committed_version > version:
         return False
-    address, element_type, transposed_address, transposed_element_type, centers = tiles.locations[
-        index, _ADDRESSES:
-    ]
-    if transposed_address:
-        pack_weights(
-            staged, True, centers, transposed_address, cast_element_type(transposed_element_type), scratch
-        )
-        pack_weights(staged, False, 0, address, cast_element_type(element_type), scratch)
-    else:
-        copy_matrix(staged, Matrix(address, 0, 1, column_count, ElementType.FLOAT32))
+    centers = read_matrix(tiles.locations, index, _CENTERS)
+    for start in (_FORWARD_COPY, _FLOAT_COPY, _BACKWARD_COPY):
+        target, is_forward = read_matrix(tiles.locations, index, start), start != _BACKWARD_COPY
+        if target.address:
+            rows, constants = (
+                slice_rows(staged, 0, target.row_count),
+                centers if is_forward else ABSENT_MATRIX,
+            )
+            pack_weights(rows, is_forward, constants, target.address, target.element_type, scratch)
+    vectors = read_matrix(tiles.locations, index, _VECTORS)
+    if vectors.address:
+        copy_matrix(staged, vectors)
     tiles.packed_versions[index] = version
     return True
 
