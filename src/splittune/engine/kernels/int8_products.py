@@ -31,6 +31,7 @@ from splittune.engine.kernels.matrices import (
 )
 from splittune.engine.kernels.memory import load_full_vector, load_scalar, store_full_vector
 from splittune.engine.kernels.microkernel import BLOCK_WIDTH
+from splittune.engine.kernels.quantization import halve_panel
 from splittune.engine.kernels.vectors import VECTOR_BYTES, multiply_add
 
 _BLOCK_HEIGHT = 6 if HAS_AVX512 else 4
@@ -147,12 +148,13 @@ def multiply_passes(
     difference: PassOperands,
     start_rows: StartRows,
     plus_start: int,
+    workspace: int,
 ) -> None:
     """Set each pass's outputs to inputs @ weights + addend, and add centers @ weights + bias for plus.
 
     bias, difference and the addends are optional. The addend of difference may be the outputs of plus. Rows
     of bias and the outputs are padded to whole panels. The outputs of plus before the column plus_start are
-    already set.
+    already set. If only difference is INT7, it reads a halved copy of each panel, at the address workspace.
     """
     depth, panel = plus.inputs.column_count, weights
     pass_count = 2 if difference.inputs.address else 1
@@ -173,10 +175,13 @@ def multiply_passes(
             for index in range(first_index, pass_count):
                 inputs, addend, outputs = difference if index else plus
                 addend = outputs if depth_start else addend
+                is_halved = HAS_SEPARATE_ADDERS and inputs.element_type != plus.inputs.element_type
+                if is_halved:
+                    halve_panel(panel, workspace, (panel_bytes - WORDS_OFFSET) // PANEL_STRIDE - 1)
                 _multiply_panel(
                     inputs,
                     depth_start,
-                    panel,
+                    workspace if is_halved else panel,
                     (0, 0) if index else constants,
                     slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend,
                     slice_columns(outputs, column, PANEL_WIDTH),

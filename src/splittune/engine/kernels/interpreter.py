@@ -201,7 +201,13 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
                     float_inputs, float_weights.address, second.address, fourth, float_outputs
                 )
             int8_products.multiply_passes(
-                first.address, second.address, plus, difference, start_rows, float_weights.column_count
+                first.address,
+                second.address,
+                plus,
+                difference,
+                start_rows,
+                float_weights.column_count,
+                workspace,
             )
         else:
             products.multiply_packed(third, first.address, second.address, fourth, fifth)

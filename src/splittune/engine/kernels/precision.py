@@ -19,7 +19,6 @@ class Product(StrEnum):
 
 LAYER_KINDS = ("attention_input", "attention_output", "mlp_input", "mlp_output", "head")
 _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
-_GRADIENT_PRODUCTS = frozenset(pair for pair in _INT8_PRODUCTS if pair[1] is not Product.FORWARD)
 # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
 _GATED_FLOAT_PRODUCTS = frozenset([("mlp_output", Product.FORWARD)])
 
@@ -28,7 +27,8 @@ _GATED_FLOAT_PRODUCTS = frozenset([("mlp_output", Product.FORWARD)])
 class ProductTypes:
     float_type: ElementType  # Of Muon's products, and of those that are not in int8_products.
     int8_products: frozenset[tuple[str, Product]] = frozenset()  # By layer kind.
-    int7_products: frozenset[tuple[str, Product]] = frozenset()  # Those of int8_products with 7-bit codes.
+    # Those of int8_products with 7-bit codes. Of a forward product, only the difference has them.
+    int7_products: frozenset[tuple[str, Product]] = frozenset()
     # Whether the plus pass computes queries and keys in float_type, although the attention input is in int8.
     # A saturated softmax amplifies their rounding errors, but not those of the difference (journal/0350).
     has_float_scores: bool = False
@@ -45,7 +45,14 @@ class ProductTypes:
         key = matrix_name.split(".")[-2], product
         if key not in self.int8_products:
             return self.float_type
-        return ElementType.INT7 if key in self.int7_products else ElementType.INT8
+        is_int7 = key in self.int7_products and product is not Product.FORWARD
+        return ElementType.INT7 if is_int7 else ElementType.INT8
+
+    def get_difference_type(self, matrix_name: str) -> ElementType:
+        """Return the type of the forward product's rows of minus - plus."""
+        element_type = self.get_element_type(matrix_name, Product.FORWARD)
+        is_int7 = (matrix_name.split(".")[-2], Product.FORWARD) in self.int7_products
+        return ElementType.INT7 if is_int7 and element_type == ElementType.INT8 else element_type
 
 
 def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -> ProductTypes:
@@ -57,7 +64,7 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
         return ProductTypes(float_type, _INT8_PRODUCTS)
     if not HAS_AVX2:
         return ProductTypes(float_type)
-    # Scalars do not depend on the gradients' products, so those have 7 bits if that is faster (journal/0280).
-    int7_products = _GRADIENT_PRODUCTS if HAS_SEPARATE_ADDERS else frozenset()
     int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
+    # Only the plus pass's errors are amplified. The rest has 7 bits if that is faster (journal/0280, 0351).
+    int7_products = int8_products if HAS_SEPARATE_ADDERS else frozenset()
     return ProductTypes(float_type, int8_products, int7_products, has_float_scores=True)

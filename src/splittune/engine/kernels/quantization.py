@@ -76,7 +76,8 @@ _SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] fo
 _STRIP_HEIGHT = 4
 _ROTATED_ROW_COUNT = 2 if HAS_AVX512 else 1  # At a time.
 _STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
-ROW_WORKSPACE_BYTES = _STRIP_HEIGHT * _STAGING_STRIDE
+# Holds the staged rows of a strip, or one result of `halve_panel`.
+ROW_WORKSPACE_BYTES = max(_STRIP_HEIGHT * _STAGING_STRIDE, WORDS_OFFSET + PANEL_WIDTH * DEPTH_BLOCK_SIZE)
 
 Group = tuple[Vector, Vector, Vector, Vector]
 
@@ -167,15 +168,29 @@ def _add_pair_products(builder: Any, words: Vector, totals: Vector) -> Vector:
     return add_byte_products(builder, words, swapped, totals)
 
 
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _add_codes(builder: Any, words: Vector, totals: Vector) -> Vector:
+    """Add the codes of each word of a left INT7 row to the int32 total in its lane."""
+    offsets = [MAX_CODE * (index // WORD_BYTES % RUN_LENGTH != 1) for index in range(VECTOR_BYTES)]
+    codes = builder.sub(builder.bitcast(words, _BYTES), _BYTES(offsets))
+    return add_byte_products(builder, _BYTES(1), codes, totals)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _compute_row_total(builder: Any, pair_totals: Vector, code_totals: Vector) -> Vector:
+    """Return an INT7 row's initial total: a quarter of its codes' sum, minus the products of its pairs."""
+    is_first = ir.VectorType(ir.IntType(1), LANE_COUNT)(
+        [lane % RUN_LENGTH == 0 for lane in range(LANE_COUNT)]
+    )
+    pairs = builder.select(is_first, builder.bitcast(pair_totals, INTEGERS), INTEGERS(0))
+    quarters = builder.sub(builder.bitcast(code_totals, INTEGERS), builder.shl(pairs, INTEGERS(2)))
+    quarters = builder.add(emit_reduction(builder, quarters, ir.IRBuilder.add), INTEGERS(2))
+    return builder.bitcast(builder.ashr(quarters, INTEGERS(2)), FLOATS)
+
+
 @define_intrinsic(VECTOR(VECTOR))
-def _sum_runs(builder: Any, totals: Vector) -> Vector:
-    """Return the sum of the int32 totals in the runs' first lanes, in the first lane."""
-    totals = builder.bitcast(totals, INTEGERS)
-    for distance in (2 * RUN_LENGTH, RUN_LENGTH):
-        totals = builder.add(
-            totals, emit_shuffle(builder, totals, totals, (lane ^ distance for lane in range(LANE_COUNT)))
-        )
-    return builder.bitcast(totals, FLOATS)
+def _halve_codes(builder: Any, words: Vector) -> Vector:
+    return builder.bitcast(builder.ashr(builder.bitcast(words, _BYTES), _BYTES(1)), FLOATS)
 
 
 @compile_inline
@@ -293,7 +308,8 @@ def _rotate_rows(source: Matrix, centers: Matrix, target: Matrix, row: int, star
 def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
     """Set the int8 rows of target to source minus the optional centers, using ROW_WORKSPACE_BYTES."""
     offsets = broadcast_scalar(ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
-    if target.element_type == ElementType.INT7:
+    is_int7 = HAS_SEPARATE_ADDERS and target.element_type == ElementType.INT7
+    if is_int7:
         offsets = _replace_second_words(offsets, ROUNDING_OFFSET)
     # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
     for first_row in range(0, source.row_count, _STRIP_HEIGHT):
@@ -305,17 +321,19 @@ def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool
                 )
             for row in range(first_row, stop_row):
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
-                factor, totals = memory.load_full_vector(staging), broadcast_scalar(0.0)
+                factor = memory.load_full_vector(staging)
+                pair_totals = code_totals = broadcast_scalar(0.0)
                 address = target.address + row * target.row_stride + start
                 for column in range(0, min(DEPTH_BLOCK_SIZE, source.column_count - start), _GROUP_SIZE):
                     group = _load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
                     words = _encode_words(group, factor, offsets)
                     memory.store_full_vector(address + column, words)
-                    if HAS_SEPARATE_ADDERS:
-                        totals = _add_pair_products(words, totals)
-                if HAS_SEPARATE_ADDERS:
+                    if is_int7:
+                        pair_totals = _add_pair_products(words, pair_totals)
+                        code_totals = _add_codes(words, code_totals)
+                if is_int7:
                     total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
-                    memory.store_float32(total_address, 1, _negate_totals(_sum_runs(totals)))
+                    memory.store_float32(total_address, 1, _compute_row_total(pair_totals, code_totals))
 
 
 @compile_kernel
@@ -343,6 +361,40 @@ _ROW_STRIDE = DEPTH_BLOCK_SIZE + VECTOR_BYTES
 WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * (_ROW_STRIDE + DEPTH_BLOCK_SIZE) + WORDS_OFFSET + PANEL_STRIDE
 
 
+@compile_inline
+def _halve_word(source: int, target: int, offset: int) -> Vector:
+    words = _halve_codes(memory.load_full_vector(source + offset))
+    memory.store_full_vector(target + offset, words)
+    return words
+
+
+@compile_inline
+def _halve_run(source: int, target: int, offset: int, totals: Vector) -> Vector:
+    words = totals
+    for position in range(RUN_LENGTH):
+        previous, words = words, _halve_word(source, target, offset + position * PANEL_STRIDE)
+        totals = _extend_totals(totals, previous, words, position, False)
+    return totals
+
+
+@compile_kernel
+def halve_panel(source: int, target: int, word_count: int) -> None:
+    """Write the scales, totals and words of an INT8 panel of weights in INT7. target may be source.
+
+    Halving rounds down, by a quarter of a code on average. The initial totals of INT7 rows make up for that.
+    """
+    first = second = third = fourth = broadcast_scalar(0.0)
+    for offset in range(WORDS_OFFSET, WORDS_OFFSET + word_count * PANEL_STRIDE, RUN_LENGTH * PANEL_STRIDE):
+        first = _halve_run(source, target, offset, first)
+        second = _halve_run(source, target, offset + VECTOR_BYTES, second)
+        third = _halve_run(source, target, offset + 2 * VECTOR_BYTES, third)
+        fourth = _halve_run(source, target, offset + 3 * VECTOR_BYTES, fourth)
+    for index, totals in enumerate((first, second, third, fourth)):
+        offset = index * VECTOR_BYTES
+        memory.store_full_vector(target + offset, memory.load_full_vector(source + offset) * 2.0)
+        memory.store_full_vector(target + OFFSETS_OFFSET + offset, _negate_totals(totals))
+
+
 @compile_kernel
 def pack_weight_panel(
     columns: Matrix, centers: Matrix, address: int, element_type: ElementType, workspace: int
@@ -354,7 +406,7 @@ def pack_weight_panel(
     """
     depth, panel = columns.column_count, workspace + PANEL_WIDTH * _ROW_STRIDE
     word_count = round_up(depth, _GROUP_SIZE) // WORD_BYTES
-    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, element_type)
+    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, ElementType.INT8)
     quantize_rows(columns, ABSENT_MATRIX, rows, False, panel)
     start_terms_offset = WORDS_OFFSET + word_count * PANEL_STRIDE
     for index in range(PANEL_WIDTH):
@@ -374,17 +426,15 @@ def pack_weight_panel(
         Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, ElementType.FLOAT32),
         Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
     )
-    for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
-        totals = words = broadcast_scalar(0.0)
-        for index in range(word_count):
-            previous, words = (
-                words,
-                memory.load_full_vector(panel + WORDS_OFFSET + index * PANEL_STRIDE + offset),
-            )
-            totals = _extend_totals(
-                totals, previous, words, _get_run_position(index, word_count, element_type), False
-            )
-        memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
+    if HAS_SEPARATE_ADDERS and element_type == ElementType.INT7:
+        halve_panel(panel, panel, word_count)
+    else:
+        for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
+            totals = broadcast_scalar(0.0)
+            for address_offset in range(WORDS_OFFSET + offset, start_terms_offset, PANEL_STRIDE):
+                words = memory.load_full_vector(panel + address_offset)
+                totals = _extend_totals(totals, words, words, RUN_LENGTH, False)
+            memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
     for offset in range(0, start_terms_offset + PANEL_STRIDE, VECTOR_BYTES):
         memory.store_nontemporal(address + offset, memory.load_full_vector(panel + offset))
 

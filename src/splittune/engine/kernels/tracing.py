@@ -110,10 +110,11 @@ class Trace:
         centers, start_direction = weights.get_centers(weight_name)
         if centers is not ABSENT:
             self._emit_instruction(Opcode.SAMPLE, inputs.plus, weights.get_samples(weight_name))
-        factors = [
-            self._emit_rounding(operand, subtrahend, matrix.element_type)
-            for operand, subtrahend in zip(inputs.passes, (centers, inputs.plus), strict=False)
-        ]
+        factors = [self._emit_rounding(inputs.plus, centers, matrix.element_type)]
+        for minus in inputs.passes[1:]:
+            factors.append(
+                self._emit_rounding(minus, inputs.plus, weights.types.get_difference_type(weight_name))
+            )
         float_matrix, float_factor, coefficients = weights.get_float_matrix(weight_name), ABSENT, ABSENT
         if float_matrix is not ABSENT:
             float_factor = self._emit_rounding(inputs.plus, ABSENT, float_matrix.element_type)
