@@ -10,7 +10,6 @@ from splittune.replication.adapters.transport.frames import (
     FrameWriter,
     InvalidFrameError,
 )
-from tests.support.coroutines import make_async, run_without_loop
 
 KEY = bytes(range(32))
 
@@ -23,22 +22,20 @@ def encode_frames(messages, key=KEY):
 
 def decode_stream(stream, rng):
     """Return the messages in stream, read in fragments of random size, and the error that ended it."""
-    source = io.BytesIO(stream)
-    reader = FrameReader(
-        KEY, make_async(lambda buffer, _: source.readinto(buffer[: rng.choice([1, 7, 5000, 1 << 21])]))
-    )
-    messages = []
+    source, messages = io.BytesIO(stream), []
+    reader = FrameReader(KEY, lambda header, body: messages.append((header, bytes(body))))
     try:
-        while True:
-            messages.append(run_without_loop(reader.read_frame()))
-    except (EOFError, InvalidFrameError) as error:
-        return [(header, bytes(body)) for header, body in messages], type(error)
+        while size_bytes := source.readinto(reader.get_buffer()[: rng.choice([1, 7, 5000, 1 << 21])]):
+            reader.add_bytes(size_bytes)
+    except InvalidFrameError:
+        return messages, InvalidFrameError
+    return messages, EOFError
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_messages_round_trip_at_buffer_boundaries(seed):
     rng = random.Random(seed)
-    boundaries = [17, 1 << 14, RECORD_SIZE_BYTES, 2 * RECORD_SIZE_BYTES]
+    boundaries = [17, 1 << 12, 1 << 14, 1 << 18, RECORD_SIZE_BYTES, 2 * RECORD_SIZE_BYTES]
     sizes = [boundary + offset for boundary in boundaries for offset in (-17, -16, -1, 0, 1)]
     messages = [(rng.randbytes(size), rng.randbytes(rng.choice(sizes))) for size in sizes] + [(b"", b"")]
 

@@ -19,7 +19,6 @@ from splittune.replication.adapters.transport import listener, sender, uplink
 from splittune.replication.adapters.transport.frames import FrameReader
 from splittune.replication.adapters.transport.handshake import Authenticator
 from splittune.replication.adapters.transport.network import TcpNetwork
-from tests.support.coroutines import make_async, run_without_loop
 
 
 class RecordingNetwork(TcpNetwork):
@@ -57,11 +56,22 @@ class ManualPeer(contextlib.ExitStack):
         connection = self.enter_context(self._socket.accept()[0])
         key = self._authenticator.authenticate_inbound(connection)
         connection.settimeout(60)
-        return connection, FrameReader(key, make_async(lambda buffer, _: connection.recv_into(buffer)))
+        return connection, iterate_messages(connection, key)
+
+
+def iterate_messages(connection, key):
+    """Read no byte beyond the message that is requested."""
+    messages = []
+    reader = FrameReader(key, lambda *message: messages.append(message))
+    while size_bytes := connection.recv_into(reader.get_buffer(), reader.missing_bytes):
+        reader.add_bytes(size_bytes)
+        if messages:
+            yield messages.pop()
+    raise EOFError
 
 
 async def read_frame(reader):
-    return await asyncio.to_thread(run_without_loop, reader.read_frame())
+    return await asyncio.to_thread(next, reader)
 
 
 @pytest.fixture

@@ -9,8 +9,9 @@ changed, dropped, repeated or reordered byte fails authentication. TLS records w
 guarantees, but they cost a library call per 16 KiB (journal/0045).
 """
 
+import itertools
 import struct
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
@@ -25,8 +26,9 @@ MAX_BODY_SIZE_BYTES = (1 << 32) - 1
 _PREFIX = struct.Struct("<II")
 _NONCE_SIZE_BYTES = 12
 _TAG_SIZE_BYTES = 16
-_READ_AHEAD_BYTES = 1 << 14  # Lets one system call read a prefix and a usual header.
-_BUFFER_SIZE_BYTES = RECORD_SIZE_BYTES + _READ_AHEAD_BYTES
+_MAX_ZEROED_BYTES = 1 << 12
+_READ_AHEAD_BYTES = 1 << 18  # Lets one system call read a tile's whole frame.
+_BUFFER_SIZE_BYTES = RECORD_SIZE_BYTES + (1 << 14)  # With a prefix and a usual header.
 
 
 class InvalidFrameError(Exception):
@@ -34,8 +36,12 @@ class InvalidFrameError(Exception):
 
 
 def _allocate_buffer(size_bytes: int) -> memoryview:
-    # bytearray would zero every page while holding the GIL.
-    return np.empty(size_bytes, np.uint8).data
+    # bytearray is the faster call, but zeroes every page while holding the GIL.
+    return (
+        memoryview(bytearray(size_bytes))
+        if size_bytes <= _MAX_ZEROED_BYTES
+        else np.empty(size_bytes, np.uint8).data
+    )
 
 
 def _split_records(content: memoryview) -> list[memoryview]:
@@ -70,51 +76,54 @@ class FrameWriter:
 
 
 class FrameReader:
-    def __init__(self, key: bytes, receive_into: Callable[[memoryview, int], Awaitable[int]]) -> None:
-        """receive_into(buffer, missing_bytes) returns the number of bytes read, or 0 at end of stream.
-
-        It may wait until missing_bytes have arrived, since the current frame has at least that many more.
-        """
-        self._cipher = AESGCM(key)
-        self._receive_into = receive_into
+    def __init__(self, key: bytes, deliver_message: Callable[[bytes, Buffer], None]) -> None:
         self._buffer = _allocate_buffer(_BUFFER_SIZE_BYTES)
-        self._unread = self._buffer[:0]
-        self._record_count = 0
+        self._unread_bytes = 0  # At the start of the buffer.
+        self._parser = _parse_frames(AESGCM(key), deliver_message)
+        self._required_bytes = next(self._parser)
 
-    async def read_frame(self) -> tuple[bytes, Buffer]:
-        """Return the next (header, body). Raises InvalidFrameError, or EOFError at end of stream."""
-        prefix = bytes(await self._read_bytes(_PREFIX.size))
+    @property
+    def missing_bytes(self) -> int:
+        """The current frame has at least this many more bytes."""
+        return self._required_bytes - self._unread_bytes
+
+    def get_buffer(self) -> memoryview:
+        """Return the memory for the next bytes of the stream."""
+        return self._buffer[self._unread_bytes : max(self._required_bytes, _READ_AHEAD_BYTES)]
+
+    def add_bytes(self, size_bytes: int) -> None:
+        """Deliver each (header, body) that size_bytes in `get_buffer` complete. Raises InvalidFrameError."""
+        start, end = 0, self._unread_bytes + size_bytes
+        while (stop := start + self._required_bytes) <= end:
+            self._required_bytes, start = self._parser.send(self._buffer[start:stop]), stop
+        self._unread_bytes = end - start
+        if 0 < start < end:
+            self._buffer[: end - start] = self._buffer[start:end]
+
+
+def _parse_frames(
+    cipher: AESGCM, deliver_message: Callable[[bytes, Buffer], None]
+) -> Generator[int, memoryview, None]:
+    """Yield the size of each prefix and record, and receive its bytes."""
+    record_indexes = itertools.count()
+
+    def decrypt_record(ciphertext: memoryview, prefix: bytes, plaintext: memoryview) -> None:
+        index = next(record_indexes)
+        try:
+            cipher.decrypt_into(index.to_bytes(_NONCE_SIZE_BYTES, "little"), ciphertext, prefix, plaintext)
+        except InvalidTag:
+            raise InvalidFrameError(f"record {index} failed authentication") from None
+
+    while True:
+        prefix = bytes((yield _PREFIX.size))
         header_size_bytes, body_size_bytes = _PREFIX.unpack(prefix)
         if header_size_bytes > MAX_HEADER_SIZE_BYTES:
             raise InvalidFrameError(f"{header_size_bytes=} exceeds {MAX_HEADER_SIZE_BYTES}")
-        header = bytes(await self._read_records(header_size_bytes, prefix))
-        return header, await self._read_records(body_size_bytes, prefix) if body_size_bytes else b""
-
-    async def _read_records(self, size_bytes: int, prefix: bytes) -> memoryview:
-        content = _allocate_buffer(size_bytes)
-        for plaintext in _split_records(content) or [content]:
-            ciphertext = await self._read_bytes(len(plaintext) + _TAG_SIZE_BYTES)
-            nonce = self._record_count.to_bytes(_NONCE_SIZE_BYTES, "little")
-            try:
-                self._cipher.decrypt_into(nonce, ciphertext, prefix, plaintext)
-            except InvalidTag:
-                raise InvalidFrameError(f"record {self._record_count} failed authentication") from None
-            self._record_count += 1
-        return content
-
-    async def _read_bytes(self, size_bytes: int) -> memoryview:
-        """Return a view that is valid until the next call."""
-        available_bytes = len(self._unread)
-        if available_bytes < size_bytes:
-            self._buffer[:available_bytes] = self._unread
-            end = max(size_bytes, _READ_AHEAD_BYTES)
-            while available_bytes < size_bytes:
-                received_bytes = await self._receive_into(
-                    self._buffer[available_bytes:end], size_bytes - available_bytes
-                )
-                if received_bytes == 0:
-                    raise EOFError
-                available_bytes += received_bytes
-            self._unread = self._buffer[:available_bytes]
-        content, self._unread = self._unread[:size_bytes], self._unread[size_bytes:]
-        return content
+        header = _allocate_buffer(header_size_bytes)
+        for plaintext in _split_records(header) or [header]:
+            decrypt_record((yield len(plaintext) + _TAG_SIZE_BYTES), prefix, plaintext)
+        body = _allocate_buffer(body_size_bytes)
+        for plaintext in _split_records(body):
+            decrypt_record((yield len(plaintext) + _TAG_SIZE_BYTES), prefix, plaintext)
+        deliver_message(bytes(header), body or b"")
+        del header, body, plaintext  # An idle connection must not retain its last message.

@@ -11,11 +11,10 @@ from functools import partial
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.replication.adapters.transport.frames import RECORD_SIZE_BYTES, FrameReader, InvalidFrameError
+from splittune.replication.adapters.transport.frames import FrameReader, InvalidFrameError
 from splittune.replication.adapters.transport.handshake import Authenticator
 from splittune.replication.adapters.transport.sockets import (
     RETRY_INTERVAL_SECONDS,
-    ReadabilityWatcher,
     configure_connection,
     parse_address,
     run_in_thread,
@@ -100,29 +99,34 @@ class Listener:
             connection.close()
 
     async def _read_messages(self, connection: socket.socket, key: bytes) -> None:
-        readability = ReadabilityWatcher(connection)
-        is_drained, bytes_since_wait = True, 0
+        """Return at the end of the stream. Raises InvalidFrameError."""
+        loop, descriptor = asyncio.get_running_loop(), connection.fileno()
+        reader, end, min_bytes = FrameReader(key, self._deliver_message), loop.create_future(), 1
 
-        async def receive_into(buffer: memoryview, missing_bytes: int) -> int:
-            nonlocal is_drained, bytes_since_wait
-            while True:
-                # A fast peer must not keep the event loop from other work.
-                if is_drained or bytes_since_wait >= RECORD_SIZE_BYTES:
-                    await readability.wait_until_readable(missing_bytes)
-                    bytes_since_wait = 0
-                try:
-                    received_bytes = connection.recv_into(buffer)
-                except BlockingIOError:
-                    is_drained = True
-                    continue
-                is_drained = received_bytes < len(buffer)
-                bytes_since_wait += received_bytes
-                return received_bytes
+        # One read for each iteration of the event loop, so a fast peer does not keep it from other work.
+        def read_socket() -> None:
+            nonlocal min_bytes
+            try:
+                if self._is_closed or not (received_bytes := connection.recv_into(reader.get_buffer())):
+                    raise EOFError
+                reader.add_bytes(received_bytes)
+                # The kernel then wakes the event loop once for a record, instead of once for each packet.
+                if reader.missing_bytes != min_bytes:
+                    min_bytes = reader.missing_bytes
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min_bytes)
+            except BlockingIOError:
+                pass
+            except Exception as error:
+                loop.remove_reader(descriptor)
+                if not end.done():
+                    end.set_exception(error)
 
-        reader = FrameReader(key, receive_into)
-        with contextlib.closing(readability), contextlib.suppress(OSError, EOFError):
-            while not self._is_closed:
-                self._deliver_message(*await reader.read_frame())
+        loop.add_reader(descriptor, read_socket)
+        try:
+            with contextlib.suppress(OSError, EOFError):
+                await end
+        finally:
+            loop.remove_reader(descriptor)
 
     def _log_warning(self, message: str) -> None:
         """Log at a limited rate, since anybody who can reach the port can cause a warning."""

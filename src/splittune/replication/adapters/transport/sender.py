@@ -160,20 +160,28 @@ class Sender:
         loop, descriptor = asyncio.get_running_loop(), connection.fileno()
         poller = select.poll()
         poller.register(connection, select.POLLIN)
+        writer, key_bytes, is_peer_gone = FrameWriter(key), 0, False
+        timer: asyncio.TimerHandle
+
+        def wake_if_idle() -> None:
+            nonlocal timer
+            timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, wake_if_idle)
+            if time.monotonic() - self._progress_at_seconds > _IDLE_TIMEOUT_SECONDS:
+                self._has_changed.set()
 
         def wake_on_close() -> None:
+            nonlocal is_peer_gone
+            is_peer_gone = True
             loop.remove_reader(descriptor)
             self._has_changed.set()
 
-        writer, key_bytes = FrameWriter(key), 0
+        timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, wake_if_idle)
         loop.add_reader(descriptor, wake_on_close)
         try:
             while key_bytes < _MAX_BYTES_PER_KEY:
-                if not self._messages and not poller.poll(0):
+                if not self._messages and not is_peer_gone:
                     self._has_changed.clear()
-                    timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._has_changed.set)
                     await self._has_changed.wait()
-                    timer.cancel()
                 if self._messages:
                     await self._wait_for_turn()
                 # The peer never writes, so any event means that it is gone. One more send would still
@@ -186,6 +194,7 @@ class Sender:
                 if self._messages and self._uplink is None:  # Otherwise the next turn yields.
                     await asyncio.sleep(0)
         finally:
+            timer.cancel()
             loop.remove_reader(descriptor)
 
     async def _write_next_message(self, connection: socket.socket, writer: FrameWriter) -> int:

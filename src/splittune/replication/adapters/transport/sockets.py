@@ -78,33 +78,6 @@ async def wait_until_ready(
             timer.cancel()
 
 
-class ReadabilityWatcher:
-    """Keeps a socket registered with the event loop, which saves two system calls for each wait."""
-
-    def __init__(self, connection: socket.socket) -> None:
-        self._connection = connection
-        self._descriptor = connection.fileno()
-        self._min_bytes = 1
-        self._loop = asyncio.get_running_loop()
-        self._waiter = self._loop.create_future()
-        self._loop.add_reader(self._descriptor, self._wake_waiter)
-
-    def wait_until_readable(self, min_bytes: int) -> asyncio.Future[None]:
-        """The kernel wakes the event loop once for min_bytes, instead of once for each packet."""
-        if min_bytes != self._min_bytes:
-            self._min_bytes = min_bytes
-            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min_bytes)
-        self._waiter = self._loop.create_future()
-        return self._waiter
-
-    def close(self) -> None:
-        self._loop.remove_reader(self._descriptor)
-
-    def _wake_waiter(self) -> None:
-        if not self._waiter.done():
-            self._waiter.set_result(None)
-
-
 def configure_connection(connection: socket.socket, user_timeout_seconds: float) -> None:
     """Make the kernel fail the connection once data or a keepalive probe stays unacknowledged.
 

@@ -64,8 +64,8 @@ class Uplink:
 
     async def _grant_turns(self) -> None:
         while self._waiters:
-            free_bytes = WINDOW_BYTES - self._count_window_bytes()
             demands = {turn: get_demand() for turn, get_demand in self._waiters.items() if not turn.done()}
+            free_bytes = self._count_free_bytes(sum(demand.size_bytes for demand in demands.values()))
             for turn in sorted(demands, key=demands.__getitem__):
                 if free_bytes > 0:
                     free_bytes -= demands[turn].size_bytes
@@ -73,13 +73,21 @@ class Uplink:
             # The granted connections write, and ask for their next turns, before this task continues.
             await asyncio.sleep(0 if free_bytes > 0 else _POLL_INTERVAL_SECONDS)
 
-    def _count_window_bytes(self) -> int:
-        window_bytes, oldest_time = 0, time.monotonic() - MAX_AGE_SECONDS
+    def _count_free_bytes(self, demanded_bytes: int) -> int:
+        """Return the free part of the window, or a lower bound of it that exceeds demanded_bytes."""
+        oldest_time, sizes_bytes = time.monotonic() - MAX_AGE_SECONDS, {}
         for connection, writes in list(self._recent_writes.items()):
             while writes and writes[0].time < oldest_time:
                 writes.popleft()
-            if writes and (unacknowledged_bytes := _count_unacknowledged_bytes(connection)):
-                window_bytes += min(unacknowledged_bytes, sum(write.size_bytes for write in writes))
+            if writes:
+                sizes_bytes[connection] = sum(write.size_bytes for write in writes)
             else:
                 del self._recent_writes[connection]
-        return window_bytes
+        free_bytes = WINDOW_BYTES - sum(sizes_bytes.values())
+        for connection, size_bytes in sizes_bytes.items():
+            if free_bytes > demanded_bytes:  # Each further connection would cost a system call.
+                break
+            if not (unacknowledged_bytes := _count_unacknowledged_bytes(connection)):
+                del self._recent_writes[connection]
+            free_bytes += max(size_bytes - unacknowledged_bytes, 0)
+        return free_bytes
