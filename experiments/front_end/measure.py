@@ -72,10 +72,16 @@ class StubGateway:
         return Receipt(ack=ack, next_permit=PERMIT if upload.requests_next_grant else None)
 
 
-async def serve_in_child(settings, secrets, port, gateway):
+async def serve_in_child(arguments, settings, secrets, gateway):
     start, statistics = Start(settings, str(secrets.path), ""), ServerStatistics(settings.pool)
-    backend = Backend(start=start, gateway=gateway, describe_job=None, statistics=statistics)
-    await FrontEndSupervisor(f"127.0.0.1:{port}").serve_calls(backend)
+    backend = Backend(
+        start=start,
+        gateway=gateway,
+        describe_job=None,
+        is_near_capacity=lambda: arguments.near_capacity,
+        statistics=statistics,
+    )
+    await FrontEndSupervisor(f"127.0.0.1:{arguments.port}").serve_calls(backend)
 
 
 async def run_device(arguments, settings, secrets, context, payloads, index, delay_seconds, grant_seconds):
@@ -167,7 +173,7 @@ async def measure_server(arguments, settings, secrets, client_ids):
     ]
     for thread in compute_threads:
         thread.start()
-    coroutines = gateway.run_rounds(), serve_in_child(settings, secrets, arguments.port, gateway)
+    coroutines = gateway.run_rounds(), serve_in_child(arguments, settings, secrets, gateway)
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     await asyncio.sleep(2 + WARM_UP_SECONDS)
     while not arguments.storm and gateway.step_count < 3 * arguments.rate * INTERVAL_SECONDS:
@@ -207,6 +213,7 @@ def main():
     parser.add_argument("--no-next-grant", action="store_true", help="two requests per step")
     parser.add_argument("--no-heartbeats", action="store_true")
     parser.add_argument("--no-batching", action="store_true")
+    parser.add_argument("--near-capacity", action="store_true", help="the server's messages pace the batches")
     parser.add_argument("--storm", type=int, default=0, help="further devices that connect and call begin")
     parser.add_argument("--seconds", type=float, default=5)
     arguments = parser.parse_args()

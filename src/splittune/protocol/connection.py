@@ -194,6 +194,9 @@ class PoolConnection:
 
     def _configure_socket(self, tcp_socket: socket.socket) -> None:
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # CUBIC takes random loss for congestion, which doubles the time of an upload (journal/0380).
+        with contextlib.suppress(AttributeError, OSError):
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         if self._tcp_segment_bytes is not None:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, self._tcp_segment_bytes)
 

@@ -49,6 +49,7 @@ class Backend:
     start: Start
     gateway: StepGateway
     describe_job: Callable[[Caller], Awaitable[JobDescription]]
+    is_near_capacity: Callable[[], bool]
     statistics: ServerStatistics
 
 
@@ -94,7 +95,7 @@ class FrontEndSupervisor:
             self._has_reported, self._inactive_seconds = False, 0.0
             await asyncio.get_running_loop().connect_accepted_socket(lambda: link, self._link_socket)  # noqa: B023
             link.send_message(backend.start)
-            await self._wait_for_failure(link)
+            await self._send_ticks_until_failure(backend, link)
             self._process.kill()
             exit_code = await asyncio.to_thread(self._process.wait)
             await link.is_closed.wait()
@@ -130,12 +131,12 @@ class FrontEndSupervisor:
                 [*FRONT_END_COMMAND, *map(str, descriptors)], pass_fds=descriptors, stdin=subprocess.DEVNULL
             )
 
-    async def _wait_for_failure(self, link: Link[FrontEndMessage]) -> None:
+    async def _send_ticks_until_failure(self, backend: Backend, link: Link[FrontEndMessage]) -> None:
         # Counting intervals, unlike reading a clock, ignores the time for which this process was paused.
         while not link.is_closed.is_set() and self._inactive_seconds < (
             _INACTIVITY_TIMEOUT_SECONDS if self._has_reported else _START_TIMEOUT_SECONDS
         ):
-            link.send_message(Tick())
+            link.send_message(Tick(backend.is_near_capacity()))
             await asyncio.sleep(TICK_INTERVAL_SECONDS)
             self._inactive_seconds += TICK_INTERVAL_SECONDS
 

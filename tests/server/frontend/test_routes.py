@@ -10,6 +10,7 @@ import uuid
 import pytest
 import uvloop
 
+from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.server.frontend.link import RemoteGateway
 from splittune.server.frontend.routes import Router
@@ -72,6 +73,31 @@ def test_job_request_receives_heartbeats_while_the_server_reads_its_revocations(
             while not (await asyncio.wait([status], timeout=0.1))[0]:
                 router.heartbeats.send_due_heartbeats()
             assert status.result() == 102
+
+    uvloop.run(run_test())
+
+
+def test_connection_delays_tcp_acknowledgements_after_a_slow_response(tmp_path):
+    job, sockets = copy_tiny_job(tmp_path / "job"), []
+    authorization = SecretsDirectory(job.secrets_directory).issue_credential("device").authorization
+
+    async def describe_job(caller):
+        await asyncio.sleep(0.5)  # After a prompt response, the kernel delays them by itself.
+        raise InvalidInputError("any response")
+
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            router = create_router(job, server, "")
+            router._gateway.describe_job = describe_job
+
+            def handle_request(request):
+                sockets.append(request.get_extra_info("socket"))
+                return router.handle_request(request)
+
+            server.handle_request = handle_request
+            request = f"GET /v1/job HTTP/1.1\r\nHost: a\r\nAuthorization: {authorization}\r\n\r\n"
+            assert await read_status(await server.send_bytes(request.encode())) == 400
+            assert sockets[0].getsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK) == 0
 
     uvloop.run(run_test())
 

@@ -20,6 +20,7 @@ from splittune.server.admission.announced_servers import AnnouncedServers
 from splittune.server.admission.device_states import DeviceAdmission, DeviceAdmissions
 from splittune.server.admission.quarantine import is_device_deferred
 from splittune.server.admission.rollback import RollbackDetector
+from splittune.server.admission.routing import DecayingCount
 from splittune.server.admission.scheduler import StepScheduler, build_default_refusal
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
@@ -35,6 +36,9 @@ from splittune.server.interface import (
 from splittune.server.statistics import ServerStatistics
 
 _POLL_SECONDS = 0.05
+_MEMBER_POLL_SECONDS = 0.1  # Peers report their loads every 0.16 s.
+_UPLOAD_RATE_ROUNDS = 3.0
+_NEAR_CAPACITY_FRACTION = 0.85
 _QUARANTINE_RETRY_SECONDS = 10.0
 _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 
@@ -57,6 +61,7 @@ class StepService:
         self._current_ledger = SharedCall(member.wait_until_current, _POLL_SECONDS)  # It reads etcd.
         self.rollback_detector = RollbackDetector(member, self._current_ledger.wait_for_call)
         self._last_serving_time = -math.inf
+        self._uploads = DecayingCount(_UPLOAD_RATE_ROUNDS * settings.target_round_seconds)
         self._announced_servers = AnnouncedServers()
         scheduler.round_observers.append(self._record_round)
 
@@ -112,6 +117,10 @@ class StepService:
         self._announced_servers.observe_members(self._member.get_member_urls(), self._loop.time())
         return self._announced_servers.urls
 
+    def is_near_capacity(self) -> bool:
+        steps_per_second = self._uploads.get_count(self._loop.time()) / self._uploads.time_constant_seconds
+        return steps_per_second > _NEAR_CAPACITY_FRACTION * self._scheduler.capacity.steps_per_second
+
     def count_pending_steps(self) -> int:
         return len(self._pending_steps)
 
@@ -143,8 +152,8 @@ class StepService:
             elif not self._is_reconfiguring():
                 self._scheduler.queue.refuse_steps(RefusalCause.UNAVAILABLE)
             self._scheduler.update_peers(self._member.get_peer_loads())
-            await asyncio.sleep(_POLL_SECONDS)
-            self._statistics.record_event_loop_lag(self._loop.time() - now - _POLL_SECONDS)
+            await asyncio.sleep(_MEMBER_POLL_SECONDS)
+            self._statistics.record_event_loop_lag(self._loop.time() - now - _MEMBER_POLL_SECONDS)
 
     def _is_reconfiguring(self) -> bool:
         """Whether a request should wait here: most members have just stopped serving, so none is better."""
@@ -242,6 +251,7 @@ class StepService:
             times=StepTimes(granted=now - (time.time() - ticket.issued_at_seconds), received=now),
         )
         self._scheduler.enqueue_step(device, step)
+        self._uploads.add_one(now)
         self._pending_steps[step.device_key, step.sequence] = step
         step.outcome.add_done_callback(lambda _: self._finish_step(device, step))
         return step

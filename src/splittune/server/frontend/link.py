@@ -63,6 +63,8 @@ class Failure(msgspec.Struct, tag=4, array_like=True):
 class Tick(msgspec.Struct, tag=5, array_like=True):
     """The server's heartbeat. Those to devices follow it, so they stop while the server is paused."""
 
+    is_near_capacity: bool  # Uploads then wait in its queue, so reading them later delays none.
+
 
 class Start(msgspec.Struct, tag=6, array_like=True):
     """The server's first message. The front end refuses connections until then."""
@@ -154,6 +156,7 @@ class RemoteGateway:
         self.on_tick: Callable[[], None] = lambda: None
         # After this time without a message, new calls are refused.
         self.inactivity_timeout_seconds = math.inf
+        self.is_server_near_capacity = False
         self._last_message_time = time.monotonic()
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Result]] = {}
@@ -193,6 +196,7 @@ class RemoteGateway:
         if isinstance(message, Start):
             self.start.set_result(message)
         elif isinstance(message, Tick):
+            self.is_server_near_capacity = message.is_near_capacity
             self.on_tick()
         elif isinstance(message.result, Refusal | Rejection):
             self._results.pop(message.call_id).set_exception(RequestError(message.result))

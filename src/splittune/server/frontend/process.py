@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import select
 import signal
 import socket
 import sys
@@ -37,10 +38,12 @@ async def run_front_end(bound_socket: socket.socket, link_socket: socket.socket)
         await gateway.link.is_closed.wait()
         await asyncio.sleep(_FLUSH_SECONDS)  # The last answers reach the kernel.
 
-    await run_until_first(_serve_requests(bound_socket, gateway), wait_for_server_exit())
+    await run_until_first(_serve_requests(bound_socket, link_socket, gateway), wait_for_server_exit())
 
 
-async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -> None:
+async def _serve_requests(
+    bound_socket: socket.socket, link_socket: socket.socket, gateway: RemoteGateway
+) -> None:
     start = await gateway.start
     secrets = SecretsDirectory(Path(start.secrets_path))
     certificate = secrets.server_certificate_path.read_bytes()
@@ -63,29 +66,38 @@ async def _serve_requests(bound_socket: socket.socket, gateway: RemoteGateway) -
 
     gateway.on_tick = handle_tick
     await run_until_first(
-        _batch_events(lambda: router.request_count, lambda: gateway.link.unsent_bytes > 0),
+        _batch_events(lambda: router.request_count, gateway, link_socket),
         listener.serve_requests(router.handle_request),
         watch_certificate(secrets.server_certificate_path, certificate, reload_certificate),
     )
 
 
-async def _batch_events(count_requests: Callable[[], int], is_backlogged: Callable[[], bool]) -> None:
+async def _batch_events(
+    count_requests: Callable[[], int], gateway: RemoteGateway, link_socket: socket.socket
+) -> None:
     """Forever: under load, block the event loop for the unused part of each batch interval.
 
-    Each wake-up preempts a compute thread and finds cold caches, so fewer cost less (journal/0150).
+    Each wake-up preempts a compute thread and finds cold caches, so fewer cost less (journal/0150). Near the
+    server's capacity, a batch also waits for the server's next message: an answer or a tick (journal/0381).
     """
+    poller = select.poll()
+    poller.register(link_socket, select.POLLIN)
+    is_loaded = False
     while True:
-        previous_count = count_requests()
-        await asyncio.sleep(TICK_INTERVAL_SECONDS)
-        while count_requests() - previous_count >= _MIN_BATCHED_REQUESTS_PER_SECOND * TICK_INTERVAL_SECONDS:
-            previous_count = count_requests()
-            for _ in range(round(TICK_INTERVAL_SECONDS / _BATCH_SECONDS)):
-                end_time = time.monotonic() + _BATCH_SECONDS
-                for _ in range(_ITERATIONS_PER_BATCH):
-                    await asyncio.sleep(0)
-                while is_backlogged() and time.monotonic() < end_time:
-                    await asyncio.sleep(0.001)
-                time.sleep(max(end_time - time.monotonic(), 0))
+        previous_count, start_time = count_requests(), time.monotonic()
+        if not is_loaded:
+            await asyncio.sleep(TICK_INTERVAL_SECONDS)
+        while is_loaded and time.monotonic() < start_time + TICK_INTERVAL_SECONDS:
+            end_time = time.monotonic() + _BATCH_SECONDS
+            for _ in range(_ITERATIONS_PER_BATCH):
+                await asyncio.sleep(0)
+            while gateway.link.unsent_bytes and time.monotonic() < end_time:
+                await asyncio.sleep(0.001)
+            time.sleep(max(end_time - time.monotonic(), 0))
+            if gateway.is_server_near_capacity and not gateway.link.unsent_bytes:
+                poller.poll(1000 * TICK_INTERVAL_SECONDS)
+        elapsed_seconds = time.monotonic() - start_time
+        is_loaded = count_requests() - previous_count >= _MIN_BATCHED_REQUESTS_PER_SECOND * elapsed_seconds
 
 
 def main() -> None:

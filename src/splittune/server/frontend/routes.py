@@ -1,6 +1,8 @@
 """Answers `begin`, `submit` and `job` through the gateway, and forwards every other request."""
 
 import asyncio
+import contextlib
+import socket
 from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
@@ -48,6 +50,15 @@ class _Session(NamedTuple):
 def _abort_connection(connection: web.RequestHandler) -> None:
     if connection.transport is not None:
         connection.transport.abort()
+
+
+def _delay_tcp_acknowledgements(request: web.BaseRequest) -> None:
+    """After a pause, Linux acknowledges every segment, which adds a third to a step's packets (journal/0380).
+
+    The kernel resets the option whenever an acknowledgement times out, so each response sets it again.
+    """
+    with contextlib.suppress(AttributeError, OSError):  # The connection is closed, or this is not Linux.
+        request.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
 
 
 class Router:
@@ -110,6 +121,7 @@ class Router:
             return encode_response(reply)
         finally:
             self.heartbeats.remove_request(request)
+            _delay_tcp_acknowledgements(request)
 
     async def _route_device_request(self, request: web.BaseRequest, caller: Caller) -> web.StreamResponse:
         match request.method, request.path:
