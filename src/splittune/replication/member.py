@@ -16,6 +16,7 @@ from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.cluster.history import StepHistory
+from splittune.replication.cluster.history_handover import hand_over_history
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.replication.formats.history_files import HistoryFiles
@@ -117,7 +118,7 @@ class Member:
     async def run(self) -> None:
         """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
         try:
-            await run_until_first(self._run_tasks(), self._wait_until_released())
+            await run_until_first(self._run_tasks(), self._hand_over_copies())
             await self._secure_version()
             if not self._is_holder():
                 with suppress(MetadataUnavailableError):
@@ -138,6 +139,7 @@ class Member:
 
     def leave(self) -> None:
         """Leave at a round boundary. `run` returns once the others hold this member's copies."""
+        self.history.is_leaving = True
         self._lifecycle.request_leave()
 
     def get_status(self) -> MemberStatus:
@@ -341,15 +343,20 @@ class Member:
     def _is_holder(self) -> bool:
         return self._context.view.record.has_holder(self._context.info.member_id)
 
+    async def _hand_over_copies(self) -> None:
+        await self._wait_until_released()
+        await hand_over_history(self._context, self.history_repair.settled_server_count)
+
     async def _wait_until_released(self) -> None:
         """Return after `leave`, once the pool no longer needs this member or cannot continue without it."""
         context = self._context
         await context.signal.wait_until(lambda: self._lifecycle.state.is_leaving)
         deadline = get_time() + 3 * context.settings.lag_timeout_seconds
         while get_time() < deadline and (context.info in context.view.record.members or self._is_holder()):
-            heartbeats = context.peers.get_heartbeats().values()
+            record, heartbeats = context.view.record, context.peers.get_heartbeats().values()
             successor_count = sum(peer.is_eligible and not peer.is_leaving for peer in heartbeats)
-            min_member_count = context.view.record.get_min_member_count(context.settings)
-            if successor_count < min_member_count and self._runner.is_between_rounds:
+            running_infos = {context.info, *(peer.info for peer in heartbeats if peer.is_eligible)}
+            has_live_round = not self._runner.is_between_rounds and running_infos.issuperset(record.members)
+            if successor_count < record.get_min_member_count(context.settings) and not has_live_round:
                 return
-            await self._wait_for_record_change(context.view.record, RETRY_INTERVAL_SECONDS / 4)
+            await self._wait_for_record_change(record, RETRY_INTERVAL_SECONDS / 4)

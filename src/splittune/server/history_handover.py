@@ -1,4 +1,7 @@
-"""Delays a planned stop while other servers still copy the step history or the pinned checkpoint."""
+"""Delays a planned stop while other servers still copy the step history or the pinned checkpoint.
+
+The server keeps serving meanwhile. Once it has left, `hand_over_history` waits for its own share's copies.
+"""
 
 import asyncio
 import logging
@@ -15,7 +18,7 @@ _LOG_INTERVAL_SECONDS = 30.0
 
 
 async def wait_for_history_copies(services: Services) -> None:
-    """Return once enough other servers hold what this one holds, or it cannot help."""
+    """Return once enough other servers have their shares and the checkpoint, or this one cannot help."""
     next_log_time = 0.0
     while services.member.get_status().state not in (MemberState.CATCHING_UP, MemberState.COPYING_HISTORY):
         own_figures = services.status.reporter.build_report().figures
@@ -37,7 +40,7 @@ async def wait_for_history_copies(services: Services) -> None:
         if len(holder_zones) >= min(COPY_COUNT, len(zones)) and can_lose_any_zone(
             holder_zones, zones.values()
         ):
-            if has_copy_by_id and not await _holds_endangered_steps(services):
+            if has_copy_by_id:
                 return
             break
         if time.monotonic() >= next_log_time:
@@ -48,23 +51,12 @@ async def wait_for_history_copies(services: Services) -> None:
                 member_ids,
             )
         await asyncio.sleep(_POLL_SECONDS)
-    _logger.warning(
-        "other servers have not confirmed enough copies of the step history; keep this data directory until "
-        "`splittune check-removal %s` succeeds",
-        services.info.member_id,
-    )
-
-
-async def _holds_endangered_steps(services: Services) -> bool:
-    """Return whether this server holds steps that already lack a copy.
-
-    A stop does not wait for their repair, because a stop of the whole pool would then move the whole history.
-    """
-    survey = await services.member.history.survey_copies()
-    copy_count = min(COPY_COUNT, len(survey.inventories))
-    return any(
-        services.info.member_id in ids and len(ids) < copy_count for ids in survey.list_holder_groups()
-    )
+    if services.status.reporter.build_report().figures.has_pinned_checkpoint:
+        _logger.warning(
+            "no other server has confirmed a copy of the pinned checkpoint; keep this data directory until "
+            "`splittune check-removal %s` succeeds",
+            services.info.member_id,
+        )
 
 
 def _has_copies(figures: ServerMetrics, own_figures: ServerMetrics) -> bool:

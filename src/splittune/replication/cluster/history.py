@@ -46,6 +46,7 @@ class StepHistory:
         self.flushed_step_count = 0
         self.survey: HistorySurvey | None = None  # A recent one, which tells reads whom to ask first.
         self.withdrawn_segments: Collection[int] = ()  # This server may be about to delete them.
+        self.is_leaving = False  # If so, no other server may rely on this disk's copies.
         self.segments_to_verify: asyncio.Queue[int] = asyncio.Queue(256)
         self._ledger = ledger
         self._peers = peers
@@ -119,6 +120,11 @@ class StepHistory:
             for heartbeat in self._peers.get_heartbeats().values()
             if heartbeat.is_eligible and self._info.member_id in heartbeat.reachable_member_ids
         ]
+
+    def list_staying_peers(self) -> list[MemberInfo]:
+        """Return the current peers that are not leaving."""
+        leaving_infos = {peer.info for peer in self._peers.get_heartbeats().values() if peer.is_leaving}
+        return [info for info in self.list_current_peers() if info not in leaving_infos]
 
     async def read_steps(self, first_step_number: int, count: int) -> StepRecords:
         """Return up to count consecutive committed records. Raises PoolUnavailableError on a gap."""
@@ -208,13 +214,17 @@ class StepHistory:
 
         It starts to reread the others, so that a later request can succeed.
         """
-        store = self.store
-        segments = store.kept_segments.intersection(segments_to_confirm).difference(self.withdrawn_segments)
+        store, withdrawn_segments = self.store, tuple(self.withdrawn_segments)
+        segments = store.kept_segments.intersection(() if self.is_leaving else segments_to_confirm)
+        segments.difference_update(withdrawn_segments)
         for segment in sorted(segments - store.verified_segments):
             with contextlib.suppress(asyncio.QueueFull):
                 self.segments_to_verify.put_nowait(segment)
         confirmed_segments = frozenset(segments & store.verified_segments)
-        return HistoryInventory(store.coverage, pack_indexes(store.kept_segments), confirmed_segments)
+        kept_segment_bits = pack_indexes(store.kept_segments)
+        return HistoryInventory(
+            store.coverage, kept_segment_bits, confirmed_segments, withdrawn_segments, self.is_leaving
+        )
 
     async def handle_query(self, query: HistoryQuery) -> Buffer | None:
         if not self.is_verified.is_set():

@@ -50,6 +50,7 @@ class _Assessment:
 class HistoryRepair:
     def __init__(self, context: MemberContext, is_eligible: Callable[[], bool]) -> None:
         """is_eligible returns this server's `Heartbeat.is_eligible`."""
+        self.settled_server_count = 0  # Of the last survey that found all copies on staying servers.
         self._context = context
         self._history = context.history
         self._store = context.history.store
@@ -123,7 +124,7 @@ class HistoryRepair:
     async def _survey_forever(self) -> None:
         while True:
             inputs = self._get_survey_inputs()
-            if self._is_eligible():
+            if self._is_eligible() and not self._history.is_leaving:
                 await self._assess_copies()
             assessment = self._assessment
             is_idle = assessment is None or (
@@ -143,6 +144,7 @@ class HistoryRepair:
             self._context.view.record.epoch,
             self._is_eligible(),
             set(history.list_current_peers()),
+            set(history.list_staying_peers()),
             history.is_checked,
             get_segment_index(history.earlier_step_count + 1),
             self._store.holds_steps_after(0),
@@ -155,12 +157,17 @@ class HistoryRepair:
         epoch, is_checked, peers = context.view.record.epoch, history.is_checked, history.list_current_peers()
         if context.info in context.view.record.members:
             store.member_step_count = store.coverage.checked_count
-        can_delete = len(peers) >= COPY_COUNT and get_segment_index(history.earlier_step_count + 1) > 0
+        staying_peers = history.list_staying_peers()
+        can_delete = (
+            len(staying_peers) >= COPY_COUNT and get_segment_index(history.earlier_step_count + 1) > 0
+        )
         if is_checked and store.holds_steps_after(0) and not can_delete:
             self._assessment, self._has_copied_share = None, True
             return
-        placement = self._place_slots([context.info, *peers])
+        placement = self._place_slots([context.info, *staying_peers])
         survey = history.survey = await self._survey_and_delete(placement)
+        if survey.is_settled:
+            self.settled_server_count = len(staying_peers) + 1
         is_in_share = survey.find_share(context.info, placement)
         # A peer that has not answered may hold the steps that seem to be missing.
         is_incomplete = not survey.inventories.keys() >= set(peers)

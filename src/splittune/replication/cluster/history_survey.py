@@ -22,6 +22,8 @@ class HistoryInventory(msgspec.Struct, frozen=True, array_like=True):
     coverage: HistoryCoverage
     kept_segment_bits: bytes  # See `pack_indexes`.
     confirmed_segments: frozenset[int] = frozenset()  # See `StepHistory.build_inventory`.
+    withdrawn_segments: tuple[int, ...] = ()  # Kept, but perhaps about to be deleted.
+    is_leaving: bool = False  # The disk may be erased once its server has exited.
 
 
 def pack_indexes(indexes: Iterable[int]) -> bytes:
@@ -51,6 +53,11 @@ class HistorySurvey:
         self._is_held = {info: self._find_held_ranges(inventory) for info, inventory in inventories.items()}
         self._copy_counts = sum(self._is_held.values(), np.zeros(len(self._segments), np.int16))
         self._is_available = self._copy_counts > 0
+        self._staying_counts = np.zeros_like(self._copy_counts)  # Of the copies that will remain.
+        for info, inventory in inventories.items():
+            if not inventory.is_leaving:
+                is_withdrawn = np.isin(self._segments, inventory.withdrawn_segments)
+                self._staying_counts += self._is_held[info] & ~is_withdrawn
         zones = {info.zone for info in inventories}
         zone_counts = sum(
             self._is_held_by(info for info in inventories if info.zone == zone) for zone in zones
@@ -63,6 +70,12 @@ class HistorySurvey:
         max_count = min(COPY_COUNT, len(self.inventories))
         return int(self._copy_counts.min(where=self._is_available, initial=max_count))
 
+    @property
+    def is_settled(self) -> bool:
+        """Whether every available step of a sealed segment has COPY_COUNT copies that will remain."""
+        is_sealed = self._is_available & (self._segments < self.open_segment)
+        return bool((self._staying_counts >= COPY_COUNT).all(where=is_sealed))
+
     def find_missing_ranges(self) -> tuple[StepRange, ...]:
         """Return the steps that no server holds."""
         is_missing = ~self._is_available
@@ -70,6 +83,12 @@ class HistorySurvey:
             self._first_numbers[is_missing].tolist(), self._last_numbers[is_missing].tolist(), strict=True
         )
         return HistoryCoverage(int(self._last_numbers.max(initial=0))).add_gaps(ranges).gaps
+
+    def count_steps_to_hand_over(self, info: MemberInfo, step_count: int, copy_count: int) -> int:
+        """Return how many of info's steps up to step_count have fewer than copy_count remaining copies."""
+        is_pending = self._is_held[info] & (self._staying_counts < copy_count)
+        sizes = np.minimum(self._last_numbers, step_count) + 1 - self._first_numbers
+        return int(sizes.sum(where=is_pending & (sizes > 0)))
 
     def list_holders(self, step_number: int) -> list[MemberInfo]:
         index = int(self._last_numbers.searchsorted(step_number))
@@ -109,9 +128,9 @@ class HistorySurvey:
         # The holders of an extra segment copy it too, and start with their oldest.
         keys = (
             np.where(is_own, segments, -segments),
-            self._copy_counts[indexes],
+            self._staying_counts[indexes],
             ~is_own,
-            ~self._lacks_copies[indexes],
+            ~(self._lacks_copies | (self._staying_counts < COPY_COUNT))[indexes],
         )
         return list(dict.fromkeys(segments[np.lexsort(keys)].tolist()))
 

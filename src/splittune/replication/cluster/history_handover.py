@@ -1,0 +1,57 @@
+"""Delays a planned stop until servers that are not leaving hold this server's part of the step history.
+
+A server marks its inventory as leaving before it asks for the others'. So of all holders of a step that stop
+together, the last one to do so counts none of the others.
+
+Only the number of absent servers distinguishes the removal of some from a stop of the whole pool, one server
+after another. Without a limit, that would move the whole history to the last server (journal/0371).
+"""
+
+import asyncio
+import logging
+import math
+
+from splittune.common.concurrency import get_time
+from splittune.replication.cluster.context import MemberContext
+from splittune.replication.formats.placement import COPY_COUNT
+
+_POOL_STOP_TIMEOUT_SECONDS = 20.0
+_POLL_INTERVAL_SECONDS = 0.5
+_LOG_INTERVAL_SECONDS = 30.0
+_logger = logging.getLogger(__name__)
+
+
+async def hand_over_history(context: MemberContext, settled_server_count: int) -> None:
+    """Return once this disk may be erased, or the whole pool is stopping. Set `history.is_leaving` first.
+
+    settled_server_count is `HistoryRepair.settled_server_count`.
+    """
+    history, step_count = context.history, context.history.earlier_step_count
+    deadline, next_log_time = math.inf, 0.0
+    if not (history.is_verified.is_set() and step_count):
+        return
+    while get_time() < deadline and not all(p.is_leaving for p in context.peers.get_heartbeats().values()):
+        successor_count = len(history.list_staying_peers())
+        absent_count = settled_server_count - successor_count
+        # With two copies, a rolling restart need not wait, and the pool still survives the loss of a disk.
+        copy_count = 2 if successor_count > 1 and absent_count <= COPY_COUNT else 1
+        survey = await history.survey_copies()
+        if not (pending_count := survey.count_steps_to_hand_over(context.info, step_count, copy_count)):
+            return
+        if successor_count and absent_count <= max(COPY_COUNT, successor_count):
+            deadline = math.inf
+        else:
+            deadline = min(deadline, get_time() + _POOL_STOP_TIMEOUT_SECONDS)
+        if get_time() >= next_log_time:
+            next_log_time = get_time() + _LOG_INTERVAL_SECONDS
+            _logger.warning(
+                "delaying the stop until %d steps of the history have copy_count=%d on other servers",
+                pending_count,
+                copy_count,
+            )
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    _logger.warning(
+        "most of the pool is stopping or unreachable, so this disk may hold the last copy of some step "
+        "history; keep it until `splittune check-removal %s` succeeds",
+        context.info.member_id,
+    )

@@ -1,0 +1,119 @@
+"""A planned stop hands over the step history, unless the whole pool stops."""
+
+import asyncio
+
+import pytest
+
+from splittune.protocol.control import SetPaused
+from splittune.replication.cluster import history_handover
+from splittune.replication.cluster.peers import Peers
+from splittune.replication.formats.peer_messages import FetchHistory
+from tests.simulation.harness import Simulation
+from tests.simulation.test_history_shares import (
+    count_sealed_segments,
+    destroy_server,
+    list_holders,
+    small_segments,  # noqa: F401
+    wait_for_three_copies,
+)
+from tests.simulation.test_scenarios import run_after_warm_up
+
+
+async def fill_segments(simulation, monkeypatch, ack_count):
+    """Seal segments and pause the pool. Each later copy of half a segment takes 2 s."""
+    await simulation.wait_for_acks(ack_count)
+    await simulation.processes["s0"].member.execute_command(SetPaused(True))
+    await wait_for_three_copies(simulation)
+    await asyncio.sleep(1)
+    send_request = Peers.send_request
+
+    async def send_slowly(peers, peer, query):
+        if isinstance(query, FetchHistory) and query.count > 1:
+            await asyncio.sleep(2.0)
+        return await send_request(peers, peer, query)
+
+    monkeypatch.setattr(Peers, "send_request", send_slowly)
+    monkeypatch.setattr(history_handover, "_POOL_STOP_TIMEOUT_SECONDS", 2.0)
+
+
+async def stop_servers(simulation, names):
+    """Return the virtual time until all have exited."""
+    start_time = simulation.loop.time()
+    for name in names:
+        simulation.processes[name].member.leave()
+    await simulation.wait_until(lambda: not any(simulation.processes[n].is_alive for n in names), 1000)
+    for name in names:
+        simulation.kill_process(name)
+    return simulation.loop.time() - start_time
+
+
+async def resume_pool(simulation, monkeypatch):
+    monkeypatch.undo()
+    for name in simulation.names:
+        simulation.start_server(name)
+    await simulation.wait_for_full_pool()
+    await simulation.processes[simulation.names[0]].member.execute_command(SetPaused(False))
+
+
+def count_history_bytes(simulation):
+    files = (item for disk in simulation.disks.values() for item in disk.files.items())
+    return sum(len(content) for name, content in files if name.startswith("history-0"))
+
+
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+@pytest.mark.parametrize(("server_count", "stopped_count"), [(6, 3), (10, 5)])
+def test_erasing_stopped_servers_loses_no_history(monkeypatch, server_count, stopped_count, is_simultaneous):
+    simulation = Simulation(80, server_count=server_count)
+
+    @run_after_warm_up(simulation)
+    async def stop_and_erase():
+        await fill_segments(simulation, monkeypatch, 15)
+        holders = list_holders(simulation, 0)
+        names = [*(name for name in simulation.names if name not in holders)][: stopped_count - 3] + holders
+        for group in [names] if is_simultaneous else [[name] for name in names]:
+            await stop_servers(simulation, group)
+        for name in names:
+            destroy_server(simulation, name)
+        copy_counts = [len(list_holders(simulation, i)) for i in range(count_sealed_segments(simulation))]
+        assert min(copy_counts) >= (2 if stopped_count == 3 else 1)
+        await resume_pool(simulation, monkeypatch)
+
+
+@pytest.mark.parametrize("server_count", [1, 7])
+def test_stop_of_one_server_or_of_all_at_once_does_not_wait(monkeypatch, server_count):
+    simulation = Simulation(81, server_count=7)
+
+    @run_after_warm_up(simulation)
+    async def stop_at_once():
+        await fill_segments(simulation, monkeypatch, 15)
+        size_bytes = count_history_bytes(simulation)
+        assert await stop_servers(simulation, simulation.names[:server_count]) < 2
+        assert count_history_bytes(simulation) == size_bytes
+        await resume_pool(simulation, monkeypatch)
+
+
+def test_stop_does_not_wait_for_a_round_that_cannot_commit():
+    simulation = Simulation(83, server_count=5)
+
+    @run_after_warm_up(simulation)
+    async def stop_during_round():
+        await simulation.wait_until(lambda: simulation.processes["s0"].attempts)
+        for name in simulation.names[2:]:
+            simulation.kill_process(name)
+        assert await stop_servers(simulation, simulation.names[:2]) < 3
+        for name in simulation.names:
+            simulation.start_server(name)
+
+
+def test_stop_of_all_servers_in_turn_ends_without_moving_the_whole_history(monkeypatch):
+    simulation = Simulation(82, server_count=10, device_count=16)
+
+    @run_after_warm_up(simulation)
+    async def stop_in_turn():
+        await fill_segments(simulation, monkeypatch, 20)
+        durations = [await stop_servers(simulation, [name]) for name in simulation.names]
+        assert max(durations[5:]) < 5
+        segments = range(count_sealed_segments(simulation))
+        moved_count = sum(not {"s8", "s9"}.isdisjoint(list_holders(simulation, i)) for i in segments)
+        assert moved_count < len(segments)
+        await resume_pool(simulation, monkeypatch)
