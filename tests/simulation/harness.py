@@ -86,7 +86,7 @@ class Process:
         self.is_paused = False
         self.step_seconds = simulation.step_seconds  # Extra compute time for each step after the first.
         self.send_delay_seconds = 0.0  # Of round messages.
-        self.deferred_callbacks = []
+        self.deferred_handles = []
         self.queue = StepQueue()
         self.trainer = SimulatedTrainer(self)
         self.network = SimulatedNetwork(self, simulation)
@@ -146,9 +146,8 @@ class Process:
 
     def resume(self):
         self.is_paused = False
-        callbacks, self.deferred_callbacks = self.deferred_callbacks, []
-        for callback, arguments in callbacks:
-            self.simulation.loop.call_soon(callback, *arguments, context=self.context)
+        handles, self.deferred_handles = self.deferred_handles, []
+        self.simulation.loop.resume_handles(handles)
 
     async def _run_member(self):
         try:

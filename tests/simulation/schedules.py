@@ -8,10 +8,14 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from itertools import permutations, product
+from unittest import mock
 
+from splittune.replication.state.statistics import TrainingStatistics
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
 from tests.support.history import use_small_segments
+
+_PROGRESS_INTERVAL_COUNT = 250
 
 
 def draw_duration(simulation):
@@ -233,7 +237,9 @@ def run_schedule(seed):
 
 def count_outcomes(seed):
     try:
-        simulation = run_schedule(seed)
+        # No round and no check reads the statistics, which take a tenth of the time.
+        with mock.patch.object(TrainingStatistics, "add_round", lambda *_: None):
+            simulation = run_schedule(seed)
     except Exception as error:
         print(f"seed {seed}: {error!r}", flush=True)
         return Counter(failed_schedules=1)
@@ -250,8 +256,12 @@ def main():
     parser.add_argument("--workers", type=int)
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    totals = Counter()
     with ProcessPoolExecutor(arguments.workers, initializer=logging.disable) as executor:
-        totals = sum(executor.map(count_outcomes, seeds, chunksize=10), Counter())
+        for count, outcomes in enumerate(executor.map(count_outcomes, seeds, chunksize=5), 1):
+            totals += outcomes
+            if count % _PROGRESS_INTERVAL_COUNT == 0:
+                print(f"{count} schedules, {totals['failed_schedules']} failed", flush=True)
     print(dict(sorted(totals.items())))
     return 1 if totals["failed_schedules"] else 0
 
