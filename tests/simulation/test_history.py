@@ -9,6 +9,7 @@ from splittune.replication.cluster import history_repair, history_store
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import FetchHistory
+from splittune.replication.state.replica import is_replay_cheaper
 from tests.simulation.harness import Simulation
 from tests.simulation.test_durability import HISTORY_NAME
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
@@ -34,6 +35,11 @@ def blocked_ids(monkeypatch):
 def replace_server(simulation, name):
     simulation.replace_disk(name)
     simulation.start_server(name)
+
+
+async def wait_until_replay_ends(simulation):
+    """Until then, an empty server replays every round, and needs no copy of the history."""
+    await simulation.wait_until(lambda: not is_replay_cheaper(1, simulation.record.version))
 
 
 def get_state(simulation, name):
@@ -73,6 +79,7 @@ def test_server_joins_without_the_history_only_if_three_members_in_two_zones_hol
 
     @run_after_warm_up(simulation)
     async def replace_servers():
+        await wait_until_replay_ends(simulation)
         blocked_ids.update(simulation.names)
         for name in [*joining_names, waiting_name]:
             replace_server(simulation, name)
@@ -123,6 +130,7 @@ def test_member_whose_only_copy_is_damaged_does_not_block_a_join(monkeypatch):
     async def lose_step():
         await simulation.wait_for_full_pool()
         await simulation.wait_for_acks()
+        await wait_until_replay_ends(simulation)
         erase_step(simulation, "s0", 2)
         replace_server(simulation, "s1")
         await simulation.wait_until(lambda: get_state(simulation, "s1") == "serving", 10)
