@@ -1,7 +1,7 @@
 """Accuracy when Muon's momentum is carried in few bits, or derived from the previous update.
 
 A PyTorch optimizer on square tiles of the hidden size takes the engine's float32 gradients, behind a frozen
-front. Run with experiments/training_quality on PYTHONPATH. Prints the average's held-out score.
+front. Run with the repository's root on PYTHONPATH. Prints the average's held-out score.
 """
 
 import argparse
@@ -14,10 +14,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import torch
-from large_rounds import RoundSource
 from torch import Tensor
 from torch.nn.functional import normalize
 
+from benchmarks.training_quality.large_rounds import RoundSource
 from splittune.engine.codecs import allocate_matrices, build_update
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
@@ -131,7 +131,8 @@ def main() -> None:
         training=msgspec.structs.replace(training, gradient_encoding=TensorEncoding.FLOAT32),
         uses_midpoint_gradient=True,
     )
-    source, totals, states = RoundSource(job, arguments.train, ThreadPoolExecutor(1)), RunningTotals(), {}
+    texts = [note.text for note in read_corpus(arguments.train)]
+    source, totals, states = RoundSource(job, texts, 0, ThreadPoolExecutor(1)), RunningTotals(), {}
 
     def compute_update(index, gradient, progress):
         tile = engine.tiles[index]

@@ -2,14 +2,15 @@
 
     python -m benchmarks.training_quality --data-directory DATA --output-directory OUTPUT
 
-DATA holds the directories maintnorm, banking77 and gcide, each with train.jsonl and heldout.jsonl. OUTPUT
-receives the jobs and each case's result, and a repeated command skips the cases that have one. The exit code
-is 1 if a gap exceeds its limit.
+DATA holds the directories maintnorm, banking77, gcide and generated, each with train.jsonl and heldout.jsonl.
+OUTPUT receives the jobs and each case's result, and a repeated command skips the cases that have one.
+The exit code is 1 if a gap exceeds its limit.
 
 With --full-settings, the command trains the cases' references instead, and adds them to references.json.
 """
 
 import argparse
+import math
 import multiprocessing
 import os
 import sys
@@ -39,6 +40,7 @@ from splittune.job.settings import JobDirectory
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 
 _VOCABULARY_SIZE = 4096
+_MAX_VOCABULARY_NOTE_COUNT = 450_000  # A larger corpus is sampled at equal intervals.
 # A server of one or two threads then has the spare capacity that rehearsal needs.
 _POOL_SETTINGS = {"target_round_seconds": 4, "min_round_seconds": 0.1}
 _CONTROL_SUFFIX = "-control"  # Of the run without the faulty device.
@@ -77,7 +79,7 @@ def prepare_runner(name: str, arguments: argparse.Namespace) -> CaseRunner:
         options = PrepareOptions(
             model=case.model,
             vocabulary_size=_VOCABULARY_SIZE,
-            texts=[note.text for note in notes],
+            texts=[note.text for note in notes[:: math.ceil(len(notes) / _MAX_VOCABULARY_NOTE_COUNT)]],
             overrides={"pool": _POOL_SETTINGS} | arguments.settings,
         )
         prepare_job(options, job.path)

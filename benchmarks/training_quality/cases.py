@@ -1,11 +1,18 @@
 """The cases of the quality table. Each is one training run, with default training settings."""
 
 from dataclasses import dataclass
+from enum import Enum, auto
 
 from benchmarks.training_quality.corpora import SiteCorpus
 
 REFERENCE_MODEL = "EleutherAI/pythia-70m"
 _MAINTNORM, _BANKING77, _GCIDE = SiteCorpus("maintnorm"), SiteCorpus("banking77"), SiteCorpus("gcide")
+
+
+class RunKind(Enum):
+    POOL = auto()  # One server process, and real devices.
+    IN_PROCESS = auto()  # The production training code without a network, as in `compare`.
+    LARGE_ROUNDS = auto()  # See `large_rounds`.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -17,7 +24,8 @@ class Case:
     site_turn_count: int = 0  # The sites train in turn this many times each. 0 mixes them.
     device_count: int = 64  # Of each site.
     first_device_share: float = 0.0  # Of the notes. 0 divides them evenly.
-    uses_pool: bool = True  # If not, the production training code runs in one process, as in `compare`.
+    run_kind: RunKind = RunKind.POOL
+    round_step_count: int = 32  # The most steps in a round, unless a pool forms the rounds.
     core_count: int = 2
     # Device 0 uploads random labels, and must be named. The reference is then the same run without the fault.
     has_faulty_device: bool = False
@@ -25,12 +33,21 @@ class Case:
 
 # The longest come first, so that parallel runs end together.
 CASES = {
+    # The rounds of 24 servers at their highest rate.
+    "large-rounds": Case(
+        sites=(SiteCorpus("generated"),),
+        read_token_counts=(60_000_000,),
+        max_gaps=(1,),
+        run_kind=RunKind.LARGE_ROUNDS,
+        round_step_count=10_000,
+        core_count=7,
+    ),
     "gcide": Case(
         sites=(_GCIDE,),
         read_token_counts=(30_000, 300_000, 8_000_000),
         max_gaps=(1,),
         device_count=160,
-        core_count=5,
+        core_count=6,
     ),
     "one-large-device": Case(
         sites=(_MAINTNORM,),
@@ -38,7 +55,8 @@ CASES = {
         max_gaps=(1.5,),
         device_count=32,
         first_device_share=0.9,
-        uses_pool=False,
+        run_kind=RunKind.IN_PROCESS,
+        core_count=3,
     ),
     "smollm2": Case(
         sites=(_MAINTNORM,),
@@ -46,7 +64,7 @@ CASES = {
         max_gaps=(1.5,),
         model="HuggingFaceTB/SmolLM2-135M-Instruct",
         device_count=32,
-        uses_pool=False,
+        run_kind=RunKind.IN_PROCESS,
         core_count=1,
     ),
     "four-turns": Case(
@@ -81,7 +99,7 @@ CASES = {
         read_token_counts=(300_000,),
         max_gaps=(1.5,),
         device_count=2000,
-        uses_pool=False,
+        run_kind=RunKind.IN_PROCESS,
         core_count=1,
     ),
 }

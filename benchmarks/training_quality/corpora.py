@@ -1,4 +1,4 @@
-"""The corpora of the quality table, derived from three public ones."""
+"""The corpora of the quality table, derived from three public ones and from generated notes."""
 
 import random
 from collections.abc import Sequence

@@ -2,15 +2,17 @@
 
 import sys
 import time
-from contextlib import ExitStack, closing
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.training_quality.cases import Case
+from benchmarks.training_quality.cases import Case, RunKind
 from benchmarks.training_quality.corpora import assign_devices, read_sites
+from benchmarks.training_quality.large_rounds import LargeRoundTraining
 from benchmarks.training_quality.pool_training import start_pool_training
+from splittune.device.notes.reader import Note
 from splittune.evaluation.corpus import divide_notes
 from splittune.evaluation.options import Arm, FullTrainingSettings
 from splittune.evaluation.runs import Run, execute_run, plan_turns
@@ -18,8 +20,6 @@ from splittune.evaluation.scores import compute_site_scores
 from splittune.evaluation.service_training import ServiceTraining
 from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer, Score
-
-_ROUND_STEP_COUNT = 32  # Without a pool.
 
 
 class Reading(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,29 +50,12 @@ class CaseRunner:
         case, start_time, readings = self.case, time.monotonic(), []
         notes, heldout_notes = self._read_notes("train"), self._read_notes("heldout")
         scorer = NoteScorer.from_job(self.job, [note.text for note in heldout_notes], case.core_count)
-        notes = assign_devices(notes, case.device_count, case.first_device_share, self.seed)
-        devices = divide_notes(notes, None, self.seed)
         turns = plan_turns(self.job, notes, case.read_token_counts[-1], case.site_turn_count)
-        with ExitStack() as stack:
-            if case.uses_pool:
-                context = start_pool_training(self.job, devices, case.core_count, self.faulty_device_id)
-            else:
-                context = closing(
-                    ServiceTraining(
-                        self.job,
-                        self.job.load_settings(),
-                        [[note.text for note in notes] for notes in devices],
-                        round_step_count=_ROUND_STEP_COUNT,
-                        seed=self.seed,
-                        device_sites=[notes[0].site for notes in devices],
-                        thread_count=case.core_count,
-                    )
-                )
-            training = stack.enter_context(context)
+        with self._start_training(notes) as training:
             for read_token_count in case.read_token_counts:
                 for end_token_count, site in turns:
                     training.train_until(min(end_token_count, read_token_count), site)
-                if case.uses_pool:
+                if case.run_kind is RunKind.POOL:
                     status = training.client.get_status()
                     token_count, round_count = status.token_count, status.version
                     named_ids = [device.device_id for device in status.health.outlying_devices]
@@ -105,11 +88,33 @@ class CaseRunner:
             scored_notes=self._read_notes("heldout"),
             token_budget=token_count,
             device_count=None,
-            round_step_count=_ROUND_STEP_COUNT,
+            round_step_count=self.case.round_step_count,
             full_settings=settings,
             is_tuning=True,
         )
         return execute_run(run, thread_count=1).base_front.sites
 
-    def _read_notes(self, split: str):
+    def _start_training(self, notes: list[Note]):
+        """Return a context manager for an object with the interface of `ServiceTraining`."""
+        case, job = self.case, self.job
+        if case.run_kind is RunKind.LARGE_ROUNDS:
+            texts = [note.text for note in notes]
+            return closing(LargeRoundTraining(job, texts, case.round_step_count, self.seed, case.core_count))
+        notes = assign_devices(notes, case.device_count, case.first_device_share, self.seed)
+        devices = divide_notes(notes, None, self.seed)
+        if case.run_kind is RunKind.POOL:
+            return start_pool_training(job, devices, case.core_count, self.faulty_device_id)
+        return closing(
+            ServiceTraining(
+                job,
+                job.load_settings(),
+                [[note.text for note in notes] for notes in devices],
+                round_step_count=case.round_step_count,
+                seed=self.seed,
+                device_sites=[notes[0].site for notes in devices],
+                thread_count=case.core_count,
+            )
+        )
+
+    def _read_notes(self, split: str) -> list[Note]:
         return read_sites(self.data_directory, self.case.sites, split)
