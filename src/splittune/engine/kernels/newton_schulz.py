@@ -28,7 +28,7 @@ from splittune.engine.kernels.products import (
 from splittune.engine.kernels.vectors import LANE_COUNT, VECTOR_BYTES
 
 # Indexes of the temporary matrices in the workspace.
-_ITERATE, _GRAM, _POLYNOMIAL, _LEFT, _RIGHT, _TEMPORARY_COUNT = range(6)
+_ITERATE, _GRAM, _LEFT, _RIGHT, _TEMPORARY_COUNT = range(5)
 # Exceeds the norm of any block whose squares underflow. The iteration diverges if a norm is underestimated.
 _MIN_NORM = 1e-12
 
@@ -87,6 +87,16 @@ def _multiply_rounded(
 
 
 @compile_kernel
+def _compute_rounded_gram(
+    matrix: Matrix, gram: Matrix, element_type: ElementType, workspace: tuple[int, int]
+) -> None:
+    """Set gram, which may be matrix, to matrix @ matrix.T, with matrix rounded to element_type."""
+    rounded = _get_temporary(workspace, _LEFT, matrix.row_count, matrix.column_count, element_type)
+    copy_matrix(matrix, rounded)
+    compute_gram(rounded, gram, _get_temporary(workspace, _RIGHT, 0, 0, element_type).address)
+
+
+@compile_kernel
 def orthogonalize_rows(
     matrix: Matrix,
     block_row_count: int,
@@ -104,18 +114,16 @@ def orthogonalize_rows(
         block = slice_rows(matrix, start, block_row_count)
         height, width, workspace = block.row_count, block.column_count, (address, _get_temporary_size(block))
         iterate = _get_temporary(workspace, _ITERATE, height, width, ElementType.FLOAT32)
-        rounded = _get_temporary(workspace, _LEFT, height, width, element_type)
         gram = _get_temporary(workspace, _GRAM, height, height, ElementType.FLOAT32)
-        polynomial = _get_temporary(workspace, _POLYNOMIAL, height, height, ElementType.FLOAT32)
         scale_matrix(block, iterate, compute_inverse_norm(block))
         for index in range(len(coefficients)):
-            copy_matrix(iterate, rounded)
-            compute_gram(
-                rounded, gram, _get_temporary(workspace, _RIGHT, width, height, element_type).address
-            )
-            scale_matrix(gram, polynomial, coefficients[index, 2])
-            _add_diagonal(polynomial, coefficients[index, 1])
-            _multiply_rounded(gram, polynomial, polynomial, element_type, workspace)
-            _add_diagonal(polynomial, coefficients[index, 0])
-            _multiply_rounded(polynomial, iterate, iterate, element_type, workspace)
+            _compute_rounded_gram(iterate, gram, element_type, workspace)
+            # The polynomial is c (G + shift)^2 + a - c shift^2, and a symmetric square costs half a product.
+            linear, cubic, quintic = coefficients[index, 0], coefficients[index, 1], coefficients[index, 2]
+            shift = cubic / (2 * quintic)
+            _add_diagonal(gram, shift)
+            _compute_rounded_gram(gram, gram, element_type, workspace)
+            scale_matrix(gram, gram, quintic)
+            _add_diagonal(gram, linear - quintic * shift * shift)
+            _multiply_rounded(gram, iterate, iterate, element_type, workspace)
         scale_matrix(iterate, block, factor)
