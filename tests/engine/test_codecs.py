@@ -66,7 +66,7 @@ def test_int4_is_rejected_for_tensors_with_outliers(name):
         TrainingSettings(**{name: TensorEncoding.INT4})
 
 
-@pytest.mark.parametrize("encoding", [*TensorEncoding, ElementType.LEVELS_4])
+@pytest.mark.parametrize("encoding", [*MAX_RELATIVE_ERRORS, TensorEncoding.INT4, ElementType.LEVELS_4])
 def test_update_is_one_float32_addition_within_its_tile(encoding):
     with open_engine("opt") as engine:
         expected = [bytes(engine.export_tile(index)) for index in range(len(engine.tiles))]

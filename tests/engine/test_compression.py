@@ -82,7 +82,7 @@ def test_kernel_sums_gradients_of_mixed_types(shape):
     ("shape", "max_bits_per_weight"), [((512, 512), 3.82), ((512, 64), 8.6), ((1, 9000), 8.1)]
 )
 def test_gradient_size(shape, max_bits_per_weight):
-    assert 8 * len(allocate_gradient(shape, TensorEncoding.INT8)) < max_bits_per_weight * np.prod(shape)
+    assert 8 * len(allocate_gradient(shape, TensorEncoding.COMPRESSED)) < max_bits_per_weight * np.prod(shape)
 
 
 @pytest.mark.parametrize("axis", [0, 1])

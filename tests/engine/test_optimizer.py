@@ -97,7 +97,7 @@ def test_update_is_bounded_at_any_gradient_scale_and_zero_for_unused_inputs(kind
     left, right = np.random.default_rng(0).normal(size=(2, rank, side))
     gradient = (scale * left.T @ right / math.sqrt(rank)).astype(np.float32)
     gradient[:, 3] = 0
-    encoding = select_element_type(TensorEncoding.INT8, gradient.shape, ElementType.LOW_RANK_LEVELS_6)
+    encoding = select_element_type(TensorEncoding.COMPRESSED, gradient.shape, ElementType.LOW_RANK_LEVELS_6)
 
     update, _ = compute_update(
         kind, gradient.shape, [encode_values(gradient, encoding)], b"", PROGRESS, TrainingSettings()
@@ -133,20 +133,24 @@ def test_adam_matches_pytorch(shape, kind):
 
 @pytest.mark.parametrize("optimizer", MatrixOptimizer)
 @pytest.mark.parametrize("kind", TileKind)
-def test_int4_setting_quarters_only_muon_updates(kind, optimizer):
+@pytest.mark.parametrize(
+    ("encoding", "bit_count", "max_error"),
+    [(TensorEncoding.INT4, 4, 0.12), (TensorEncoding.COMPRESSED, 2, 0.35)],
+)
+def test_only_muon_updates_have_fewer_than_8_bits(kind, optimizer, encoding, bit_count, max_error):
     shape, settings = (512, 512), replace(SETTINGS, matrix_optimizer=optimizer)
     gradients, _, _ = generate_inputs(shape)
 
-    int8_update, int4_update = (
-        compute_update(kind, shape, gradients, b"", PROGRESS, replace(settings, update_encoding=encoding))[0]
-        for encoding in (TensorEncoding.INT8, TensorEncoding.INT4)
+    int8_update, update = (
+        compute_update(kind, shape, gradients, b"", PROGRESS, replace(settings, update_encoding=value))[0]
+        for value in (TensorEncoding.INT8, encoding)
     )
 
     if kind is TileKind.VECTOR or optimizer is MatrixOptimizer.ADAMW:
-        assert int4_update == int8_update
+        assert update == int8_update
     else:
-        assert len(int4_update) < 0.26 * len(int8_update)
-        assert compute_relative_error(int4_update, decode_values(int8_update, shape)) < 0.35
+        assert bit_count / 8 < len(update) / len(int8_update) < bit_count / 8 + 0.01
+        assert compute_relative_error(update, decode_values(int8_update, shape)) < max_error
 
 
 @pytest.mark.parametrize("flushes_denormals", [False, True])
@@ -182,7 +186,7 @@ def test_half_a_round_decays_momentum_by_the_square_root():
 @pytest.mark.parametrize("encoding", list(TensorEncoding))
 def test_update_with_a_flipped_exponent_bit_is_not_returned(monkeypatch, encoding):
     shape, compute_tile_update = (19, 7), tile_update.compute_tile_update
-    is_quantized = encoding in (TensorEncoding.INT8, TensorEncoding.INT4)
+    is_quantized = encoding in (TensorEncoding.INT8, TensorEncoding.INT4, TensorEncoding.COMPRESSED)
 
     def compute_with_fault(gradients, old_moments, new_moments, update, *arguments):
         compute_tile_update(gradients, old_moments, new_moments, update, *arguments)

@@ -6,9 +6,10 @@ import pytest
 import tomli_w
 
 from splittune.common.errors import InvalidInputError
+from splittune.engine.engine_settings import EngineSettings
 from splittune.job.bundle import load_manifest
 from splittune.job.settings import JobDirectory
-from splittune.job.training_settings import Schedule, TrainingSettings
+from splittune.job.training_settings import Schedule, TensorEncoding, TrainingSettings
 from tests.support.jobs import copy_tiny_job
 
 
@@ -44,7 +45,7 @@ def test_byte_order_mark_and_crlf_give_the_same_settings(job):
         ("token_budget = 5000", "token_budget = 0", "training.token_budget=0"),
         ("token_budget = 5000", "token_buget = 5000", "unknown field `token_buget`"),
         ("[pool]", "[pools]", "unknown field `pools`"),
-        ("format_version = 2", "format_version = 3", "format_version=3 must be 1 or 2"),
+        ("format_version = 3", "format_version = 4", "format_version=4 must be from 1 to 3"),
         ("cut_layer = 2", "cut_layer = 12", "cut_layer=12 must be at least 1 and less than layer_count=4"),
         ("cut_layer = 2", "cut_layer = 1", "do not describe the device bundle"),
         ("cut_layer = 2", "", "missing required field `cut_layer`"),
@@ -82,7 +83,7 @@ def test_format_1_keeps_the_linear_schedule_and_its_defaults(job):
     }
     job.settings_path.write_text(tomli_w.dumps(table))
 
-    assert job.load_settings().training == TrainingSettings(
+    assert job.load_settings().resolve_training() == TrainingSettings(
         schedule=Schedule.LINEAR,
         token_budget=60_000_000,
         reference_round_tokens=8192,
@@ -91,3 +92,25 @@ def test_format_1_keeps_the_linear_schedule_and_its_defaults(job):
         vector_learning_rate=2e-3,
         momentum=0.5,
     )
+
+
+@pytest.mark.parametrize(
+    ("format_version", "stored", "expected"),
+    [
+        (2, ["int8", "int4", "int8"], ["compressed"] * 3),
+        (2, ["float32", "int8", "bfloat16"], ["float32", "int8", "bfloat16"]),
+        (3, ["int8", "int4", "int8"], ["int8", "int4", "int8"]),
+    ],
+)
+def test_only_the_default_encodings_of_format_2_mean_compressed(job, format_version, stored, expected):
+    names = ["gradient_encoding", "update_encoding", "state_encoding"]
+    table = tomllib.loads(job.settings_path.read_text()) | {"format_version": format_version}
+    table["training"] |= dict(zip(names, stored, strict=True))
+    job.settings_path.write_text(tomli_w.dumps(table))
+
+    settings = job.load_settings()
+
+    training = EngineSettings.from_job(settings, thread_count=1).training
+    assert [getattr(training, name) for name in names] == list(map(TensorEncoding, expected))
+    # The pool compares these with the values that it recorded at its first start.
+    assert [getattr(settings.training, name) for name in names] == stored

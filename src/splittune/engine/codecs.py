@@ -52,11 +52,15 @@ def is_compressible(shape: MatrixShape) -> bool:
 
 
 def select_element_type(
-    encoding: TensorEncoding, shape: MatrixShape, compressed_type: ElementType
+    encoding: TensorEncoding,
+    shape: MatrixShape,
+    compressed_type: ElementType,
+    narrow_type: ElementType = ElementType.INT8,
 ) -> ElementType:
-    """Return the type of a gradient or momentum: compressed_type replaces int8, except in a narrow matrix."""
-    is_compressed = encoding is TensorEncoding.INT8 and is_compressible(shape)
-    return compressed_type if is_compressed else ElementType[encoding.name]
+    """The compressed encoding has compressed_type, or narrow_type if shape is too narrow for that."""
+    if encoding is not TensorEncoding.COMPRESSED:
+        return ElementType[encoding.name]
+    return compressed_type if is_compressible(shape) else narrow_type
 
 
 def allocate_gradient(shape: MatrixShape, encoding: TensorEncoding) -> Buffer:

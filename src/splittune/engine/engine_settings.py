@@ -36,7 +36,7 @@ class EngineSettings:
             cut_layer=job.cut_layer,
             epsilon=job.device.epsilon,
             start_token_id=job.build_manifest().delimiters[0],
-            training=job.training,
+            training=job.resolve_training(),
             precision=job.pool.precision,
             uses_midpoint_gradient=job.pool.uses_midpoint_gradient,
             thread_count=thread_count,

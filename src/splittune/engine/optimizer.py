@@ -122,11 +122,10 @@ def _select_element_types(
     shape: MatrixShape, progress: RoundProgress, settings: TrainingSettings, *, uses_muon: bool
 ) -> tuple[ElementType, ElementType]:
     """Return the types of the update and of the state."""
-    update_type = ElementType[settings.update_encoding.name]
+    update_type = select_element_type(settings.update_encoding, shape, ElementType.LEVELS_4, ElementType.INT4)
     if not uses_muon:  # Only Muon's rows are close to normally distributed.
-        return ElementType.INT8 if update_type == ElementType.INT4 else update_type, ElementType.BFLOAT16
-    if update_type == ElementType.INT4 and is_compressible(shape):
-        update_type = ElementType.LEVELS_4
+        is_below_8_bits = update_type in (ElementType.LEVELS_4, ElementType.INT4)
+        return ElementType.INT8 if is_below_8_bits else update_type, ElementType.BFLOAT16
     is_large_round = progress.round_token_count >= _LARGE_ROUND_TOKENS
     state_type = ElementType.LOW_RANK_LEVELS_4 if is_large_round else ElementType.LOW_RANK_LEVELS_16
     return update_type, select_element_type(settings.state_encoding, shape, state_type)

@@ -20,14 +20,15 @@ _ACTIVATION_BYTES_PER_FEATURE = 2  # For each token, and each input or output of
 _ACTIVATION_PADDING = 1.2
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
 _PACKED_BYTES = {"auto": 2, "int8": 2, "bfloat16": 4, "float32": 8}
-_GRADIENT_BYTES = {TensorEncoding.INT8: 0.5, TensorEncoding.BFLOAT16: 2, TensorEncoding.FLOAT32: 4}
-_MOMENTUM_BYTES = {TensorEncoding.INT8: 0.6, TensorEncoding.BFLOAT16: 2, TensorEncoding.FLOAT32: 4}
-_UPDATE_BYTES = {
-    TensorEncoding.INT4: 0.3,
+_VALUE_BYTES = {
+    TensorEncoding.INT4: 0.5,
     TensorEncoding.INT8: 1,
     TensorEncoding.BFLOAT16: 2,
     TensorEncoding.FLOAT32: 4,
 }
+_GRADIENT_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.5}
+_MOMENTUM_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.6}
+_UPDATE_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.3}
 _GRADIENT_COPY_COUNT = 3  # Of overlapping rounds.
 _UPDATE_COPY_COUNT = 4  # The last one, staged ones, and those that a checkpoint defers.
 _HOLDER_COUNT = 4  # Of each tile.
@@ -62,13 +63,9 @@ def estimate_server_cost(settings: JobSettings) -> ServerCost:
     shapes = settings.architecture.get_back_shapes(settings.cut_layer).values()
     weight_count = sum(map(math.prod, shapes))
     token_bytes = _ACTIVATION_BYTES_PER_FEATURE * sum(sum(shape) for shape in shapes if len(shape) == 2)
-    is_float32 = settings.pool.precision == "float32"
-    gradient_bytes = _GRADIENT_BYTES[
-        TensorEncoding.FLOAT32 if is_float32 else settings.training.gradient_encoding
-    ]
-    update_bytes = (
-        _UPDATE_BYTES[settings.training.update_encoding] + _MOMENTUM_BYTES[settings.training.state_encoding]
-    )
+    training, is_float32 = settings.resolve_training(), settings.pool.precision == "float32"
+    gradient_bytes = _GRADIENT_BYTES[TensorEncoding.FLOAT32 if is_float32 else training.gradient_encoding]
+    update_bytes = _UPDATE_BYTES[training.update_encoding] + _MOMENTUM_BYTES[training.state_encoding]
     weight_bytes = (
         _STATE_BYTES
         + _PACKED_BYTES[settings.pool.precision]

@@ -14,9 +14,15 @@ from splittune.job.architecture import Architecture
 from splittune.job.bundle import BundleManifest, TensorSpecification, load_manifest
 from splittune.job.device_settings import DeviceSettings
 from splittune.job.pool_settings import PoolSettings
-from splittune.job.training_settings import TrainingSettings
+from splittune.job.training_settings import TensorEncoding, TrainingSettings
 
-JOB_FORMAT_VERSION = 2
+JOB_FORMAT_VERSION = 3
+# The default encodings of formats 1 and 2, which had no compressed one.
+_FORMAT_2_ENCODINGS = {
+    "gradient_encoding": TensorEncoding.INT8,
+    "update_encoding": TensorEncoding.INT4,
+    "state_encoding": TensorEncoding.INT8,
+}
 # The defaults of format 1 that differ from today's. They keep the learning rate of a running job continuous.
 _FORMAT_1_TRAINING_DEFAULTS = {
     "schedule": "linear",
@@ -53,6 +59,18 @@ class JobSettings(TunableSettings, frozen=True, kw_only=True):
         validate_split(self.architecture, self.cut_layer, self.device)
         if not 0 < self.max_activation < math.inf:
             raise InvalidInputError(f"max_activation={self.max_activation} must be positive and finite")
+
+    def resolve_training(self) -> TrainingSettings:
+        """Return the training settings in effect: the default encodings of formats 1 and 2 mean compressed.
+
+        `training` keeps the file's values, since the pool compares them with those of its first start.
+        """
+        encodings = {
+            name: TensorEncoding.COMPRESSED
+            for name, default in _FORMAT_2_ENCODINGS.items()
+            if self.format_version <= 2 and getattr(self.training, name) is default
+        }
+        return msgspec.structs.replace(self.training, **encodings)
 
     def build_manifest(self) -> BundleManifest:
         """Return the part of these settings that devices receive."""
@@ -154,12 +172,13 @@ class JobDirectory:
             )
         table = read_toml(self.settings_path)
         try:
-            if (format_version := table.get("format_version")) not in (1, JOB_FORMAT_VERSION):
+            if (format_version := table.get("format_version")) not in range(1, JOB_FORMAT_VERSION + 1):
                 raise InvalidInputError(
-                    f"format_version={format_version!r} must be 1 or {JOB_FORMAT_VERSION}"
+                    f"format_version={format_version!r} must be from 1 to {JOB_FORMAT_VERSION}"
                 )
-            if format_version == 1 and isinstance(training := table.setdefault("training", {}), dict):
-                table["training"] = _FORMAT_1_TRAINING_DEFAULTS | training
+            if format_version <= 2 and isinstance(training := table.setdefault("training", {}), dict):
+                defaults = _FORMAT_1_TRAINING_DEFAULTS if format_version == 1 else {}
+                table["training"] = defaults | _FORMAT_2_ENCODINGS | training
             settings = msgspec.convert(table, JobSettings)
             _check_manifest(settings, load_manifest(self.bundle_directory))
         except (msgspec.ValidationError, InvalidInputError) as error:

@@ -29,12 +29,12 @@ class MatrixOptimizer(StrEnum):
 
 
 class TensorEncoding(StrEnum):
-    """The widest format of a tensor. The engine may choose a narrower one, by the tile's shape."""
-
-    INT8 = "int8"  # One scale per row. Most gradients and momenta are compressed to 3 to 5 bits instead.
+    INT8 = "int8"  # One scale per row.
     BFLOAT16 = "bfloat16"
     FLOAT32 = "float32"
-    INT4 = "int4"  # Only for Muon's updates, most of which get 2 bits instead. Other updates use int8.
+    INT4 = "int4"  # Only for Muon's updates. Other updates use int8.
+    # 2 to 5 bits a value, see `engine.kernels.compression`. Vectors and narrow matrices use int8 or int4.
+    COMPRESSED = "compressed"
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -82,9 +82,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     muon_block_rows: int = 128
 
     # Wider formats than these defaults gain little accuracy (journal/0026, 0260, 0261).
-    gradient_encoding: TensorEncoding = TensorEncoding.INT8
-    update_encoding: TensorEncoding = TensorEncoding.INT4
-    state_encoding: TensorEncoding = TensorEncoding.INT8
+    gradient_encoding: TensorEncoding = TensorEncoding.COMPRESSED
+    update_encoding: TensorEncoding = TensorEncoding.COMPRESSED
+    state_encoding: TensorEncoding = TensorEncoding.COMPRESSED
 
     def __post_init__(self) -> None:
         if self.token_budget is UNSET and self.schedule is Schedule.LINEAR:
@@ -119,7 +119,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
                 raise InvalidInputError(f"training.{name}={getattr(self, name)} must be in [0, 1)")
         for name in ("gradient_encoding", "state_encoding"):
             if getattr(self, name) is TensorEncoding.INT4:
-                raise InvalidInputError(f"training.{name}=int4 must be int8, bfloat16 or float32")
+                raise InvalidInputError(f"training.{name}=int4 must be compressed, int8, bfloat16 or float32")
 
     def check_new_job(self) -> None:
         """Reject the values that remain only so that stored jobs can continue."""

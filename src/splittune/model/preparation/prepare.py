@@ -151,7 +151,7 @@ def _get_default_sections(
     previous: JobSettings | None, architecture: Architecture, cut_layer: int
 ) -> TunableSettings:
     if previous is not None:
-        training = previous.training.build_successor()
+        training = previous.resolve_training().build_successor()
         return TunableSettings(training=training, device=previous.device, pool=previous.pool)
     # A round's fixed costs (exchange, optimizer and log) are proportional to the size of the back, but the
     # memory of the activations limits a large model's round to fewer tokens (journal/0292).
