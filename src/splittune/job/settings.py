@@ -176,7 +176,7 @@ class JobDirectory:
                 raise InvalidInputError(
                     f"format_version={format_version!r} must be from 1 to {JOB_FORMAT_VERSION}"
                 )
-            if format_version <= 2 and isinstance(training := table.setdefault("training", {}), dict):
+            if format_version in (1, 2) and isinstance(training := table.setdefault("training", {}), dict):
                 defaults = _FORMAT_1_TRAINING_DEFAULTS if format_version == 1 else {}
                 table["training"] = defaults | _FORMAT_2_ENCODINGS | training
             settings = msgspec.convert(table, JobSettings)
