@@ -30,6 +30,12 @@ MEASURED_POOL = Conditions(
 )
 LOSSY_LINKS = replace(MEASURED_POOL, round_trip_seconds=0.04, device_seconds=(0.1, 0.4))
 EIGHT_SERVERS = replace(LOSSY_LINKS, stall_seconds=0.11, commit_seconds=0.22)
+# These follow the runs of journal/0244. A request's CPU time is taken from the compute threads.
+PLANNED_SPEEDS = np.linspace(650, 890, 8).tolist()
+PLANNED_ROUNDS = replace(
+    LOSSY_LINKS, stall_seconds=0.08, commit_seconds=0.36, begin_cost_tokens=1.6, handshake_cost_tokens=6
+)
+PLANNED_CAPACITY = 5_000
 VARIANTS = {
     "default": nullcontext,
     "no routing": partial(patch.object, routing.UploadRouter, "select_peer", lambda *_, **__: None),
@@ -122,7 +128,38 @@ def run_measured_shift(in_phase_count):
     return simulation.run_for(10)
 
 
+def start_planned_pool(load_factor, server_count=8):
+    rate = load_factor * PLANNED_CAPACITY * server_count / 8
+    return start_fleet(round(3 * rate), rate, PLANNED_ROUNDS, PLANNED_SPEEDS * (server_count // 8))
+
+
+def run_planned_load(load_factor, pause_seconds=0.0, speed_factor=1.0):
+    simulation = start_planned_pool(load_factor)
+    simulation.pause_pool(pause_seconds)
+    simulation.servers["1"].steps_per_second *= speed_factor
+    return simulation.run_for(60)
+
+
+def run_planned_failure():
+    simulation = start_planned_pool(0.92, 24)
+    simulation.remove_servers(["4"])
+    return simulation.run_for(60)
+
+
+def run_planned_shift():
+    simulation = start_planned_pool(3_000 / (3 * PLANNED_CAPACITY), 24)
+    simulation.add_fleet(4_000, 1_500, start_seconds=10)
+    simulation.add_devices(4_000, start_seconds=10, is_in_phase=True, has_fixed_schedule=True)
+    simulation.run_for(10)
+    return simulation.run_for(20)
+
+
 SCENARIOS = {
+    **{f"planned load {x}": partial(run_planned_load, x) for x in (0.94, 0.98, 1.02, 1.1, 1.5)},
+    **{f"planned pause {x}": partial(run_planned_load, 0.93, x) for x in (0.5, 1.5)},
+    "planned slowdown": partial(run_planned_load, 0.93, speed_factor=0.67),
+    "planned failure": run_planned_failure,
+    "planned shift": run_planned_shift,
     **{f"measured {rate}": partial(run_peak, rate) for rate in (10_000, 11_000, 12_000)},
     **{f"measured pause {x}": partial(run_peak, 11_000, x) for x in (0.5, 1, 2)},
     **{f"measured slowdown {x}": partial(run_slowdown, x) for x in (0.5, 0.7)},
@@ -162,6 +199,7 @@ def run_case(case):
         f"upload p99 {np.quantile(result.upload_latencies, 0.99):4.2f} s  "
         f"period {result.duration_seconds / len(result.round_step_counts):.2f} s  "
         f"refusals {result.refusal_counts.total() / count:7.2%}  "
+        f"begins {result.begin_count / count:7.2%}  refused uploads {result.refused_upload_count}  "
         f"redirects {result.redirect_count / count:.2%}"
     )
 

@@ -37,6 +37,8 @@ class Conditions:
     device_seconds: tuple[float, float] = (0.1, 0.4)  # Range of the forward passes and the upload.
     handshake_seconds: float = 0.001  # A server makes one at a time; each also takes two round trips.
     heartbeat_seconds: float = 0.16
+    begin_cost_tokens: float = 0.0  # The computation that the CPU time of one `begin` displaces.
+    handshake_cost_tokens: float = 0.0
     fixed_cost_tokens: int = 100  # Of computing a round.
     deadline_seconds: float = 0.5  # Of a computation.
     stall_seconds: float = 0.03  # From the end of the slowest compute to the start of the next.
@@ -79,6 +81,7 @@ class Server:
         self.drift_frequency, self.drift_phase = math.tau / rng.uniform(30, 90), rng.uniform(0, math.tau)
         self.report = scheduler.get_load_report()
         self.handshake_end_time = 0.0
+        self.request_cost_tokens = 0.0  # Since the last round started.
         self.is_demoted = False
         self.states = {}
 
@@ -253,6 +256,7 @@ class SchedulingSimulation:
         if device.connected_url != device.url:
             device.connected_url = device.url
             self.measurements.handshake_counts[device.url] += 1
+            server.request_cost_tokens += self._conditions.handshake_cost_tokens
             server.handshake_end_time = (
                 max(server.handshake_end_time, self.now) + self._conditions.handshake_seconds
             )
@@ -273,6 +277,7 @@ class SchedulingSimulation:
 
     def _handle_begin(self, device, server):
         self.measurements.begin_count += 1
+        server.request_cost_tokens += self._conditions.begin_cost_tokens
         recent_step_count = self._step_count - device.step_numbers[0]
         url = server.scheduler.admit_step(server.get_state(device), device.sequence, recent_step_count)
         self._use_grant(device, url, 0)
@@ -328,16 +333,18 @@ class SchedulingSimulation:
         for server, steps in batches.items():
             drift = conditions.speed_drift * math.sin(server.drift_frequency * self.now + server.drift_phase)
             speed = server.steps_per_second * self._rng.gauss(1 + drift, conditions.speed_jitter)
+            overhead_tokens = conditions.fixed_cost_tokens + server.request_cost_tokens
+            server.request_cost_tokens = 0.0
             # The coordinator's deadline truncates the computation, except for its first 1,024 tokens.
             max_token_count = max(
-                1024, conditions.deadline_seconds * speed * MEAN_STEP_TOKENS - conditions.fixed_cost_tokens
+                1024, conditions.deadline_seconds * speed * MEAN_STEP_TOKENS - overhead_tokens
             )
             token_sums = np.cumsum([0, *(step.payload.token_count for step in steps)])
             step_count = int(np.searchsorted(token_sums, max_token_count, "right")) - 1
             server.scheduler.return_steps(steps[step_count:])
             del steps[step_count:]
             token_counts[server] = int(token_sums[step_count])
-            cost_tokens = token_counts[server] + conditions.fixed_cost_tokens * bool(steps)
+            cost_tokens = token_counts[server] + overhead_tokens * bool(steps)
             compute_seconds[server] = cost_tokens / MEAN_STEP_TOKENS / speed
         if self.now > self._next_pause_time:
             self._next_pause_time += self._rng.expovariate(1) * conditions.pause_interval_seconds
