@@ -40,6 +40,7 @@ VARIANTS = {
     "default": nullcontext,
     "no routing": partial(patch.object, routing.UploadRouter, "select_peer", lambda *_, **__: None),
     "no correction": partial(patch.object, controller, "_CORRECTION_ROUNDS", 1e9),
+    "no suspensions": partial(patch.object, controller, "_MIN_STANDING_ROUNDS", 1e9),
     "all reserved": partial(patch.object, controller, "_RESERVED_FRACTION", 1.0),
     "no fixed cost": partial(patch.object, load, "_FIXED_COST_TOKENS", 0),
     "no short rounds": partial(patch.object, scheduler, "_SHORT_ROUND_FRACTION", 1),

@@ -79,6 +79,26 @@ def test_overload_keeps_goodput_and_serves_devices_equally(load_factor, upload_s
     assert np.quantile(result.upload_latencies, 0.95) < 2
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_slight_overload_costs_few_requests_and_leaves_most_steps_on_time(seed):
+    conditions = Conditions(begin_cost_tokens=1.6)
+    result = start_simulation(1.1, conditions, seed, has_fixed_schedule=True).run_for(90)
+    assert result.steps_per_second >= 0.95 * CAPACITY  # With a reservation for most steps, it is 0.91.
+    assert result.refused_upload_count == 0
+    assert 0 < result.refusal_counts.total() < 0.15 * len(result.latencies)
+    assert result.begin_count < 0.4 * len(result.latencies)
+    assert result.on_time_fraction > 0.55
+    assert len(result.ack_counts) == round(1.1 * CAPACITY * INTERVAL_SECONDS)
+
+
+@pytest.mark.parametrize("backlog_seconds", [1.5, 2, 4])
+def test_suspending_closed_loop_devices_leaves_no_capacity_idle(backlog_seconds):
+    simulation = SchedulingSimulation(SPEEDS, Conditions(device_seconds=(0.02, 0.04), speed_drift=0))
+    simulation.add_devices(backlog_seconds * CAPACITY, interval_seconds=1e-3, start_seconds=3)
+    simulation.run_for(20)
+    assert simulation.run_for(40).steps_per_second >= 0.95 * CAPACITY
+
+
 def test_device_that_floods_every_server_gets_at_most_twice_the_steps():
     simulation = start_simulation(4)
     flooders = simulation.add_devices(3, interval_seconds=1e-3, is_flooding=True)

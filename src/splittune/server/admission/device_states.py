@@ -19,6 +19,7 @@ class DeviceAdmission(msgspec.Struct, kw_only=True, gc=False):
     counted_sequence: int = 0  # The last sequence that this server's backlog and demand include.
     reserved_sequence: int = 0  # The sequence that has a reservation for next_begin_time.
     next_begin_time: float = 0.0  # The end of the last retry-after.
+    is_suspension_candidate: bool = False  # Drawn at each ack; see `get_candidate_fraction`.
     last_ack_time: float = -math.inf
 
 

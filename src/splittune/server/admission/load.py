@@ -30,7 +30,7 @@ class LoadReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag
     demand: float  # Exponentially decayed count of admitted steps.
     waiting_step_count: float  # See `AdmissionController.count_waiting_steps`.
     free_step_count: float  # How many redirected steps the server can take now.
-    has_reservations: bool
+    is_overloaded: bool
     upload_count: int  # Cumulative.
     site_grant_counts: dict[str, int] = {}  # Cumulative, for rate-limited sites.
 

@@ -85,13 +85,15 @@ class UploadRouter:
 
         A step that this server would refuse goes to any peer that would admit it.
         """
-        if self._redirect_probability <= (self._rng.random() if is_admissible else 0):
+        if (
+            is_admissible and self._redirect_probability <= self._rng.random()
+        ) or not self._allowance_fraction:
             return None
         deficits = {
             info: peer.deficit
             for info, peer in self._peers.items()
             if peer.deficit > 0
-            and (is_admissible or not peer.load.has_reservations)
+            and (is_admissible or not peer.load.is_overloaded)
             and peer.redirects.get_count(now) < self._allowance_fraction * peer.load.free_step_count
             and self._is_reachable(info, now)
         }

@@ -97,9 +97,12 @@ class StepScheduler:
             has_reservation = device.reserved_sequence == sequence
             # Whichever servers it asks, a device gets at most two steps in the time that the others wait.
             wait_step_count = controller.get_wait_seconds(now) * self._router.pool_steps_per_second
-            is_admissible = controller.count_free_steps(now, has_reservation=has_reservation) > 0 and (
-                has_reservation or recent_step_count >= wait_step_count
+            # The backlog alone also peaks after each round's acks, while rounds are not full.
+            device.is_suspension_candidate &= controller.has_deferred_steps
+            free_step_count = controller.count_free_steps(
+                now, has_reservation=has_reservation, is_candidate=device.is_suspension_candidate
             )
+            is_admissible = free_step_count > 0 and (has_reservation or recent_step_count >= wait_step_count)
             if (url := self._router.select_peer(now, is_admissible=is_admissible)) is None:
                 if not is_admissible:
                     raise self._reserve_slot(device, sequence)
@@ -112,7 +115,10 @@ class StepScheduler:
     def can_admit_next_step(self, device: DeviceAdmission) -> bool:
         """Return whether an ack may carry the next grant. That step is counted when it is uploaded."""
         is_restricted = self.is_draining or self._is_shedding() or self.sites.has_limit(device.site)
-        return not is_restricted and not self._controller.is_saturated(self._get_time())
+        controller, now = self._controller, self._get_time()
+        fraction = controller.get_candidate_fraction(now)
+        device.is_suspension_candidate = fraction > 0 and self._rng.random() < fraction
+        return not (is_restricted or device.is_suspension_candidate or controller.is_saturated(now))
 
     def route_next_step(self) -> str | None:
         """Return the upload URL of a grant on an ack, or None for this server."""
@@ -206,7 +212,7 @@ class StepScheduler:
         max_wait_seconds = _MAX_POSTPONEMENT_ROUNDS * capacity.target_round_seconds
         late_wait_seconds = _LATE_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
         # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
-        is_fifo = is_short or now < self._failover_end_time or self._controller.get_wait_seconds(now) > 0
+        is_fifo = is_short or now < self._failover_end_time or self._controller.is_overloaded(now)
         self.queue.sort_steps(
             lambda step: not is_fifo and late_wait_seconds < now - step.times.received < max_wait_seconds
         )
@@ -225,7 +231,7 @@ class StepScheduler:
             demand=self._router.demand.get_count(now),
             waiting_step_count=controller.count_waiting_steps(now),
             free_step_count=0.0 if is_closed else controller.count_spare_steps(now),
-            has_reservations=controller.get_wait_seconds(now) > 0,
+            is_overloaded=controller.is_overloaded(now),
             upload_count=self._upload_count,
             site_grant_counts=self.sites.grant_counts,
         )
@@ -236,8 +242,10 @@ class StepScheduler:
         self._router.demand.add_one(self._get_time())
 
     def _reserve_slot(self, device: DeviceAdmission, sequence: int) -> RequestError:
-        now = self._get_time()
-        if (slot_time := self._controller.reserve_slot(now)) is None:
+        now, slot_time = self._get_time(), None
+        if device.is_suspension_candidate and device.reserved_sequence != sequence:
+            slot_time = self._controller.suspend_device(now, self._rng.uniform(0.5, 1.1))
+        if (slot_time := slot_time or self._controller.reserve_slot(now)) is None:
             slot_time = now + self._controller.get_wait_seconds(now) * self._rng.uniform(0.5, 1.5)
         else:
             device.reserved_sequence = sequence
