@@ -39,7 +39,6 @@ class ConstantTrainer:
         report.set_dropped_step_count(0)
         for tile_index in range(len(self.tile_sizes)):
             emit_gradient(tile_index, _UPDATE)
-        report.is_draining.set()
         return [StepScore(1.0, 1.0)] * len(payloads)
 
     async def reduce_tile(self, version, tile_index, gradients, progress):

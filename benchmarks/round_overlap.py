@@ -51,7 +51,7 @@ class EmulatedMember:
             earlier = previous
             previous = asyncio.create_task(self._run_round(self.version, delay_seconds, report, previous))
             self.version += 1
-            await (previous if is_sequential else report.is_draining.wait())
+            await (previous if is_sequential else report.is_step_count_final.wait())
         await previous
 
     async def _run_round(
@@ -93,14 +93,14 @@ async def measure_rounds(
     await member.run_rounds(_WARMUP_ROUND_COUNT, delay_ms / 1000, arguments.sequential)
     before, first_index = read_counters(member), len(member.reports)
     task = asyncio.create_task(member.run_rounds(arguments.rounds, delay_ms / 1000, arguments.sequential))
-    draining_times = []
+    final_times = []
     for index in range(first_index, first_index + arguments.rounds):
         while len(member.reports) <= index:
             await asyncio.sleep(0.01)
-        await member.reports[index].is_draining.wait()
-        draining_times.append(time.monotonic())
+        await member.reports[index].is_step_count_final.wait()
+        final_times.append(time.monotonic())
     await task
-    period_ms = 1000 * (draining_times[-1] - draining_times[0]) / (arguments.rounds - 1)
+    period_ms = 1000 * (final_times[-1] - final_times[0]) / (arguments.rounds - 1)
     busy_ms = (
         1000
         * sum(report.busy_seconds for report in member.reports[first_index + 1 :])

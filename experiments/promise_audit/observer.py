@@ -95,7 +95,7 @@ def install_observer(directory: Path, sample_interval: int) -> None:
 
 def install_backlog(trigger_path: Path) -> None:
     has_backlog = StepScheduler.has_backlog
-    StepScheduler.has_backlog = lambda scheduler: trigger_path.exists() or has_backlog(scheduler)
+    StepScheduler.has_backlog = lambda *arguments: trigger_path.exists() or has_backlog(*arguments)
 
 
 def install_history_delay(trigger_path: Path) -> None:

@@ -144,7 +144,7 @@ def test_blocks_run_before_the_head_is_staged_and_waiting_threads_sleep(trainer,
             start_seconds = time.process_time()
             await asyncio.sleep(0.5)
             cpu_seconds = time.process_time() - start_seconds
-        assert not task.done() and not report.is_draining.is_set()
+        assert not task.done() and not report.is_step_count_final.is_set()
         task.cancel()
         await asyncio.wait([task])
 
@@ -170,7 +170,7 @@ def test_report_separates_work_from_waiting(trainer, rounds):
         return time.monotonic() - start_time
 
     assert run_scenario(run_round()) - report.busy_seconds > 0
-    assert report.busy_seconds > 0 and report.wait_seconds > 0.5 and report.is_draining.is_set()
+    assert report.busy_seconds > 0 and report.wait_seconds > 0.5 and report.is_step_count_final.is_set()
 
 
 def test_gradients_leave_in_the_order_of_the_forward_pass():

@@ -55,8 +55,8 @@ class StepQueue:
         self.last_takes.append(steps)
         return steps
 
-    def has_backlog(self):
-        return len(self.steps) > 2
+    def has_backlog(self, round_count):
+        return len(self.steps) > 3 * round_count
 
     def refuse_steps(self, cause):
         steps, self.steps = self.steps, []

@@ -119,7 +119,6 @@ class SimulatedTrainer:
                 emit_gradient(tile_index, gradient.to_bytes(8, "little"))
                 if indexes := [i for i, p in enumerate(payloads) if p.plus == NON_FINITE_ACTIVATIONS]:
                     raise NonFiniteStepsError(indexes)
-            report.is_draining.set()
             await self.process.sleep(0.02)  # The minus passes.
             lags = [int(index < stale_count) for index in range(len(payloads))]
             return [

@@ -98,7 +98,7 @@ class Engine:
         try:
             return self._score_steps(payloads, emit_gradient, control)
         except FloatingPointError as error:
-            control = RoundControl(control.version, control.cancellation, control.report_draining)
+            control = RoundControl(control.version, control.cancellation)
             step_indexes = self._bisect_steps(payloads, range(len(payloads)), control)
             raise NonFiniteStepsError(step_indexes) from error
 

@@ -52,8 +52,6 @@ class NonFiniteStepsError(SplittuneError):
 class ComputeReport:
     """What one call of `Trainer.compute_steps` reports besides its results. Times are means per thread."""
 
-    # Set when the threads are about to run out of this call's tasks, and at the latest when it ends.
-    is_draining: asyncio.Event = field(default_factory=asyncio.Event)
     # The caller may set its one element. The call then drops as many of its last steps as it cheaply can.
     truncation_flag: npt.NDArray[np.int64] = field(default_factory=lambda: np.zeros(1, np.int64))
     # Set once no further step can be dropped, and before the first gradient.

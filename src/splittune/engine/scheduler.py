@@ -45,8 +45,6 @@ from splittune.protocol.messages import StepPayload
 # A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
 _MAX_SQUARED_NORM = 2.0**100
 _THREAD_EXIT = -4  # Sent through the pipe instead of a tile index.
-# With this many unfinished gradients per thread, a caller has time to have its next steps admitted.
-_DRAINING_TILE_COUNT_PER_THREAD = 5
 
 
 @dataclass
@@ -55,7 +53,6 @@ class RoundControl:
 
     version: int | None = None  # None selects the committed version.
     cancellation: threading.Event = field(default_factory=threading.Event)
-    report_draining: Callable[[], object] = lambda: None  # See `ComputeReport.is_draining`.
     truncation_flag: Int64Array = field(default_factory=lambda: np.zeros(1, np.int64))
     report_dropped_steps: Callable[[int], object] = lambda step_count: None  # Called before any gradient.
     max_stale_step_count: int = 0  # See `ComputeReport`.
@@ -115,7 +112,6 @@ class RoundScheduler:
         inputs = Inputs(self._store.table, version, self._store.events.address)
         partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, self.max_chunk_token_count)
         step_stops = tokens.step_stops
-        draining_count = min(_DRAINING_TILE_COUNT_PER_THREAD * self._settings.thread_count, len(buffers) - 1)
 
         def count_kept_tokens() -> int:
             last_chunk_start = partition.microbatch_starts[-2]
@@ -133,8 +129,6 @@ class RoundScheduler:
                     raise FloatingPointError(f"the gradient of tile_index={value} has {squared_norm=}")
                 else:
                     emit_gradient(value, gradients.pop(value))
-                    if len(gradients) == draining_count:
-                        control.report_draining()
             if control.cancellation.is_set():
                 raise CancelledError
             # This version's updates may depend on the result of that round.

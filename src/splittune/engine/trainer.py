@@ -91,7 +91,6 @@ class EngineTrainer:
         loop, report = asyncio.get_running_loop(), report or ComputeReport()
         control = RoundControl(
             version,
-            report_draining=partial(loop.call_soon_threadsafe, report.is_draining.set),
             truncation_flag=report.truncation_flag,
             max_stale_step_count=report.max_stale_step_count,
             report_dropped_steps=lambda count: loop.call_soon_threadsafe(
@@ -119,7 +118,6 @@ class EngineTrainer:
             report.thread_seconds = dict(
                 zip(_ACTIVITY_NAMES, (control.nanoseconds / 1e9).tolist(), strict=True)
             )
-            report.is_draining.set()
 
     async def reduce_tile(
         self, version: int, tile_index: int, gradients: Sequence[Buffer], progress: RoundProgress

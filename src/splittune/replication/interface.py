@@ -99,8 +99,8 @@ class StepSource(Protocol):
         The round that produces scored_version may still be open, so this can precede its `record_round`.
         """
 
-    def has_backlog(self) -> bool:
-        """Return whether the queue holds about a full round."""
+    def has_backlog(self, round_count: float) -> bool:
+        """Return whether the queue holds the tokens of round_count full rounds."""
 
     def refuse_steps(self, cause: RefusalCause) -> None:
         """Remove all steps, and resolve each with cause."""

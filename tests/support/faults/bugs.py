@@ -58,12 +58,7 @@ def _replace_one_computation(injector: Injector, min_step_count: int = 1):
                 return await original(trainer, version, payloads, emit_gradient, report)
             faulty_payloads[version + 1] = payloads[0]
             report.set_dropped_step_count(0)
-            try:
-                return await compute_faulty_steps(
-                    compute_correct_steps, trainer, list(payloads), emit_gradient
-                )
-            finally:
-                report.is_draining.set()
+            return await compute_faulty_steps(compute_correct_steps, trainer, list(payloads), emit_gradient)
 
         @wrap_function(RoundAttempt, "collect_result")
         async def collect_result(original, attempt):

@@ -141,8 +141,8 @@ def inject_round_faults(injector: Injector) -> None:
         return scores
 
     @wrap_function(StepScheduler, "has_backlog")
-    def has_backlog(original, scheduler):
-        return injector.faults.has_permanent_backlog or original(scheduler)
+    def has_backlog(original, scheduler, round_count):
+        return injector.faults.has_permanent_backlog or original(scheduler, round_count)
 
     @wrap_function(RoundAttempt, "collect_result")
     async def collect_result(original, attempt):

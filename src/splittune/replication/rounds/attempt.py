@@ -1,6 +1,6 @@
 """One member's part in one attempt at a round. Indented steps wait for the step above and for their notes.
 
-    take and propose steps          the parent is draining, and has an update unless steps are backlogged
+    take and propose steps          the parent has a plan, and an update unless a full round is queued
       compute the admitted ones     except in stale steps, a layer waits for its tiles of the parent's update
         report the step count       at the latest when the coordinator asks for a truncation
     receive the plan                a member that is not in it returns its steps
@@ -36,6 +36,10 @@ from splittune.replication.rounds.stragglers import find_late_ranks
 
 _CONCURRENT_REDUCTION_COUNT = 32
 _TILES_PER_YIELD = 256
+# Queue lengths, in full rounds. From the first, a member takes its steps while it still computes the parent's
+# gradients. From the second, they would not all fit between the parent's updates and the deadline.
+_EARLY_TAKE_ROUNDS = 0.9
+_STALE_ROUNDS = 0.6
 
 
 class RoundAttempt:
@@ -122,10 +126,9 @@ class RoundAttempt:
 
     async def _propose_steps(self) -> None:
         state, channel = self._state, self.channel
-        await self._parent.is_draining.wait()
-        has_backlog = state.step_source.has_backlog()
-        if not has_backlog:  # Later steps can still join the round at no cost.
+        if not state.step_source.has_backlog(_EARLY_TAKE_ROUNDS):  # Later steps can still join at no cost.
             await self._parent.has_update.wait()
+        has_backlog = state.step_source.has_backlog(_STALE_ROUNDS)
         if Topic.PLAN in channel.mailbox.arrival_times:
             return
         self.phase_end_times["take"] = get_time()
@@ -187,18 +190,9 @@ class RoundAttempt:
             async for index, gradient in computation.iterate_gradients():
                 self.channel.send_message([self.plan.owners[index]], Topic.GRADIENT, index, body=gradient)
 
-        async def report_draining(computation: Computation) -> None:
-            await computation.report.is_draining.wait()
-            self.milestones.is_draining.set()
-
         if computation := self.computation:
-            work = run_all(
-                [send_gradients(computation), report_draining(computation), computation.get_scores()]
-            )
+            work = run_all([send_gradients(computation), computation.get_scores()])
             await self._state.activity.track_operation(work)
-        else:
-            await self._parent.is_draining.wait()
-            self.milestones.is_draining.set()
         self.phase_end_times["compute"] = get_time()
 
     async def _reduce_tiles(self) -> None:

@@ -29,11 +29,10 @@ class Milestones:
     """The points of a round for which the next round waits. They hold no reference to the round."""
 
     def __init__(self, *, is_complete: bool = False) -> None:
-        self.is_draining = asyncio.Event()  # The compute threads are about to run out of its tasks.
         self.has_update = asyncio.Event()
         self.is_staged = asyncio.Event()  # All its updates have arrived.
         self.is_applied = asyncio.Event()
         self.has_commands = False  # Valid once the round has its plan.
         if is_complete:
-            for event in (self.is_draining, self.has_update, self.is_staged, self.is_applied):
+            for event in (self.has_update, self.is_staged, self.is_applied):
                 event.set()

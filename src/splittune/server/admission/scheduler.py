@@ -41,7 +41,6 @@ _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 # Of the round's token budget. A member takes more than it can compute, so that the coordinator's deadline
 # ends all members' computations together.
 _TAKEN_FRACTION = 1.2
-_BACKLOG_FRACTION = 0.75
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -184,8 +183,8 @@ class StepScheduler:
         self._controller.record_deferred_steps(len(self.queue), now)
         return list(steps)
 
-    def has_backlog(self) -> bool:
-        return self.queue.token_count >= _BACKLOG_FRACTION * self.capacity.round_token_budget
+    def has_backlog(self, round_count: float) -> bool:
+        return self.queue.token_count >= round_count * self.capacity.round_token_budget
 
     def refuse_steps(self, cause: RefusalCause) -> None:
         self.queue.refuse_steps(cause)
