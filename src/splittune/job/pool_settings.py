@@ -19,7 +19,7 @@ def get_max_logged_round_count(snapshot_interval_versions: int) -> int:
 
 
 class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    # A full round computes for 0.7 of it. The slowest acks take about twice as long.
+    # A full round computes for 0.7 to 0.8 of it. The slowest acks take about twice as long.
     target_round_seconds: float = 0.7
     # Minimum period between the starts of two rounds. Default: target_round_seconds / 7, or divided by
     # max_staleness_versions if that is smaller.

@@ -16,7 +16,7 @@ from splittune.replication.rounds.plan import StepSelection
 from splittune.replication.rounds.stragglers import Demotion, select_majority
 
 # From the proposals to the truncation, as a multiple of target_round_seconds. The weight gradients follow.
-_COMPUTE_ROUNDS = 0.6
+_COMPUTE_ROUNDS = 0.7
 _GRACE_FRACTION = 0.2  # Of a round's duration: how long it waits for a minority, before it leaves that out.
 
 

@@ -9,7 +9,7 @@ import msgspec
 
 from splittune.replication.interface import RoundReport
 
-# Every member's full round computes for this fraction of target_round_seconds, so they finish together.
+# Of target_round_seconds: how long a full round computes. A backlog extends it to the coordinator's deadline.
 _COMPUTE_FRACTION = 0.7
 # Computing any round costs as much as this many further tokens. Both costs grow with the weight count.
 _FIXED_COST_TOKENS = 64
@@ -117,7 +117,7 @@ class CapacityEstimator:
         token_rate = statistics.median(
             sample.token_count / sample.cycle_seconds
             if sample.is_size_limited
-            else self.round_token_budget / max(sample.cycle_seconds, full_seconds)
+            else max(self.round_token_budget, sample.token_count) / max(sample.cycle_seconds, full_seconds)
             for sample in self._rounds
         )
         self.steps_per_second = token_rate / self.mean_step_tokens

@@ -40,7 +40,7 @@ _MAX_POSTPONEMENT_ROUNDS = 4.0
 _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 # Of the round's token budget. A member takes more than it can compute, so that the coordinator's deadline
 # ends all members' computations together.
-_TAKEN_FRACTION = 1.2
+_TAKEN_FRACTION = 1.35
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
