@@ -4,7 +4,8 @@
     product_precision.py errors JOB CORPUS WEIGHTS_FILE|base VARIANT...
 
 CORPUS is a directory with train.jsonl and heldout.jsonl. A VARIANT is a value of pool.precision, or "all" for
-int8 in every product, optionally with exceptions: "all-head.forward-weight_gradient". Fronts are frozen.
+int8 in every product, optionally with exceptions: "all-head.forward-weight_gradient". "dense" is "auto"
+without the sampling of the head's gradients. Fronts are frozen.
 """
 
 import dataclasses
@@ -42,7 +43,10 @@ STEP_TOKEN_COUNT, BATCH_STEP_COUNT = 40, 8
 def build_settings(job, variant):
     name, *exceptions = variant.split("-")
     settings = EngineSettings.from_job(job.load_settings(), THREAD_COUNT)
-    types = dataclasses.replace(settings, precision="int8" if name == "all" else name).product_types
+    precision = {"all": "int8", "dense": "auto"}.get(name, name)
+    types = dataclasses.replace(settings, precision=precision).product_types
+    if name == "dense":
+        types = dataclasses.replace(types, has_sparse_head=False)
     if name == "all":
         pairs = itertools.product(LAYER_KINDS, Product)
         kept = (pair for pair in pairs if not {*pair, ".".join(pair)} & set(exceptions))

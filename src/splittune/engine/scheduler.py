@@ -168,12 +168,13 @@ class RoundScheduler:
 
     def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
         if tile.kind is TileKind.VECTOR:
-            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0, 0
+            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0, 0, 0
         operands = self._trace.gradient_operands[tile.matrix_name]
         fields = (
             operands.output_gradients.offset_per_row,
             operands.inputs.offset_per_row,
-            operands.inputs.element_type,
+            operands.inputs.row_stride,
+            operands.output_gradients.element_type,
         )
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields

@@ -13,6 +13,7 @@ import math
 
 from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.matrices import (
     Matrix,
     compute_squared_norm,
@@ -55,9 +56,12 @@ def _compute_size(segment: Matrix, row_weights: Matrix) -> float:
 def clip_gradients(gradients: Matrix, row_weights: Matrix, clipped: Matrix, max_size: float) -> float:
     """Set clipped, which may be gradients, to one segment scaled down to at most max_size.
 
-    The size counts each row times its optional row weight. Returns the original size.
+    The size counts each row times its optional row weight. Returns the original size. A SPARSE clipped
+    already holds a sample of gradients, and is scaled in place.
     """
     size = _compute_size(gradients, row_weights)
+    if clipped.element_type == ElementType.SPARSE:
+        gradients = clipped
     if size > max_size or clipped.address != gradients.address:
         factor = max_size / size if size > max_size else 1.0
         for row in range(gradients.row_count):

@@ -24,6 +24,7 @@ class ElementType(IntEnum):
     LOW_RANK_LEVELS_4 = auto()
     LOW_RANK_LEVELS_6 = auto()
     LOW_RANK_LEVELS_16 = auto()
+    SPARSE = auto()  # See `sparse_gradients`.
 
 
 @compile_inline

@@ -15,6 +15,7 @@ from splittune.engine.kernels import (
     products,
     quantization,
     rowwise,
+    sparse_gradients,
     uploads,
 )
 from splittune.engine.kernels.compilation import compile_inline, compile_kernel
@@ -50,6 +51,8 @@ class Opcode(IntEnum):
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
     PLUS_LOSS = auto()  # logits, which become their gradients
     MINUS_LOSS = auto()  # logits
+    SPARSIFY = auto()  # gradients of the logits, their sparse sample
+    MULTIPLY_SPARSE = auto()  # sparse inputs, weights, outputs
     PROJECT_DIFFERENCE = auto()  # gradients at the cut
     # These work on one segment at a time.
     ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
@@ -179,6 +182,10 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode in (Opcode.PLUS_LOSS, Opcode.MINUS_LOSS):
         labels = losses.slice_labels(microbatch.labels, rows.start, rows.stop)
         losses.compute_losses(first, opcode == Opcode.PLUS_LOSS, labels)
+    elif opcode == Opcode.SPARSIFY:
+        sparse_gradients.sample_rows(first, second, workspace)
+    elif opcode == Opcode.MULTIPLY_SPARSE:
+        sparse_gradients.multiply_sparse(first, second, third)
     elif opcode == Opcode.PROJECT_DIFFERENCE:
         labels = losses.slice_labels(microbatch.labels, rows.start, rows.stop)
         uploads.project_difference(first, microbatch.upload_addresses[tokens], labels)

@@ -27,6 +27,8 @@ def get_row_capacity(row_count: int) -> int:
 
 def get_row_stride(column_count: int, element_type: ElementType) -> int:
     """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
+    if element_type == ElementType.SPARSE:
+        return get_row_stride(2 * column_count, ElementType.FLOAT32)
     block_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE
     scale_bytes = (block_count if has_byte_codes(element_type) else 1) * _ROW_HEADER_BYTES
     value_bytes = round_up(column_count, PANEL_WIDTH) * get_element_size(element_type)

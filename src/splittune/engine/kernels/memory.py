@@ -118,6 +118,11 @@ def load_scalar(builder: Any, address: Any) -> Any:
     return _emit_load(builder, address, ir.FloatType())
 
 
+@define_intrinsic(void(int64, float32))
+def store_scalar(builder: Any, address: Any, value: Any) -> None:
+    _emit_store(builder, address, value)
+
+
 @define_intrinsic(VECTOR(int64))
 def load_full_vector(builder: Any, address: Any) -> Vector:
     return _emit_load(builder, address, FLOATS)

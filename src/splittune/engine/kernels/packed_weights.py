@@ -8,12 +8,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, has_byte_codes
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size, has_byte_codes
 from splittune.engine.kernels.interpreter import Region
 from splittune.engine.kernels.layouts import PANEL_WIDTH, get_row_capacity, get_weights_size
-from splittune.engine.kernels.matrices import ABSENT_MATRIX, Arena, Matrix, round_up, view_array
+from splittune.engine.kernels.matrices import (
+    ABSENT_MATRIX,
+    Arena,
+    Matrix,
+    round_up,
+    slice_columns,
+    slice_rows,
+    view_array,
+)
 from splittune.engine.kernels.precision import Product, ProductTypes
 from splittune.engine.kernels.program import ABSENT, Operand
+from splittune.engine.kernels.sparse_gradients import DENSE_TYPE
 from splittune.job.architecture import Architecture
 from splittune.model.numpy_operations import compute_rotation
 
@@ -25,7 +34,7 @@ class BlockLocation(NamedTuple):
     float_forward: Matrix = ABSENT_MATRIX
     backward: Matrix = ABSENT_MATRIX
     centers: Matrix = ABSENT_MATRIX  # See `quantization.pack_weight_panel`.
-    vectors: Matrix = ABSENT_MATRIX  # The only copy of a vector tile.
+    unpacked: Matrix = ABSENT_MATRIX  # The only copy of a vector tile, or that for a sparse product.
 
     def list_fields(self) -> list[int]:
         return [field for matrix in self for field in matrix]
@@ -84,14 +93,20 @@ class PackedWeights:
         for name in reversed(names):
             depth, width = self.shapes[name]
             element_type = types.get_element_type(name, Product.INPUT_GRADIENT)
+            if types.has_sparse_gradients(name):  # Its unpacked rows fit the size of a packed copy.
+                element_type = DENSE_TYPE
             layouts[name, Product.INPUT_GRADIENT] = depth, width, element_type
         sizes_bytes = list(itertools.starmap(get_weights_size, layouts.values()))
         self._arena = Arena()
         addresses = itertools.accumulate(sizes_bytes, initial=self._arena.reserve_bytes(sum(sizes_bytes)))
-        return {
+        matrices = {
             key: Operand(width, element_type, Region.ABSOLUTE, address)
             for (key, (_, width, element_type)), address in zip(layouts.items(), addresses, strict=False)
         }
+        for name in filter(types.has_sparse_gradients, names):
+            matrix = matrices[name, Product.INPUT_GRADIENT]
+            matrix.row_stride = matrix.width * get_element_size(DENSE_TYPE)
+        return matrices
 
     @contextlib.contextmanager
     def calibrate_centers(self, token_count: int) -> Iterator[None]:
@@ -126,16 +141,21 @@ class PackedWeights:
             )
 
         start = self._center_starts.get(name)
-        return BlockLocation(
+        location = BlockLocation(
             forward=locate_copy(self.get_matrix(name, Product.FORWARD), True),
             float_forward=locate_copy(self.get_float_matrix(name), True),
-            backward=locate_copy(self.get_matrix(name, Product.INPUT_GRADIENT), False),
             centers=ABSENT_MATRIX if start is None else view_array(self._centers[:, start:][:, columns]),
         )
+        backward = self.get_matrix(name, Product.INPUT_GRADIENT)
+        if not self.types.has_sparse_gradients(name):
+            return location._replace(backward=locate_copy(backward, False))
+        corner = Matrix(backward.offset, backward.row_stride, rows.stop, columns.stop, DENSE_TYPE)
+        block = slice_columns(slice_rows(corner, rows.start, rows.stop), columns.start, columns.stop)
+        return location._replace(unpacked=block)
 
     def locate_vectors(self, columns: slice) -> BlockLocation:
         """Like locate_block, for a part of the concatenated vectors."""
-        return BlockLocation(vectors=view_array(self._vectors[None, columns]))
+        return BlockLocation(unpacked=view_array(self._vectors[None, columns]))
 
     def get_matrix(self, name: str, product: Product) -> Operand:
         return self._matrices[name, product]

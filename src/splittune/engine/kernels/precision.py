@@ -32,6 +32,7 @@ class ProductTypes:
     # Whether the plus pass computes queries and keys in float_type, although the attention input is in int8.
     # A saturated softmax amplifies their rounding errors, but not those of the difference (journal/0350).
     has_float_scores: bool = False
+    has_sparse_head: bool = False  # Whether `sparse_gradients` replaces the head's two backward products.
 
     @property
     def name(self) -> Precision:
@@ -47,6 +48,9 @@ class ProductTypes:
             return self.float_type
         is_int7 = key in self.int7_products and product is not Product.FORWARD
         return ElementType.INT7 if is_int7 else ElementType.INT8
+
+    def has_sparse_gradients(self, matrix_name: str) -> bool:
+        return self.has_sparse_head and matrix_name == "head.weight"
 
     def get_difference_type(self, matrix_name: str) -> ElementType:
         """Return the type of the forward product's rows of minus - plus."""
@@ -67,4 +71,4 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
     int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
     # Only the plus pass's errors are amplified. The rest has 7 bits if that is faster (journal/0280, 0351).
     int7_products = int8_products if HAS_SEPARATE_ADDERS else frozenset()
-    return ProductTypes(float_type, int8_products, int7_products, has_float_scores=True)
+    return ProductTypes(float_type, int8_products, int7_products, has_float_scores=True, has_sparse_head=True)

@@ -52,7 +52,9 @@ class _Allocator:
         self.size = max(self.size, operand.offset_per_row + operand.row_stride)
 
 
-def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
+def assign_memory(
+    stages: Sequence[Sequence[Instruction]], gradient_operands: set[Operand]
+) -> dict[Region, int]:
     """Locate each operand that has no region, and return the regions' sizes in bytes per row.
 
     Operands that a later stage or a weight gradient reads are saved; the others are in the scratch region,
@@ -60,14 +62,12 @@ def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
     """
     first_stages: dict[Operand, int] = {}
     last_uses: dict[Operand, int] = {}
-    saved_operands, packed_operands = set(), set()
+    saved_operands = set(gradient_operands)
     instructions = [(index, instruction) for index, stage in enumerate(stages) for instruction in stage]
     for index, (stage_index, instruction) in enumerate(instructions):
-        if instruction.opcode in (Opcode.PACK_INPUTS, Opcode.PACK_GRADIENTS):
-            packed_operands.add(instruction.operands[1])
         for operand in instruction.operands:
             last_uses[operand] = index
-            if first_stages.setdefault(operand, stage_index) != stage_index or operand in packed_operands:
+            if first_stages.setdefault(operand, stage_index) != stage_index:
                 saved_operands.add(operand)
 
     allocators, follows_barrier = {Region.SCRATCH: _Allocator(), Region.SAVED: _Allocator()}, False
@@ -79,7 +79,7 @@ def assign_memory(stages: Sequence[Sequence[Instruction]]) -> dict[Region, int]:
                 allocator.operands = [
                     operand
                     for operand in allocator.operands
-                    if last_uses[operand] >= index or operand in packed_operands
+                    if last_uses[operand] >= index or operand in gradient_operands
                 ]
         follows_barrier = is_barrier
         for operand in instruction.operands:

@@ -17,9 +17,15 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels import attention, int8_products, products, quantization
+from splittune.engine.kernels import attention, int8_products, products, quantization, sparse_gradients
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type, has_byte_codes
+from splittune.engine.kernels.elements import (
+    FLOAT32_BYTES,
+    ElementType,
+    cast_element_type,
+    get_element_size,
+    has_byte_codes,
+)
 from splittune.engine.kernels.encodings import encode_rows
 from splittune.engine.kernels.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE, PANEL_WIDTH, get_packed_size, get_row_capacity
@@ -58,11 +64,11 @@ from splittune.engine.kernels.weight_tiles import (
 
 Int64Array = npt.NDArray[np.int64]
 
-# A matrix tile's gradient is left.T @ right over the packed, saved operands with these offsets per row.
+# A matrix tile's gradient is left.T @ right over the saved operands with these offsets per row.
 TILE_DTYPE = np.dtype(
     [(name, np.int64) for name in ("index", "first_stage")]  # first_stage is the first that reads the tile.
     + [(name, np.int64) for name in ("last_stage", "is_vector", "row", "column")]
-    + [(name, np.int64) for name in ("left_offset", "right_offset", "element_type")]
+    + [(name, np.int64) for name in ("left_offset", "right_offset", "right_stride", "element_type")]
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
 
@@ -245,10 +251,17 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix, operands: Int64Arr
             address + tile["left_offset"] * row_capacity,
             address + tile["right_offset"] * row_capacity,
         )
-        operands[index, 0] = left + get_packed_size(token_count, tile["row"], element_type)
-        operands[index, 1] = right + get_packed_size(token_count, tile["column"], element_type)
-        operands[index, 2] = token_count
-    if has_byte_codes(element_type):
+        if element_type == ElementType.SPARSE:
+            right += tile["column"] * get_element_size(sparse_gradients.DENSE_TYPE)
+        else:
+            left += get_packed_size(token_count, tile["row"], element_type)
+            right += get_packed_size(token_count, tile["column"], element_type)
+        operands[index, 0], operands[index, 1], operands[index, 2] = left, right, token_count
+    if element_type == ElementType.SPARSE:
+        sparse_gradients.accumulate_gradient(
+            operands, tile["row"], tile["right_stride"], total, not chunk.is_first
+        )
+    elif has_byte_codes(element_type):
         int8_products.accumulate_gradient(operands, element_type, total, not chunk.is_first)
     else:
         products.accumulate_gradient(operands, element_type, total, not chunk.is_first)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splittune.engine.kernels import sparse_gradients
 from splittune.engine.kernels.attention import MAX_SCORE_SENSITIVITY
 from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.interpreter import OPERAND_DTYPE, Code, Opcode, Region
@@ -24,7 +25,7 @@ _PRODUCT_ADDENDS = 3, 6  # Among the operands of Opcode.MULTIPLY.
 
 @dataclass(frozen=True)
 class GradientOperands:
-    """A matrix's gradient is output_gradients.T @ inputs. Both are packed and saved after stage_index."""
+    """A matrix's gradient is output_gradients.T @ inputs. Both are saved after stage_index."""
 
     output_gradients: Operand
     inputs: Operand
@@ -77,7 +78,8 @@ class Trace:
             emit_backward()
         self._emit_instruction(Opcode.PROJECT_DIFFERENCE, hidden.gradients)
 
-        bytes_per_row = assign_memory(self._stages)
+        pairs = ((item.output_gradients, item.inputs) for item in self.gradient_operands.values())
+        bytes_per_row = assign_memory(self._stages, set(itertools.chain(*pairs)))
         instructions = [instruction for stage in self._stages for instruction in stage]
         self.saved_bytes_per_row = bytes_per_row[Region.SAVED]
         self.vector_size = weights.vector_size
@@ -121,9 +123,11 @@ class Trace:
         if centers is not ABSENT:
             operands = inputs.plus, centers, start_direction, factors[0], Operand(1)
             coefficients = self._emit_instruction(Opcode.ROUND_START, *operands)
-        packed_inputs = self._emit_instruction(
-            Opcode.PACK_INPUTS, inputs.plus, Operand(input_width, packed_type)
-        )
+        if is_sparse := weights.types.has_sparse_gradients(weight_name):
+            saved_inputs = self._emit_rounding(inputs.plus, ABSENT, sparse_gradients.DENSE_TYPE)
+        else:
+            saved_inputs = Operand(input_width, packed_type)
+            self._emit_instruction(Opcode.PACK_INPUTS, inputs.plus, saved_inputs)
         outputs, bias = _Value(*(Operand(output_width) for _ in factors)), weights.get_vector(f"{name}.bias")
         passes = zip(factors, (ABSENT, outputs.plus), outputs.passes, strict=False)
         product_operands = [matrix, bias, *itertools.chain(*passes), ABSENT, ABSENT, ABSENT][:8]
@@ -134,12 +138,17 @@ class Trace:
         if has_gated_mlp and name.endswith("mlp_output"):
             input_norms = self._emit_instruction(Opcode.ROW_NORMS, inputs.plus, Operand(1))
 
-        def emit_backward() -> None:
-            matrix = weights.get_matrix(weight_name, Product.INPUT_GRADIENT)
+        def emit_sparse_products(matrix: Operand, term: Operand) -> Operand:
+            sample = Operand(sparse_gradients.CAPACITY, ElementType.SPARSE)
+            self._emit_instruction(Opcode.SPARSIFY, outputs.gradients, sample)
+            self._emit_instruction(Opcode.MULTIPLY_SPARSE, sample, matrix, term)
+            self.is_clip_propagated.append(False)
+            return self._emit_instruction(Opcode.CLIP, outputs.gradients, ABSENT, sample)
+
+        def emit_dense_products(matrix: Operand, term: Operand) -> Operand:
             factor = self._emit_rounding(outputs.gradients, ABSENT, matrix.element_type)
             # Clipping changes the gradients in place, so a product that reads them directly comes first.
-            is_product_first, term = factor is outputs.gradients, Operand(input_width)
-            if is_product_first:
+            if is_product_first := factor is outputs.gradients:
                 self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, term)
             gradients = outputs.gradients
             if name.endswith(("head", "attention_input")) or (has_gated_mlp and ".mlp_" in name):
@@ -151,9 +160,14 @@ class Trace:
             self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
             if not is_product_first:
                 self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, term)
+            return packed
+
+        def emit_backward() -> None:
+            matrix, term = weights.get_matrix(weight_name, Product.INPUT_GRADIENT), Operand(input_width)
+            saved_gradients = (emit_sparse_products if is_sparse else emit_dense_products)(matrix, term)
             self._add_gradient(inputs, term)
             self.gradient_operands[weight_name] = GradientOperands(
-                packed, packed_inputs, len(self._stages) - 1
+                saved_gradients, saved_inputs, len(self._stages) - 1
             )
             self._stage_weight_count += input_width * output_width
 

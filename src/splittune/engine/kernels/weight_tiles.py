@@ -42,7 +42,7 @@ REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPAC
 _WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, *_BLOCK_LOCATION = (
     index * len(Matrix._fields) for index in range(10)
 )
-_FORWARD_COPY, _FLOAT_COPY, _BACKWARD_COPY, _CENTERS, _VECTORS = _BLOCK_LOCATION
+_FORWARD_COPY, _FLOAT_COPY, _BACKWARD_COPY, _CENTERS, _UNPACKED_COPY = _BLOCK_LOCATION
 
 
 class WeightTiles(NamedTuple):
@@ -144,9 +144,9 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
                 centers if is_forward else ABSENT_MATRIX,
             )
             pack_weights(rows, is_forward, constants, target.address, target.element_type, scratch)
-    vectors = read_matrix(tiles.locations, index, _VECTORS)
-    if vectors.address:
-        copy_matrix(staged, vectors)
+    unpacked = read_matrix(tiles.locations, index, _UNPACKED_COPY)
+    if unpacked.address:
+        copy_matrix(staged, unpacked)
     tiles.packed_versions[index] = version
     return True
 
