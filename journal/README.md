@@ -27,6 +27,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0206 Recovering from a stall](0206-recovering-from-a-stall.md)
 - [0242 Rounds that a coordinator plans](0242-coordinator-planned-rounds.md)
 - [0243 Computing at the previous version](0243-stale-steps.md)
+- [0340 Filling the idle cores](0340-filling-the-idle-cores.md)
 - [0251 Committing on the fastest disks](0251-committing-on-the-fastest-disks.md)
 - [0253 Writes at light load](0253-writes-at-light-load.md)
 
