@@ -21,7 +21,7 @@ def test_table_matches_a_dict_and_its_digest_depends_only_on_its_contents():
         expected_rows |= {int(row["record"]["device_key"]): row.tobytes() for row in sessions}
         rows = [expected_rows.get(key, bytes(SESSION_DTYPE.itemsize)) for key in device_keys.tolist()]
         assert table.get_sessions(device_keys).tobytes() == b"".join(rows)
-        assert [table.get_session(key).tobytes() for key in device_keys.tolist()] == rows
+        assert [table.get_session(key) for key in device_keys.tolist()] == rows
         assert bytes(table.get_bytes()) == b"".join(expected_rows.values())
         copy = SessionTable()
         copy.store_sessions(np.frombuffer(table.get_bytes(), SESSION_DTYPE))

@@ -27,6 +27,7 @@ _MAX_UNFLUSHED_ROUND_COUNT = 64  # A disk that lags further copies the earlier r
 _RAW_SESSION_DTYPE = np.dtype(
     [(name, f"V{SESSION_DTYPE[name].itemsize}") for name in ("record", "chain_hash")]
 )
+_SEQUENCE_OFFSET = (STEP_RECORD_DTYPE.fields or {})["sequence"][1]
 
 
 class LedgerUpdate(msgspec.Struct, frozen=True):
@@ -110,7 +111,7 @@ class Ledger:
         return self._sessions.get_sessions(device_keys)
 
     def get_last_record(self, device_key: int) -> np.void | None:
-        record: np.void = self._sessions.get_session(device_key)["record"]
+        record: np.void = np.frombuffer(self._sessions.get_session(device_key), STEP_RECORD_DTYPE, 1)[0]
         return record if record["sequence"] else None
 
     def check_sequence(self, device_key: int, sequence: int, chain_hash: bytes) -> Ack | Rejection | None:
@@ -119,13 +120,13 @@ class Ledger:
         DIVERGED is final only if this ledger was current after the request arrived.
         """
         session = self._sessions.get_session(device_key)
-        record = session["record"]
-        last_sequence = int(record["sequence"])
-        last_chain_hash = session["chain_hash"].tobytes()
+        # Each step comes here twice, and reading a field through NumPy takes ten times as long.
+        last_sequence = int.from_bytes(session[_SEQUENCE_OFFSET : _SEQUENCE_OFFSET + 4], "little")
+        last_chain_hash = session[STEP_RECORD_DTYPE.itemsize :]
         if sequence == last_sequence + 1 and chain_hash == last_chain_hash:
             return None
         if sequence == last_sequence > 0:
-            ack = build_ack(self.job_id, record)
+            ack = build_ack(self.job_id, np.frombuffer(session, STEP_RECORD_DTYPE, 1)[0])
             if extend_chain_hash(chain_hash, ack.seed, ack.scalar) == last_chain_hash:
                 return ack
         if sequence < last_sequence:

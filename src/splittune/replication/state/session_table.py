@@ -33,11 +33,11 @@ class SessionTable:
     def __len__(self) -> int:
         return len(self._sorted_keys) - 1
 
-    def get_session(self, device_key: int) -> np.void:
-        """Return a copy of one device's session; all zeros for a device with no committed step."""
+    def get_session(self, device_key: int) -> bytes:
+        """Return one device's row of SESSION_DTYPE; all zeros for a device with no committed step."""
         position = self._sorted_keys.searchsorted(np.uint64(device_key))
         index = self._row_indexes.item(position) if self._sorted_keys.item(position) == device_key else 0
-        session: np.void = np.frombuffer(self._rows.item(index), SESSION_DTYPE)[0]
+        session: bytes = self._rows.item(index)
         return session
 
     def get_sessions(self, device_keys: npt.NDArray[np.uint64]) -> Sessions:

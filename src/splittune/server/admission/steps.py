@@ -7,6 +7,7 @@ or staleness check. Methods raise RequestError for a refusal or a rejection.
 import asyncio
 import math
 import time
+from collections import deque
 
 import msgspec
 
@@ -56,6 +57,9 @@ class StepService:
         self._scheduler = scheduler
         self._devices = DeviceAdmissions()
         self._pending_steps: dict[tuple[int, int], QueuedStep] = {}  # By (device key, sequence).
+        self._request_deadlines: deque[tuple[float, asyncio.Future[None]]] = deque()  # Earliest first.
+        self._request_timeout_seconds = settings.get_request_timeout_seconds()
+        self._grant_lifetime_seconds = settings.get_grant_lifetime_seconds()
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
         self._current_ledger = SharedCall(member.wait_until_current, _POLL_SECONDS)  # It reads etcd.
@@ -135,16 +139,27 @@ class StepService:
 
     async def _wait_for_ack(self, step: QueuedStep) -> Ack:
         # Unlike awaiting the outcome itself, this does not cancel it for the other attempts.
-        await asyncio.wait([step.outcome], timeout=self._settings.get_request_timeout_seconds())
+        is_answered = self._loop.create_future()
+        step.outcome.add_done_callback(lambda _: is_answered.done() or is_answered.set_result(None))
+        self._request_deadlines.append((self._loop.time() + self._request_timeout_seconds, is_answered))
+        await is_answered
         outcome = step.outcome.result() if step.outcome.done() else RefusalCause.UNAVAILABLE
         if isinstance(outcome, Ack):
             return outcome
         raise RequestError(outcome) if isinstance(outcome, Rejection) else self._build_refusal(outcome)
 
+    def _expire_requests(self, now: float) -> None:
+        """This replaces a timer for each request, which costs more CPU time (journal/0381)."""
+        deadlines = self._request_deadlines
+        while deadlines and (deadlines[0][1].done() or deadlines[0][0] < now):
+            if not (is_answered := deadlines.popleft()[1]).done():
+                is_answered.set_result(None)
+
     async def poll_member(self) -> None:
-        """Forever: pass the peers' loads to the scheduler, and release the queue of an evicted member."""
+        """Forever: pass the peers' loads to the scheduler, and refuse the requests that wait in vain."""
         while True:
             now = self._loop.time()
+            self._expire_requests(now)
             if self._member.is_serving:
                 self._last_serving_time = now
                 self._announced_servers.observe_members(self._member.get_member_urls(), now)
@@ -216,7 +231,7 @@ class StepService:
             upload_url=upload_url,
             server_list_hash=self._announced_servers.list_hash,
             ack_timeout_seconds=_ACK_TIMEOUT_ROUNDS * self._settings.target_round_seconds,
-            lifetime_seconds=self._settings.get_grant_lifetime_seconds(),
+            lifetime_seconds=self._grant_lifetime_seconds,
             timeline=self._member.ledger.control.timeline,
         )
 
