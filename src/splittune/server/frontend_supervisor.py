@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import subprocess
 import sys
@@ -40,6 +41,8 @@ _INACTIVITY_TIMEOUT_SECONDS = 10.0
 _START_TIMEOUT_SECONDS = 120.0
 _EXIT_TIMEOUT_SECONDS = 1.0
 _LINK_BUFFER_BYTES = 2 << 20  # Lets one system call send a batch of uploads.
+# Huge pages for `malloc`: each request touches its connection's buffers, which miss the TLB (journal/0381).
+_FRONT_END_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -128,7 +131,10 @@ class FrontEndSupervisor:
             child_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _LINK_BUFFER_BYTES)
             descriptors = (self._socket.fileno(), child_socket.fileno())
             self._process = subprocess.Popen(
-                [*FRONT_END_COMMAND, *map(str, descriptors)], pass_fds=descriptors, stdin=subprocess.DEVNULL
+                [*FRONT_END_COMMAND, *map(str, descriptors)],
+                pass_fds=descriptors,
+                stdin=subprocess.DEVNULL,
+                env=_FRONT_END_ENVIRONMENT | os.environ,
             )
 
     async def _send_ticks_until_failure(self, backend: Backend, link: Link[FrontEndMessage]) -> None:

@@ -1,5 +1,7 @@
 """Checks of uploaded arrays. A payload that passes cannot index out of range or hold a non-finite value."""
 
+import struct
+
 import numpy as np
 
 from splittune.common.errors import InvalidInputError
@@ -32,14 +34,14 @@ class PayloadValidator:
                 f"note_lengths has {len(payload.note_lengths)} bytes; expected 2 for each of at most "
                 f"token_count={token_count} notes"
             )
-        note_lengths = np.frombuffer(payload.note_lengths, "<u2").tolist()
+        note_lengths = struct.unpack(f"<{len(payload.note_lengths) // 2}H", payload.note_lengths)
         if sum(note_lengths) != token_count or 0 in note_lengths:
             raise InvalidInputError(
                 f"note_lengths must be positive and sum to token_count={token_count}; "
                 f"the sum is {sum(note_lengths)}"
             )
         # Negative labels are large as unsigned integers.
-        if np.frombuffer(payload.labels, "<u4").max() >= self._vocabulary_size:
+        if max(struct.unpack(f"<{token_count}I", payload.labels)) >= self._vocabulary_size:
             raise InvalidInputError(
                 f"labels must be at least 0 and less than vocabulary_size={self._vocabulary_size}"
             )

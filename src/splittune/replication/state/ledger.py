@@ -27,7 +27,7 @@ _MAX_UNFLUSHED_ROUND_COUNT = 64  # A disk that lags further copies the earlier r
 _RAW_SESSION_DTYPE = np.dtype(
     [(name, f"V{SESSION_DTYPE[name].itemsize}") for name in ("record", "chain_hash")]
 )
-_SEQUENCE_OFFSET = (STEP_RECORD_DTYPE.fields or {})["sequence"][1]
+_SEQUENCE_OFFSET = dict(STEP_RECORD_DTYPE.fields or ())["sequence"][1]
 
 
 class LedgerUpdate(msgspec.Struct, frozen=True):
@@ -120,7 +120,7 @@ class Ledger:
         DIVERGED is final only if this ledger was current after the request arrived.
         """
         session = self._sessions.get_session(device_key)
-        # Each step comes here twice, and reading a field through NumPy takes ten times as long.
+        # Each step comes here twice, and reading a field through NumPy is slower.
         last_sequence = int.from_bytes(session[_SEQUENCE_OFFSET : _SEQUENCE_OFFSET + 4], "little")
         last_chain_hash = session[STEP_RECORD_DTYPE.itemsize :]
         if sequence == last_sequence + 1 and chain_hash == last_chain_hash:

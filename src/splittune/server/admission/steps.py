@@ -44,6 +44,11 @@ _QUARANTINE_RETRY_SECONDS = 10.0
 _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 
 
+def _wake_request(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)
+
+
 class StepService:
     def __init__(
         self,
@@ -139,10 +144,10 @@ class StepService:
 
     async def _wait_for_ack(self, step: QueuedStep) -> Ack:
         # Unlike awaiting the outcome itself, this does not cancel it for the other attempts.
-        is_answered = self._loop.create_future()
-        step.outcome.add_done_callback(lambda _: is_answered.done() or is_answered.set_result(None))
-        self._request_deadlines.append((self._loop.time() + self._request_timeout_seconds, is_answered))
-        await is_answered
+        waiter = self._loop.create_future()
+        step.outcome.add_done_callback(lambda _: _wake_request(waiter))
+        self._request_deadlines.append((self._loop.time() + self._request_timeout_seconds, waiter))
+        await waiter
         outcome = step.outcome.result() if step.outcome.done() else RefusalCause.UNAVAILABLE
         if isinstance(outcome, Ack):
             return outcome
@@ -152,11 +157,10 @@ class StepService:
         """This replaces a timer for each request, which costs more CPU time (journal/0381)."""
         deadlines = self._request_deadlines
         while deadlines and (deadlines[0][1].done() or deadlines[0][0] < now):
-            if not (is_answered := deadlines.popleft()[1]).done():
-                is_answered.set_result(None)
+            _wake_request(deadlines.popleft()[1])
 
     async def poll_member(self) -> None:
-        """Forever: pass the peers' loads to the scheduler, and refuse the requests that wait in vain."""
+        """Forever: pass the peers' loads to the scheduler, and refuse expired or unservable requests."""
         while True:
             now = self._loop.time()
             self._expire_requests(now)

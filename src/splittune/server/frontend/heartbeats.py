@@ -28,7 +28,8 @@ def can_receive_heartbeats(request: web.BaseRequest) -> bool:
 
 
 def prefers_heartbeats(request: web.BaseRequest) -> bool:
-    return _PREFERENCE_PATTERN.search(",".join(request.headers.getall("Prefer", ()))) is not None
+    preferences = ",".join(request.headers.getall("Prefer", ()))
+    return preferences == PROGRESS_PREFERENCE or _PREFERENCE_PATTERN.search(preferences) is not None
 
 
 class HeartbeatSchedule:
