@@ -32,6 +32,8 @@ from splittune.protocol.messages import Encoding, StepPayload
 _FRONT_BATCH_TOKEN_COUNT = 2048
 _MEMBER_COUNT = 24
 _CORES_PER_FRONT_THREAD = 3
+# A real round's stale share exceeds max_stale_fraction, since its deadline drops other steps (journal/0243).
+_STALE_SHARE_FACTOR = 1.1
 
 
 class RoundSource:
@@ -88,7 +90,7 @@ class RoundSource:
 class LargeRoundTraining:
     """Simulates a saturated pool, with the interface of `ServiceTraining`. Call close() when done.
 
-    Each member compresses its own gradient. The job's `max_stale_fraction` of the members, rounded up,
+    Each member compresses its own gradient. The stale share of the members, rounded up,
     compute before the preceding update is applied.
     """
 
@@ -138,7 +140,7 @@ class LargeRoundTraining:
         self._payloads = self._next_round.result()
         self._next_round = self._request_round()
         self._gradients: list[list[Buffer]] = [[] for _ in self._engine.tiles]
-        self._compute_shares(range(math.ceil(self._stale_fraction * _MEMBER_COUNT)))
+        self._compute_shares(range(math.ceil(_STALE_SHARE_FACTOR * self._stale_fraction * _MEMBER_COUNT)))
 
     def _finish_round(self) -> dict[int, Buffer]:
         """Compute the other steps, and return each tile's update."""

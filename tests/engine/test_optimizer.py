@@ -29,21 +29,21 @@ def generate_inputs(shape):
     return [encode_values(first, FLOAT32), encode_values(second, FLOAT32)], total, momentum * total.std()
 
 
-def compute_preconditioner(values):
+def compute_preconditioner(values, dominant_factor=1.0):
     """Return the matrix that shrinks the dominant input directions."""
     if min(values.shape) < 128:
         return np.eye(values.shape[1])
     sums = np.stack([values[index::16].sum(0, np.float64) for index in range(16)], 1)
     directions, triangle = np.linalg.qr(values.T @ np.linalg.qr(values @ np.linalg.qr(sums).Q).Q)
     scales = np.sqrt(abs(triangle.diagonal()).min() / abs(triangle.diagonal())).clip(1 / 16)
-    return np.eye(values.shape[1]) + directions * (scales - 1) @ directions.T
+    return np.eye(values.shape[1]) + directions * (dominant_factor * scales - 1) @ directions.T
 
 
-def compute_muon_direction(values, block_row_count=SETTINGS.muon_block_rows):
+def compute_muon_direction(values, block_row_count=SETTINGS.muon_block_rows, dominant_factor=1.0):
     """Normalize the columns, then apply the Newton-Schulz polynomial to each block's singular values."""
     linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
-    blocks, preconditioner = [], compute_preconditioner(values)
-    values = values @ preconditioner
+    blocks, preconditioner = [], compute_preconditioner(values, dominant_factor)
+    values = values @ compute_preconditioner(values)
     for block in torch.from_numpy(values / np.linalg.norm(values, axis=0)).split(block_row_count):
         left, singular_values, right = torch.linalg.svd(block / block.norm(), full_matrices=False)
         for _ in range(SETTINGS.muon_iteration_count):
@@ -71,6 +71,18 @@ def test_muon_without_momentum_has_no_state(shape, element_type, tolerance):
     direction[key_rows.start : key_rows.stop] *= SETTINGS.key_learning_rate_fraction
     assert len(state) == 0
     assert compute_relative_error(update, FACTOR * SETTINGS.learning_rate * direction) < tolerance
+
+
+@pytest.mark.parametrize(("rate_factor", "dominant_rate_factor"), [(0.5, 0.5), (0.8, 0.6), (1.0, 0.6)])
+def test_rate_along_dominant_directions_is_capped(rate_factor, dominant_rate_factor):
+    shape, settings = (128, 512), replace(SETTINGS, reference_round_tokens=10_000)
+    (gradients, total, _), token_count = generate_inputs(shape), round(10_000 * rate_factor**2)
+    progress = replace(PROGRESS, round_token_count=token_count, trained_token_count=1_000_000 - token_count)
+
+    update, _ = compute_update(TileKind.MATRIX, shape, gradients, b"", progress, settings)
+
+    direction = compute_muon_direction(total, dominant_factor=dominant_rate_factor / rate_factor)
+    assert compute_relative_error(update, -rate_factor * settings.learning_rate * direction) < 1e-4
 
 
 @pytest.mark.parametrize("shape", SHAPES)

@@ -30,6 +30,8 @@ NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
 # Far above any step that leaves a usable model, and far below one whose top exponent bit has flipped.
 _MAX_UPDATE_MAGNITUDE = 1e6
 _MIN_DIRECTION_SCALE = 1 / 16
+# Curvature limits the rate along the dominant input directions, whatever the round's size (journal/0390).
+_MAX_DOMINANT_RATE_FACTOR = 0.6
 _BLOCK_ROUND_TOKENS = 4096  # The round size for which muon_block_rows holds (journal/0262).
 # From this size, the exchange and the log limit a pool, so the momentum gets fewer bits (journal/0260).
 _LARGE_ROUND_TOKENS = 4096
@@ -68,7 +70,8 @@ def compute_update(
         TileKind.HEAD: (settings.head_learning_rate, settings.momentum),
         TileKind.VECTOR: (settings.vector_learning_rate, settings.momentum),
     }[kind]
-    factor = -learning_rate * compute_learning_rate_factor(progress, settings)
+    rate_factor = compute_learning_rate_factor(progress, settings)
+    factor = -learning_rate * rate_factor
     if uses_muon:  # Gives the direction a root mean square of about 1.
         factor *= math.sqrt(max(block_row_count, shape[1]))
         momentum **= compute_round_fraction(progress, settings)
@@ -84,6 +87,7 @@ def compute_update(
         key_start=key_rows.start,
         key_stop=key_rows.stop,
         min_direction_scale=_MIN_DIRECTION_SCALE if is_compressible(shape) else 1.0,
+        dominant_factor=_MAX_DOMINANT_RATE_FACTOR / max(rate_factor, _MAX_DOMINANT_RATE_FACTOR),
         block_row_count=block_row_count,
         coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
         element_type=element_type,

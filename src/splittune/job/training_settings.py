@@ -56,11 +56,11 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     rehearsal_ratio: float = 0.35
 
     # Peak learning rates. For block matrices and the head, each is about the root mean square of an update.
-    learning_rate: float = 4e-4
-    head_learning_rate: float = 2e-4
-    vector_learning_rate: float = 1.33e-3
+    learning_rate: float = 9e-4
+    head_learning_rate: float = 4.5e-4
+    vector_learning_rate: float = 3e-3
     # The smallest round that gets the peak rates after 1M tokens; see `engine.schedule`.
-    reference_round_tokens: int = 16_000
+    reference_round_tokens: int = 81_000
     # A smaller round acts as a fraction of one of this size, to bound a token's influence (journal/0027).
     linear_round_tokens: int = 512
     # Scales the updates of attention keys' weights. Large queries amplify those updates until attention

@@ -39,6 +39,7 @@ class Hyperparameters(NamedTuple):
     key_start: int
     key_stop: int
     min_direction_scale: float  # See `_orthogonalize_direction`. 1 disables the scaling.
+    dominant_factor: float  # Multiplies the update along the dominant input directions.
     block_row_count: int
     coefficients: npt.NDArray[np.float64]  # See `newton_schulz.orthogonalize_rows`.
     element_type: ElementType  # Of the operands of Muon's products.
@@ -130,7 +131,7 @@ def _orthogonalize_direction(
         scratch.address,
     )
     if settings.min_direction_scale < 1:
-        low_rank.scale_directions(direction, factors, scales)
+        low_rank.scale_directions(direction, factors, scales * settings.dominant_factor)
 
 
 @compile_entry_point
