@@ -36,8 +36,8 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # Unless an operator pins a checkpoint, one that is 1 to 2 times this old stays pinned. 0 disables that.
     automatic_pin_seconds: float = 86_400.0
     # Under a backlog, a member computes this share of the tokens that it takes at the previous version,
-    # instead of waiting for the update (journal/0243).
-    max_stale_fraction: float = 0.15
+    # instead of waiting for the update (journal/0243, 0390).
+    max_stale_fraction: float = 0.25
     # Input type of matrix products. "auto" selects int8 on CPUs with AVX2, and float32 on others.
     precision: Literal["auto", "float32", "bfloat16", "int8"] = "auto"
     # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
