@@ -1,4 +1,5 @@
 import asyncio
+import weakref
 from contextlib import closing
 
 import numpy as np
@@ -114,5 +115,31 @@ def test_write_that_cannot_be_deferred_waits_for_the_held_version(trainers, is_c
             assert describe_held(held, len(trainer.tile_sizes)) == expected
         await write
         assert await describe_trainer(trainer, version) == await describe_trainer(reference, version)
+
+    asyncio.run(run_scenario())
+
+
+def test_deferred_updates_and_consumed_tiles_keep_no_optimizer_state(trainers):
+    trainer, references = trainers[0], []
+
+    async def commit_tracked_version(version):
+        for index, tile in enumerate(trainer.engine.tiles):
+            matrix = encode_values(np.ones(tile.shape, np.float32), TensorEncoding.INT8)
+            update = np.frombuffer(build_update(matrix, 0.3, state=b"abcd"), np.uint8)
+            references.append(weakref.ref(update))
+            trainer.stage_update(version, index, update.data)
+        await trainer.commit_version(version)
+
+    def count_live_versions():
+        return sum(reference() is not None for reference in references) / len(trainer.tile_sizes)
+
+    async def run_scenario():
+        await commit_tracked_version(1)
+        async with trainer.hold_version() as held:
+            for version in range(2, 2 + MAX_DEFERRED_VERSION_COUNT):
+                await commit_tracked_version(version)
+            assert count_live_versions() == 2  # The held one and the last one.
+            assert len(list(held.consume_tiles())) == len(trainer.tile_sizes)
+            assert count_live_versions() == 1
 
     asyncio.run(run_scenario())

@@ -157,7 +157,7 @@ class SimulatedTrainer:
     @contextlib.asynccontextmanager
     async def hold_version(self):
         assert self._old_weights is None
-        yield SimpleNamespace(export_tile=[_PAIR.pack(*pair) for pair in self.weights].__getitem__)
+        yield SimpleNamespace(consume_tiles=[_PAIR.pack(*pair) for pair in self.weights].__iter__)
 
     async def _add_updates(self, updates):
         for count, (tile_index, update) in enumerate(updates.items()):

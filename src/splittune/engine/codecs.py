@@ -139,6 +139,13 @@ def build_state_update(state: Buffer) -> Buffer:
     return build_update(b"", 1.0, 0.0, state)
 
 
+def copy_without_state(view: UpdateView, shape: MatrixShape) -> UpdateView:
+    """Return an update that changes the weights like view, which must have an optimizer state."""
+    matrix = memoryview(view.buffer)[_STATEFUL_HEADER.size : -len(view.state)]
+    update = view_update(bytes(matrix), shape)
+    return update._replace(average_weight=view.average_weight, decay_fraction=view.decay_fraction)
+
+
 def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     """Validate an update, which may be empty."""
     average_weight, decay_fraction, matrix, state = 1.0, 0.0, memoryview(update), memoryview(b"")

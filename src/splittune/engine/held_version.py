@@ -41,18 +41,28 @@ class HeldVersion:
         self.shapes = dict(shapes)
         self.version = version
         self._source: TileSource | None = source
-        self._last_updates = last_updates
+        self._last_updates = dict(enumerate(last_updates))
         self._release = release
 
     def close(self) -> None:
         if self._source is not None:
-            self._source, self._last_updates = None, ()
+            self._source, self._last_updates = None, {}
             self._release()
 
     def export_tile(self, tile_index: int) -> Buffer:
         """Like `Trainer.export_tile`."""
         matrices = self._get_source().read_tile(self.version, tile_index)
         return join_exported_tile(matrices, self._last_updates[tile_index])
+
+    def consume_tiles(self) -> Iterator[Buffer]:
+        """See `HeldTiles`."""
+        for index in range(len(self._get_source().tiles)):
+            yield self.export_tile(index)
+            self._last_updates.pop(index, None)
+
+    def discard_optimizer_state(self) -> None:
+        """Free the memory that only `export_tile` needs."""
+        self._last_updates = {}
 
     def get_weights(self, kind: WeightKind) -> Mapping[str, Array]:
         """Return the tensors by canonical name. Each look-up gives a view, or a copy of that tensor alone."""

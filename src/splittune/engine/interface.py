@@ -1,7 +1,7 @@
 """What the round protocol needs from the engine. A caller may cancel any coroutine here."""
 
 import asyncio
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
@@ -75,8 +75,8 @@ class TileDelta(NamedTuple):
 
 
 class HeldTiles(Protocol):
-    def export_tile(self, tile_index: int) -> Buffer:
-        """Like `Trainer.export_tile`, but it blocks, and any thread may call it."""
+    def consume_tiles(self) -> Iterator[Buffer]:
+        """Yield each tile like `Trainer.export_tile`, and free its optimizer state. Blocks; call it once."""
 
 
 class Trainer(Protocol):

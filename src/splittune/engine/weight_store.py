@@ -15,7 +15,7 @@ import numpy.typing as npt
 import xxhash
 
 from splittune.common.buffers import Buffer
-from splittune.engine.codecs import UpdateView, view_update
+from splittune.engine.codecs import UpdateView, copy_without_state, view_update
 from splittune.engine.held_version import Array, HeldVersion
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, TileDelta
 from splittune.engine.kernels import weight_tiles
@@ -33,7 +33,7 @@ from splittune.protocol.messages import WeightKind
 
 Result = TypeVar("Result")
 
-# Each keeps a round's updates in memory: at least an eighth of the weights' size (journal/0290).
+# Each keeps a round's updates in memory, without their optimizer state (journal/0290, 0361).
 MAX_DEFERRED_VERSION_COUNT = 3
 
 
@@ -81,6 +81,7 @@ class WeightStore:
             staged_versions=np.full(staging_row_count, NO_VERSION, np.int64),
         )
         weight_tiles.initialize_mutexes(self.table.mutexes)
+        weight_tiles.move_staged_update(self.table, 0, 0, 0)  # Compiles it, so that no commit waits.
         workers.run_tasks(self._load_base_matrix, self._weights.matrices)
         self.apply_updates(dict.fromkeys(range(len(tiles)), b""))
 
@@ -108,29 +109,18 @@ class WeightStore:
         shapes = self._packed_weights.shapes
         return HeldVersion(self, shapes, self.version, self._last_updates.copy(), release_hold)
 
-    def read_tile(self, version: int, tile_index: int, *, renews_hashes: bool = False) -> Sequence[Array]:
+    def read_tile(self, version: int, tile_index: int) -> Sequence[Array]:
         """Return a tile's weights at a held or the committed version, followed by any average.
 
         The result is valid until this thread's next call.
         """
-        tile, has_average = self.tiles[tile_index], self.table.has_average[tile_index : tile_index + 1].copy()
-        stored = [source.get_tile(tile) for source in (self._weights, self._average)[: 1 + has_average[0]]]
+        tile, has_average = self.tiles[tile_index], self.table.has_average
         if version == self._stored_version:
-            return stored
-        if not hasattr(self._thread_arrays, "values"):
-            self._thread_arrays.values = np.empty((2, TILE_SIDE**2), np.float32)
-        copies = [values[: tile.size].reshape(tile.shape) for values in self._thread_arrays.values]
-        for copy, matrix in zip(copies, stored, strict=False):
-            copy[:] = matrix
-        hashes = None if renews_hashes else np.empty((2, 1, tile.shape[1]), np.uint32)
-        table = self.table._replace(
-            locations=weight_tiles.relocate_tile(self.table.locations[tile_index], copies, hashes),
-            mutexes=self.table.mutexes[tile_index : tile_index + 1],
-            committed_versions=np.zeros(1, np.int64),
-            has_average=has_average,
-        )
-        _add_updates(table, [(0, view) for view in self._list_deferred(version, tile_index)], version)
-        return copies[: 1 + has_average[0]]
+            matrices = [source.get_tile(tile) for source in (self._weights, self._average)]
+        else:
+            has_average = self._update_copies(version, [tile_index], renews_hashes=False)
+            matrices = [values[: tile.size].reshape(tile.shape) for values in self._thread_arrays.copies]
+        return matrices[: 1 + has_average[tile_index]]
 
     def find_tensors(self, version: int, kind: WeightKind) -> TiledTensors | None:
         """See `held_version.TileSource`."""
@@ -184,6 +174,8 @@ class WeightStore:
         self._run_shares(lambda indexes: self._store_last_updates((i, updates[i]) for i in indexes), updates)
         self.version = version
         self._drop_stored_updates()
+        if version - 1 > self._stored_version:
+            self._drop_deferred_states(version - 1)
 
     def apply_deferred(self) -> None:
         """Add the deferred updates to the arrays, unless a version is held."""
@@ -259,17 +251,43 @@ class WeightStore:
         with self._hold_condition:
             self._hold_condition.wait_for(lambda: not self._hold_count)
 
-    def _list_deferred(self, version: int, tile_index: int) -> list[UpdateView]:
-        return [self._staged_updates[key][tile_index] for key in range(self._stored_version + 1, version + 1)]
+    def _list_deferred(self, version: int, indexes: list[int]) -> list[tuple[int, UpdateView]]:
+        rounds = [self._staged_updates[key] for key in range(self._stored_version + 1, version + 1)]
+        return [(index, updates[index]) for index in indexes for updates in rounds]
+
+    def _update_copies(
+        self, version: int, indexes: list[int], *, renews_hashes: bool
+    ) -> npt.NDArray[np.bool_]:
+        """Take each tile in turn to version in this thread's copy, and return `has_average` afterwards."""
+        arrays = self._thread_arrays
+        if not hasattr(arrays, "copies"):
+            arrays.copies = np.empty((2, TILE_SIDE**2), np.float32)
+            arrays.locations = weight_tiles.relocate_tiles(self.table.locations, arrays.copies)
+        table = self.table._replace(
+            locations=arrays.locations,
+            committed_versions=np.empty(len(self.tiles), np.int64),
+            has_average=self.table.has_average.copy(),
+        )
+        _add_updates(
+            table, self._list_deferred(version, indexes), version, self.table, renews_hashes=renews_hashes
+        )
+        return table.has_average
 
     def _hash_version(self, version: int, indexes: list[int]) -> bool:
         """Return whether one of the tiles has an average."""
-        return max(len(self.read_tile(version, index, renews_hashes=True)) for index in indexes) == 2
+        return bool(self._update_copies(version, indexes, renews_hashes=True)[indexes].any())
+
+    def _drop_deferred_states(self, version: int) -> None:
+        updates = self._staged_updates[version]
+        for index in range(len(self.tiles)):
+            if len(updates[index].state):
+                view = copy_without_state(updates[index], self.tiles[index].shape)
+                weight_tiles.move_staged_update(self.table, version, index, view.matrix.address)
+                updates[index] = view
 
     def _store_version(self, version: int) -> None:
         def store_share(indexes: list[int]) -> None:
-            updates = [(index, view) for index in indexes for view in self._list_deferred(version, index)]
-            _add_updates(self.table, updates, version)
+            _add_updates(self.table, self._list_deferred(version, indexes), version)
 
         self._run_shares(store_share, range(len(self.tiles)))
         self._stored_version = version
@@ -308,8 +326,18 @@ class WeightStore:
         return self._workers.run_tasks(function, [indexes[start::task_count] for start in range(task_count)])
 
 
-def _add_updates(table: WeightTiles, updates: Sequence[tuple[int, UpdateView]], version: int) -> None:
-    """Add (tile index, update) pairs in order. Those of one tile are adjacent, and take it to version."""
+def _add_updates(
+    table: WeightTiles,
+    updates: Sequence[tuple[int, UpdateView]],
+    version: int,
+    source: WeightTiles | None = None,
+    *,
+    renews_hashes: bool = True,
+) -> None:
+    """Add (tile index, update) pairs in order. Those of one tile are adjacent, and take it to version.
+
+    With source, each tile is first copied from there.
+    """
     weight_tiles.update_tiles(
         table,
         np.array([index for index, _ in updates], np.int64),
@@ -317,6 +345,8 @@ def _add_updates(table: WeightTiles, updates: Sequence[tuple[int, UpdateView]], 
         np.array([view.average_weight for _, view in updates], np.float32),
         np.array([view.decay_fraction for _, view in updates], np.float32),
         version,
+        source.locations if source else table.locations[:0],
+        renews_hashes,
     )
 
 

@@ -55,6 +55,7 @@ class PoolReader:
             async with self._member.hold_version():
                 pool_version = self._get_local_version()
                 held = await stack.enter_async_context(self._trainer.hold_version())
+            held.discard_optimizer_state()
             yield pool_version, held
 
     async def read_weights(self) -> BackWeights:

@@ -1,6 +1,5 @@
 """The passes over one tile's weights: adding a committed update, and packing a version for the kernels."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +18,6 @@ from splittune.engine.kernels.matrices import (
     read_matrix,
     slice_rows,
     store_vector,
-    view_array,
 )
 from splittune.engine.kernels.synchronization import (
     MUTEX_BYTES,
@@ -59,15 +57,13 @@ class WeightTiles(NamedTuple):
     staged_versions: Int64Array  # Each is published after its row of the two arrays above.
 
 
-def relocate_tile(
-    location: Int64Array, copies: Sequence[npt.NDArray[np.float32]], hashes: npt.NDArray[np.uint32] | None
-) -> Int64Array:
-    """Return one row of `locations` with other arrays for the weights, the average and any hashes."""
-    location = location.copy()
-    location[_WEIGHTS:_BASE] = *view_array(copies[0]), *view_array(copies[1])
-    if hashes is not None:
-        location[_HASHES:_FORWARD_COPY] = *view_array(hashes[0]), *view_array(hashes[1])
-    return location[None]
+def relocate_tiles(locations: Int64Array, copies: npt.NDArray[np.float32]) -> Int64Array:
+    """Return locations with every tile's weights at the start of copies[0], and its average in copies[1]."""
+    locations = locations.copy()
+    for start, values in zip((_WEIGHTS, _AVERAGE), copies, strict=True):
+        addresses, row_strides, _, column_counts, _ = locations[:, start : start + len(Matrix._fields)].T
+        addresses[:], row_strides[:] = values.ctypes.data, FLOAT32_BYTES * column_counts
+    return locations
 
 
 @compile_entry_point
@@ -92,6 +88,15 @@ def is_tile_available(tiles: WeightTiles, version: int, index: int) -> bool:
         if load_atomic(get_element_address(tiles.staged_versions, row)) < needed_version:
             return False
     return True
+
+
+@compile_entry_point
+def move_staged_update(tiles: WeightTiles, version: int, index: int, address: int) -> None:
+    """Replace the address of a staged matrix. After the call, no repacking reads the previous one."""
+    mutex = get_element_address(tiles.mutexes, index)
+    lock_mutex(mutex)
+    tiles.staged_updates[get_staging_row(tiles, version, index), 0] = address
+    unlock_mutex(mutex)
 
 
 @compile_kernel
@@ -168,10 +173,13 @@ def update_tiles(
     average_weights: npt.NDArray[np.float32],
     decay_fractions: npt.NDArray[np.float32],
     version: int,
+    source_locations: Int64Array,
+    renews_hashes: bool,
 ) -> None:
-    """Add each update that is present to its tile and the tile's average, and renew the tile's hashes.
+    """Add each update that is present to its tile and the tile's average.
 
-    The updates of one tile are adjacent. A concurrent repacking sees none or all of them.
+    The updates of one tile are adjacent. A concurrent repacking sees none or all of them. Unless
+    source_locations is empty, each tile is first copied from there.
     """
     for position, index in enumerate(indexes):
         weights, average = (
@@ -180,6 +188,10 @@ def update_tiles(
         )
         if position == 0 or indexes[position - 1] != index:
             lock_mutex(get_element_address(tiles.mutexes, index))
+            if len(source_locations):
+                copy_matrix(read_matrix(source_locations, index, _WEIGHTS), weights)
+                if tiles.has_average[index]:
+                    copy_matrix(read_matrix(source_locations, index, _AVERAGE), average)
         update, is_averaged = read_matrix(updates, position, 0), average_weights[position] < 1
         if update.address and is_averaged and not tiles.has_average[index]:
             copy_matrix(weights, average)
@@ -188,12 +200,13 @@ def update_tiles(
         if is_last:
             tiles.committed_versions[index] = version
             unlock_mutex(get_element_address(tiles.mutexes, index))
-            _hash_columns(weights, read_matrix(tiles.locations, index, _HASHES))
         if update.address:
             tiles.has_average[index] = is_averaged
             if is_averaged:
                 _interpolate_matrix(average, weights, average_weights[position])
-        if is_last and tiles.has_average[index]:
-            _hash_columns(average, read_matrix(tiles.locations, index, _AVERAGE_HASHES))
-        elif is_last:
-            clear_matrix(read_matrix(tiles.locations, index, _AVERAGE_HASHES))
+        if is_last and renews_hashes:
+            _hash_columns(weights, read_matrix(tiles.locations, index, _HASHES))
+            if tiles.has_average[index]:
+                _hash_columns(average, read_matrix(tiles.locations, index, _AVERAGE_HASHES))
+            else:
+                clear_matrix(read_matrix(tiles.locations, index, _AVERAGE_HASHES))

@@ -51,7 +51,7 @@ class HeldState:
 
     def write_file(self, path: Path) -> None:
         """Write the stream without syncing it. Blocks, and holds one frame in memory at a time."""
-        tiles = map(self.tiles.export_tile, range(self.header.tile_count))
+        tiles = self.tiles.consume_tiles()
         with path.open("wb") as file:
             for content in itertools.chain([msgspec.json.encode(self.header), self.ledger], tiles):
                 file.write(_FRAME_PREFIX.pack(len(content), compute_checksum(content)))
