@@ -29,7 +29,7 @@ _VALUE_BYTES = {
 _GRADIENT_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.5}
 _MOMENTUM_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.6}
 _UPDATE_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.3}
-_GRADIENT_COPY_COUNT = 3  # Of overlapping rounds.
+_OPEN_ROUND_COUNT = 3
 _UPDATE_COPY_COUNT = 4  # The last one, staged ones, and those that a checkpoint defers.
 _HOLDER_COUNT = 4  # Of each tile.
 _PIN_BYTES = 8  # An automatic pin and its successor.
@@ -37,6 +37,7 @@ _PIN_BYTES = 8  # An automatic pin and its successor.
 
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     memory_bytes: int
+    heap_bytes: int  # The part of memory_bytes that holds the updates of overlapping rounds.
     log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 7.
     export_bytes: int  # The free space that a server needs in order to send a backup.
     pin_bytes: int
@@ -69,7 +70,7 @@ def estimate_server_cost(settings: JobSettings) -> ServerCost:
     weight_bytes = (
         _STATE_BYTES
         + _PACKED_BYTES[settings.pool.precision]
-        + _GRADIENT_COPY_COUNT * gradient_bytes
+        + _OPEN_ROUND_COUNT * gradient_bytes
         + _UPDATE_COPY_COUNT * update_bytes
     )
     activation_bytes = _ACTIVATION_PADDING * min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
@@ -78,6 +79,7 @@ def estimate_server_cost(settings: JobSettings) -> ServerCost:
     log_bytes = 2 * (_STATE_BYTES + update_bytes) + round_count * update_bytes
     return ServerCost(
         memory_bytes=round(_PROCESS_BYTES + weight_count * weight_bytes + activation_bytes),
+        heap_bytes=round(weight_count * _OPEN_ROUND_COUNT * update_bytes),
         log_bytes=round(weight_count * log_bytes),
         export_bytes=weight_count * EXPORT_BYTES_PER_WEIGHT,
         pin_bytes=weight_count * _PIN_BYTES,

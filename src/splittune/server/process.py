@@ -18,9 +18,10 @@ from aiohttp import web
 from splittune.common.concurrency import run_until_first
 from splittune.common.errors import InvalidInputError
 from splittune.common.isolation import run_isolated
-from splittune.common.linux import retain_free_memory
+from splittune.common.linux import reserve_heap, retain_free_memory
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
+from splittune.job.server_cost import estimate_server_cost
 from splittune.replication.member import Member
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
@@ -64,6 +65,7 @@ def run_server_process(config: ServerConfig) -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would contain labels and activations.
     retain_free_memory()
+    reserve_heap(estimate_server_cost(config.job.load_settings()).heap_bytes)
     gc.set_threshold(*_GC_THRESHOLDS)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     hide_client_errors()
