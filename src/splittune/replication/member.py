@@ -220,7 +220,7 @@ class Member:
         except (MetadataUnavailableError, PoolMismatchError) as error:
             raise PoolUnavailableError(str(error)) from error
         if not await context.signal.wait_until(
-            lambda: (own_version := context.replica.version) is not None and own_version >= version,
+            lambda: (own_version := context.replica.readable_version) is not None and own_version >= version,
             context.settings.lag_timeout_seconds,
         ):
             raise PoolUnavailableError(f"this server has not reached the committed version={version}")

@@ -37,12 +37,18 @@ class Replica:
         self._part_counts = Counter(self.part_versions.values())  # By version.
         self._pending_deltas: dict[int, PartDelta] = {}
         self._signal = signal
+        self._applying_version: int | None = None
         self._recent_updates: dict[int, Mapping[int, Buffer]] = {}
 
     @property
     def version(self) -> int | None:
         """The version of all parts, or None while they differ."""
         return next(iter(self._part_counts)) if len(self._part_counts) == 1 else None
+
+    @property
+    def readable_version(self) -> int | None:
+        """The version of the ledger, and of the weights for whoever acquires `lock` next."""
+        return self._applying_version or self.version
 
     def has_part(self, part: int, min_version: int) -> bool:
         version = self.part_versions[part]
@@ -74,7 +80,12 @@ class Replica:
                 raise AssertionError(f"cannot apply version={version} to a replica at version={self.version}")
             # Acks need only the ledger: a reader of the weights waits for the lock.
             resolve_step_outcomes(self.ledger.apply_update(updates[LEDGER_PART]))
-            await self.trainer.commit_version(version)
+            self._applying_version = version
+            self._signal.notify()
+            try:
+                await self.trainer.commit_version(version)
+            finally:
+                self._applying_version = None
             self._set_version(version)
             self._recent_updates[version] = updates
             max_count = max(1, _MAX_RECENT_BYTES // max(1, sum(map(len, updates.values()))))
