@@ -13,7 +13,7 @@ from splittune.protocol.messages import BundleFile, JobDescription
 # A broken connection makes the device download one range again. Each range costs a round trip, so their
 # size doubles while they take less than _RANGE_SECONDS.
 RANGE_SIZE_BYTES = 2**20
-_MAX_RANGE_SIZE_BYTES = 2**24
+_MAX_RANGE_SIZE_BYTES = 2**26
 _RANGE_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
