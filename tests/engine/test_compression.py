@@ -79,10 +79,13 @@ def test_kernel_sums_gradients_of_mixed_types(shape):
 
 
 @pytest.mark.parametrize(
-    ("shape", "max_bits_per_weight"), [((512, 512), 3.82), ((512, 64), 8.6), ((1, 9000), 8.1)]
+    ("shape", "back_weight_count", "max_bits_per_weight"),
+    [((512, 512), 10**7, 3.82), ((512, 512), 10**9, 3.07), ((512, 64), 10**9, 8.6), ((1, 9000), 10**7, 8.1)],
 )
-def test_gradient_size(shape, max_bits_per_weight):
-    assert 8 * len(allocate_gradient(shape, TensorEncoding.COMPRESSED)) < max_bits_per_weight * np.prod(shape)
+def test_gradient_size(shape, back_weight_count, max_bits_per_weight):
+    gradient = allocate_gradient(shape, TensorEncoding.COMPRESSED, back_weight_count)
+
+    assert max_bits_per_weight - 0.2 < 8 * len(gradient) / np.prod(shape) < max_bits_per_weight
 
 
 @pytest.mark.parametrize("axis", [0, 1])

@@ -45,6 +45,9 @@ ELEMENT_TYPES = (
     ElementType.LOW_RANK_LEVELS_16,
 )
 _MIN_COMPRESSED_SIDE = 128  # The factors of a narrower matrix would take most of the bytes that they save.
+# From this size, memory limits a round's tokens and the links set its period, so gradients get fewer bits
+# (journal/0362).
+_LARGE_BACK_WEIGHT_COUNT = 800_000_000
 
 
 def is_compressible(shape: MatrixShape) -> bool:
@@ -63,8 +66,10 @@ def select_element_type(
     return compressed_type if is_compressible(shape) else narrow_type
 
 
-def allocate_gradient(shape: MatrixShape, encoding: TensorEncoding) -> Buffer:
-    return allocate_matrices(shape, 1, select_element_type(encoding, shape, ElementType.LOW_RANK_LEVELS_6))
+def allocate_gradient(shape: MatrixShape, encoding: TensorEncoding, back_weight_count: int) -> Buffer:
+    is_large_back = back_weight_count >= _LARGE_BACK_WEIGHT_COUNT
+    compressed_type = ElementType.LOW_RANK_LEVELS_4 if is_large_back else ElementType.LOW_RANK_LEVELS_6
+    return allocate_matrices(shape, 1, select_element_type(encoding, shape, compressed_type))
 
 
 def allocate_matrices(shape: MatrixShape, matrix_count: int, element_type: ElementType) -> Buffer:

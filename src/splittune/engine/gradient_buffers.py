@@ -5,6 +5,7 @@ of each thread that has run a round: 2 GB too many with Pythia-1.4b (journal/029
 """
 
 import itertools
+import math
 import weakref
 from collections import deque
 from collections.abc import Sequence
@@ -30,8 +31,10 @@ class _Allocation(NamedTuple):
 class GradientBuffers:
     def __init__(self, shapes: Sequence[MatrixShape], encoding: TensorEncoding) -> None:
         self._shapes = shapes
+        weight_count = sum(map(math.prod, shapes))
         self._templates = {
-            shape: np.frombuffer(allocate_gradient(shape, encoding), np.uint8) for shape in set(shapes)
+            shape: np.frombuffer(allocate_gradient(shape, encoding, weight_count), np.uint8)
+            for shape in set(shapes)
         }
         sizes = [len(self._templates[shape]) for shape in shapes]
         *starts, self._size_bytes = itertools.accumulate(

@@ -8,8 +8,8 @@ from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import TensorEncoding
 
-# The activations of one round. A server takes no more tokens than fit: 3,500 with Pythia-1.4b.
-MAX_ACTIVATION_BYTES = 5 << 30
+# The activations of one round. A server takes no more tokens than fit: 3,850 with Pythia-1.4b.
+MAX_ACTIVATION_BYTES = 5632 << 20
 LARGE_POOL_SERVER_COUNT = 24
 # The free space that a copy of the whole state needs, as for a backup, including what it must leave.
 EXPORT_BYTES_PER_WEIGHT = 12
