@@ -226,6 +226,9 @@ class SimulatedDisk:
             await self.process.sleep(0.01)
         return self.image.files.get(name, b"")[offset : offset + size_bytes]
 
+    async def read_ranges(self, ranges):
+        return [await self.read(*arguments) for arguments in ranges]
+
     async def read_linked(self, name, offset, size_bytes, find_next):
         rows = []
         while offset is not None and len(row := await self.read(name, offset, size_bytes)) == size_bytes:

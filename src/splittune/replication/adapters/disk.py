@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import starmap
 from pathlib import Path
 from typing import TypeVar
 
@@ -56,17 +57,11 @@ class DirectoryDisk:
         await self._run_ordered(name, sync_file)
 
     async def read(self, name: str, offset: int, size_bytes: int) -> bytes:
-        def read_file() -> bytes:
-            try:  # A file object costs two more transfers of the GIL, for each tile and round of a replay.
-                descriptor = os.open(os.path.join(self._path, name), os.O_RDONLY)
-            except FileNotFoundError:
-                return b""
-            try:
-                return os.pread(descriptor, size_bytes, offset)
-            finally:
-                os.close(descriptor)
+        return await self._run_ordered(name, lambda: self._read_file(name, offset, size_bytes))
 
-        return await self._run_ordered(name, read_file)
+    async def read_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
+        thread_key = f"ranges-{ranges[:1]}"  # Spreads concurrent calls over the threads.
+        return await self._run_ordered(thread_key, lambda: list(starmap(self._read_file, ranges)))
 
     async def read_linked(
         self, name: str, offset: int, size_bytes: int, find_next: Callable[[bytes], int | None]
@@ -98,6 +93,16 @@ class DirectoryDisk:
 
     async def delete(self, name: str) -> None:
         await self._run_ordered(name, lambda: (self._path / name).unlink(missing_ok=True))
+
+    def _read_file(self, name: str, offset: int, size_bytes: int) -> bytes:
+        try:  # A file object costs two more transfers of the GIL, for each tile and round of a replay.
+            descriptor = os.open(os.path.join(self._path, name), os.O_RDONLY)
+        except FileNotFoundError:
+            return b""
+        try:
+            return os.pread(descriptor, size_bytes, offset)
+        finally:
+            os.close(descriptor)
 
     async def _run_ordered(self, name: str, call: Callable[[], _Result]) -> _Result:
         # One thread per name keeps call order. Each name prefix has its own threads, so that a large

@@ -26,6 +26,7 @@ _HEADER_SIZE_BYTES = _PREFIX.size + 16
 _MAX_INDEX_SIZE_BYTES = 1 << 26
 _INDEX_LOCATION = struct.Struct("<QQ16s")
 _MAX_INLINE_CHECKSUM_BYTES = 16 << 20  # About 1 ms, which is less than a thread waits for the GIL.
+_VERIFIED_BLOB_COUNT = 32  # In one call of the disk.
 _WRITE_SIZE_BYTES = 4 << 20
 _SYNC_INTERVAL_BYTES = 64 << 20  # More unwritten pages would delay the syncs of other files.
 _Index = dict[str, tuple[int, int, bytes]]
@@ -143,12 +144,29 @@ class BlobFile:
 
     async def verify_blobs(self) -> bool:
         """Return whether every blob of the index is intact."""
-        return all([await self.read_blob(name) is not None for name in self._index])
+        blobs = [(self, name) for name in self._index]
+        for start in range(0, len(blobs), _VERIFIED_BLOB_COUNT):
+            if None in await self.read_blobs(blobs[start : start + _VERIFIED_BLOB_COUNT]):
+                return False
+        return True
+
+    def get_size_bytes(self, blob_name: str) -> int:
+        return self._index[blob_name][1]
+
+    @staticmethod
+    async def read_blobs(blobs: Sequence[tuple["BlobFile", str]]) -> list[bytes | None]:
+        """Return each (file, indexed blob name), or None if it is damaged. The files share one disk."""
+        ranges, checksums = [], []
+        for file, blob_name in blobs:
+            offset, size_bytes, checksum = file._index[blob_name]
+            ranges.append((file._name, file._data_offset + offset, size_bytes))
+            checksums.append(checksum)
+        contents = await blobs[0][0]._disk.read_ranges(ranges) if blobs else []
+        return [
+            content if compute_checksum(content) == checksum else None
+            for content, checksum in zip(contents, checksums, strict=True)
+        ]
 
     async def read_blob(self, blob_name: str) -> bytes | None:
         """Return the blob, or None if it is absent or damaged."""
-        if blob_name not in self._index:
-            return None
-        offset, size_bytes, checksum = self._index[blob_name]
-        blob = await self._disk.read(self._name, self._data_offset + offset, size_bytes)
-        return blob if compute_checksum(blob) == checksum else None
+        return (await self.read_blobs([(self, blob_name)]))[0] if blob_name in self._index else None

@@ -100,13 +100,19 @@ class CommittedLog:
         items, name = self._select_items(record), get_part_blob_name(part)
 
         async def read_updates(base_version: int) -> list[memoryview]:
-            updates: list[memoryview] = []
-            while sum(map(len, updates)) < _MAX_DELTA_SIZE_BYTES:
-                entry = record.get_round_entry(base_version + len(updates) + 1)
+            files, size_bytes, updates = dict[LogEntry, BlobFile](), 0, []
+            while size_bytes < _MAX_DELTA_SIZE_BYTES:
+                entry = record.get_round_entry(base_version + len(files) + 1)
                 file = await self._open_file(entry, items[entry]) if entry in items else None
-                if file is None or (update := await self._read_blob(entry, file, name)) is None:
+                if file is None or name not in file.blob_names:
                     break
-                updates.append(memoryview(update))
+                files[entry], size_bytes = file, size_bytes + file.get_size_bytes(name)
+            blobs = await BlobFile.read_blobs([(file, name) for file in files.values()])
+            for entry, blob in zip(files, blobs, strict=True):
+                if blob is None:
+                    self._report_failed_read(entry)
+                    break
+                updates.append(memoryview(blob))
             return updates
 
         async def read_snapshot(is_useful: Callable[[int], bool]) -> PartDelta | None:
