@@ -46,6 +46,7 @@ _SWITCH_INTERVAL_SECONDS = 0.0005
 # A collection on one member delays the whole pool. A round has fewer objects than the first threshold and
 # frees them by reference counting, so only garbage or growth starts one (journal/0205).
 _GC_THRESHOLDS = (30_000, 1, 1)
+_GC_OBJECTS_PER_TILE = 100  # Raises the first threshold for a model with thousands of tiles.
 _GC_CHECK_INTERVAL_SECONDS = 10.0
 _API_BACKLOG = 4_096
 _API_SHUTDOWN_TIMEOUT_SECONDS = 0.5
@@ -113,6 +114,8 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
         # A full collection over Numba's objects would pause heartbeats.
         gc.collect()
         gc.freeze()
+        tile_object_count = _GC_OBJECTS_PER_TILE * services.tile_count
+        gc.set_threshold(max(gc.get_threshold()[0], tile_object_count))
         _logger.info("member_id=%s listens at %s", config.member_id, services.info.url)
         try:
             await run_until_first(*coroutines)

@@ -59,6 +59,7 @@ class Services:
     predictor: Predictor
     heldout_curve: HeldoutCurve
     status: StatusCollector
+    tile_count: int
 
 
 @contextlib.asynccontextmanager
@@ -156,6 +157,7 @@ async def open_services(
             predictor=Predictor(settings, member, reader, checkpoints, executor),
             heldout_curve=heldout_curve,
             status=StatusCollector(settings, info, reporter, peers, heldout_curve, registry),
+            tile_count=len(trainer.tile_sizes),
         )
 
 
