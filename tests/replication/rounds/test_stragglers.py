@@ -2,8 +2,8 @@ from splittune.replication.formats.peer_messages import Topic
 from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy, find_late_ranks, select_majority
 
 
-def create_policy(member_count):
-    return DemotionPolicy([f"s{rank}" for rank in range(member_count)])
+def create_policy(member_count, target_round_seconds=0.7):
+    return DemotionPolicy([f"s{rank}" for rank in range(member_count)], target_round_seconds)
 
 
 def add_rounds(policy, round_count, late_ranks=()):
@@ -17,6 +17,24 @@ def test_rank_is_late_relative_to_most_other_senders():
     assert find_late_ranks(times, 1.0) == {3}
     assert find_late_ranks(times, 0.5) == {2, 3}
     assert find_late_ranks({Topic.GRADIENT: {1: 7.0}, Topic.DURABLE: {0: 0.0, 1: 9.0}}, 1.0) == set()
+
+
+def test_scores_are_late_only_after_the_updates():
+    times = {Topic.UPDATE: dict.fromkeys(range(4), 9.0), Topic.SCORES: {0: 5.0, 1: 5.0, 2: 5.0, 3: 8.0}}
+    assert find_late_ranks(times, 1.0) == set()
+
+    times[Topic.SCORES][3] = 9.5
+    assert find_late_ranks(times, 1.0) == {3}
+
+
+def test_long_rounds_hold_a_demotion_for_fewer_rounds():
+    policy = create_policy(8, target_round_seconds=23.5)
+    add_rounds(policy, 2, [1])
+
+    add_rounds(policy, 7)
+    assert policy.get_ranks_with(Demotion.NO_TILES) == {1}
+    add_rounds(policy, 1)
+    assert not policy.get_ranks_with(Demotion.NO_TILES)
 
 
 def test_one_slow_receiver_names_nobody():

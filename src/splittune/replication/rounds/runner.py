@@ -121,7 +121,9 @@ class EpochRunner:
             ledger=context.replica.ledger,
             step_source=context.step_source,
             activity=context.activity,
-            policy=DemotionPolicy([member.member_id for member in record.members]),
+            policy=DemotionPolicy(
+                [member.member_id for member in record.members], context.settings.target_round_seconds
+            ),
         )
         self.policy, self._is_loading, self._lag_deadline = state.policy, True, (0, 0.0)
         try:

@@ -5,6 +5,7 @@ the members that a majority reports, and those that it left out. Every member de
 """
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -15,6 +16,8 @@ from splittune.replication.formats.peer_messages import Topic
 _MAX_DELAY_ROUNDS = 0.25  # As a multiple of target_round_seconds.
 _MEMBERS_PER_DEMOTION = 4  # A smaller pool demotes one member, and never takes its steps.
 _HOLD_ROUND_COUNT = 64  # Only its duties can show whether a member has recovered.
+# Long rounds get a shorter hold, since a demotion lengthens the exchange of the other members (journal/0362).
+_MAX_HOLD_SECONDS = 180.0
 _logger = logging.getLogger(__name__)
 
 
@@ -31,12 +34,15 @@ _DEMOTION_SCORES = {Demotion.NONE: 1.5, Demotion.NO_TILES: _MAX_LATE_SCORE}  # T
 def find_late_ranks(
     arrival_times: Mapping[Topic, Mapping[int, float]], target_round_seconds: float
 ) -> set[int]:
-    """arrival_times holds the time of each rank's last message of each topic of one round."""
-    late_ranks = set[int]()
+    """arrival_times holds the time of each rank's last message of each topic of one round.
+
+    No member needs the scores before the updates, which can follow them by most of a large model's round.
+    """
+    late_ranks, deadline = set[int](), -math.inf
     for topic in (Topic.GRADIENT, Topic.UPDATE, Topic.SCORES):
         times = arrival_times.get(topic, {})
         if early_times := sorted(times.values())[: -max(1, len(times) // 4)]:
-            deadline = early_times[-1] + _MAX_DELAY_ROUNDS * target_round_seconds
+            deadline = max(deadline, early_times[-1] + _MAX_DELAY_ROUNDS * target_round_seconds)
             late_ranks.update(rank for rank, time in times.items() if time > deadline)
     return late_ranks
 
@@ -58,7 +64,8 @@ class _MemberTiming:
 class DemotionPolicy:
     """The demotions of one epoch. They are a pure function of its plans."""
 
-    def __init__(self, member_ids: Sequence[str]) -> None:
+    def __init__(self, member_ids: Sequence[str], target_round_seconds: float) -> None:
+        self._hold_round_count = min(_HOLD_ROUND_COUNT, math.ceil(_MAX_HOLD_SECONDS / target_round_seconds))
         self._states = [_MemberTiming(member_id) for member_id in member_ids]
 
     @property
@@ -82,7 +89,7 @@ class DemotionPolicy:
             else:
                 state.late_score = max(0.0, state.late_score - 0.25)
                 state.timely_round_count += 1
-                if state.demotion and state.timely_round_count >= _HOLD_ROUND_COUNT:
+                if state.demotion and state.timely_round_count >= self._hold_round_count:
                     state.demotion, state.timely_round_count = Demotion(state.demotion - 1), 0
                     _logger.info("%s regains duties; demotion=%s", state.member_id, state.demotion.name)
 
