@@ -16,6 +16,7 @@ import numpy as np
 import psutil
 
 from benchmarks.lossy_link import REMOTE_HOST, open_lossy_link
+from splittune.emulation.fleet.report import format_stage
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.job.settings import JobDirectory
 
@@ -77,7 +78,7 @@ def main():
             summary = json.loads(fleet.communicate()[0])
     names = "event_loop_ms", "front_end_ms", "packets"
     row = {name: round(total / step_count, 3) for name, total in zip(names, totals, strict=True)}
-    print(json.dumps(row | {name: value for name, value in summary.items() if len(str(value)) < 80}))
+    print(json.dumps(row), format_stage(summary["stages"][0]))
 
 
 if __name__ == "__main__":

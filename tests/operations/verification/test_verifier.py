@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from splittune.cli.main import main
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobDirectory
-from splittune.operations.verification import device_evidence
+from splittune.operations.verification import device_evidence, fronts
 from splittune.operations.verification.report import PromiseOutcome, Report
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.events import AckEvent, DigestEvent, RefusalEvent, StartEvent, SubmitEvent
@@ -221,3 +221,14 @@ def test_command_exit_codes(tmp_path: Path, run: SyntheticRun, capsys) -> None:
     for path in (tmp_path / "history").iterdir():
         path.unlink()
     assert main(["verify", str(tmp_path)]) == 3
+
+
+def test_replay_in_processes_finds_a_wrong_digest(run: SyntheticRun, build_report, monkeypatch) -> None:
+    change_event(run, DigestEvent, 24, digest="0" * 64)
+    monkeypatch.setattr(fronts, "_MIN_FRONT_BYTES_FOR_PROCESSES", 0)
+    monkeypatch.setattr(fronts, "count_usable_cores", lambda: 2)
+    monkeypatch.delattr(fronts, "replay_front")  # Only another process can replay now.
+    report = build_report(replay_seconds=600)
+    assert report.promises["P3"].evidence["replayed steps"] == 24
+    assert len(report.promises["P3"].violations) == 1
+    assert_step_is_named(report, "P3", 24)

@@ -1,15 +1,19 @@
 """The check of P3: each digest that a device took of its live front equals the digest of a replay."""
 
+import multiprocessing
 import random
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from splittune.common.machine import count_usable_cores
 from splittune.device.replay.front import replay_front
+from splittune.device.replay.updates import limit_blas_threads
 from splittune.job.bundle import WEIGHTS_FILE_NAME
 from splittune.operations.verification.device_evidence import DeviceEvidence
 from splittune.operations.verification.report import Findings, Violation
@@ -18,6 +22,9 @@ from splittune.protocol.identifiers import derive_device_key, derive_seed
 from splittune.protocol.step_records import StepRecords
 
 _MAX_FRONT_BYTES_IN_MEMORY = 2 << 30
+_MAX_WORKER_COUNT = 8
+# Of all fronts. Loading one holds the GIL, and loading this much takes longer than starting processes.
+_MIN_FRONT_BYTES_FOR_PROCESSES = 1 << 30
 
 
 def check_fronts(
@@ -42,14 +49,26 @@ def check_fronts(
     deadline = time.monotonic() + replay_seconds
     results: dict[str, Violation | None] = {}
 
+    front_bytes = (bundle_directory / WEIGHTS_FILE_NAME).stat().st_size
+    worker_count = min(
+        count_usable_cores(),
+        _MAX_WORKER_COUNT,
+        _MAX_FRONT_BYTES_IN_MEMORY // front_bytes,
+        len(device_ids),
+    )
+    has_processes = worker_count > 1 and len(device_ids) * front_bytes > _MIN_FRONT_BYTES_FOR_PROCESSES
+
     def check_device(device_id: str) -> None:
         if device_id == device_ids[0] or time.monotonic() < deadline:
             device_steps = steps[np.flatnonzero(device_keys == np.uint64(derive_device_key(device_id)))]
-            results[device_id] = _replay_device(bundle_directory, device_steps, digests[device_id])
+            replay = partial(_replay_device, bundle_directory, device_steps, digests[device_id])
+            results[device_id] = processes.submit(replay).result() if processes else replay()
 
-    front_limit = _MAX_FRONT_BYTES_IN_MEMORY // (bundle_directory / WEIGHTS_FILE_NAME).stat().st_size
-    with ThreadPoolExecutor(max(1, min(count_usable_cores(), front_limit, 8))) as executor:
-        list(executor.map(check_device, device_ids))
+    with (
+        _create_process_pool(worker_count) if has_processes else nullcontext() as processes,
+        ThreadPoolExecutor(max(1, worker_count)) as threads,
+    ):
+        list(threads.map(check_device, device_ids))
 
     findings.add_evidence("fronts with at least one update", len(results))
     step_count = sum(digests[device_id][-1].sequence for device_id in results)
@@ -64,6 +83,11 @@ def check_fronts(
         )
     if unrecorded_count := len(set(devices.device_ids.values()).difference(device_ids)):
         findings.add_note(f"{unrecorded_count:,} devices have acks but recorded no digest after one")
+
+
+def _create_process_pool(worker_count: int) -> ProcessPoolExecutor:
+    context, blas_thread_count = multiprocessing.get_context("spawn"), count_usable_cores() // worker_count
+    return ProcessPoolExecutor(worker_count, context, limit_blas_threads, (blas_thread_count,))
 
 
 def _replay_device(
