@@ -48,6 +48,7 @@ class Conditions:
     pause_interval_seconds: float = 15.0  # Mean time between two pauses in the pool.
     pause_seconds: tuple[float, float] = (0.1, 0.3)
     regroup_seconds: float = 1.0
+    max_open_round_count: int = 2
 
 
 @dataclass
@@ -320,7 +321,7 @@ class SchedulingSimulation:
     def _start_round_if_due(self, servers):
         if (
             self._is_waiting
-            and len(self._open_rounds) < 2
+            and len(self._open_rounds) < self._conditions.max_open_round_count
             and self.now >= self._start_time + self._settings.get_min_round_seconds()
             and any(server.scheduler.get_start_time() <= self.now for server in servers)
         ):

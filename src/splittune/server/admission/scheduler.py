@@ -30,8 +30,8 @@ _RETRY_SECONDS = {
     RefusalCause.FINISHED: 10.0,
 }
 # The first rounds after an abort are short, so that the oldest steps do not wait for the whole backlog.
-_SHORT_ROUND_COUNT = 3
-_SHORT_ROUND_FRACTION = 0.35
+# They grow, because the smallest drains no backlog at half of the capacity (journal/0372).
+_SHORT_ROUND_FRACTIONS = 0.35, 0.55, 0.75
 # After a stall, a first-in, first-out queue makes every step late until the backlog has drained. So steps
 # that would be late anyway get only the spare capacity, for a limited time (journal/0206). These durations
 # are multiples of target_round_seconds.
@@ -67,7 +67,8 @@ class StepScheduler:
         self.is_demoted = False
         self._upload_count = self._peer_count = 0
         self._failover_end_time = -math.inf
-        self._scored_version = self._last_short_version = -1
+        self._scored_version = -1
+        self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
         self._sent_load = self._build_load_report()
 
@@ -172,9 +173,9 @@ class StepScheduler:
         self._min_ticket_version = scored_version + 1 - self._max_staleness_versions
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version - 1)
         if scored_version <= self._scored_version:  # A round was aborted.
-            self._last_short_version = scored_version + _SHORT_ROUND_COUNT - 1
+            self._short_fractions = dict(enumerate(_SHORT_ROUND_FRACTIONS, scored_version))
         self._scored_version = scored_version
-        steps = self._pop_steps(now, is_short=scored_version <= self._last_short_version)
+        steps = self._pop_steps(now, self._short_fractions.get(scored_version, 0.0))
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
         for step in steps:
             step.times.proposed = now
@@ -206,8 +207,8 @@ class StepScheduler:
         """Return whether this server sends each step elsewhere once, because it delays the pool."""
         return self.is_demoted and self._router.has_other_url()
 
-    def _pop_steps(self, now: float, *, is_short: bool) -> list[QueuedStep]:
-        capacity = self.capacity
+    def _pop_steps(self, now: float, short_fraction: float) -> list[QueuedStep]:
+        capacity, is_short = self.capacity, short_fraction > 0
         max_wait_seconds = _MAX_POSTPONEMENT_ROUNDS * capacity.target_round_seconds
         late_wait_seconds = _LATE_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
         # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
@@ -217,7 +218,7 @@ class StepScheduler:
         )
         # If memory limits the round, its exchange takes longer than its computation, however short that is.
         is_short = is_short and capacity.round_token_budget < capacity.max_round_tokens
-        fraction = _SHORT_ROUND_FRACTION if is_short else _TAKEN_FRACTION
+        fraction = short_fraction if is_short else _TAKEN_FRACTION
         return self.queue.pop_steps(
             min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
         )
