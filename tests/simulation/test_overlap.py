@@ -2,20 +2,23 @@
 
 import asyncio
 import gc
+from collections import Counter
 
 import pytest
 
+from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.control import SetPaused
+from splittune.protocol.messages import Ack, RefusalCause
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
-from tests.simulation.harness import Simulation
+from tests.simulation.harness import Simulation, StepQueue
 from tests.simulation.test_scenarios import run_after_warm_up
 
 
-def create_busy_pool(seed):
-    return Simulation(seed, device_count=24, min_round_seconds=0.02, max_staleness_versions=20)
+def create_busy_pool(seed, **settings):
+    return Simulation(seed, device_count=24, min_round_seconds=0.02, max_staleness_versions=20, **settings)
 
 
 def test_most_rounds_are_computed_on_staged_weights():
@@ -26,7 +29,21 @@ def test_most_rounds_are_computed_on_staged_weights():
         version = simulation.record.version
         simulation.fault_counts.clear()
         await simulation.wait_until(lambda: simulation.record.version >= version + 50)
-        assert simulation.fault_counts["overlapped computations"] > 50 * len(simulation.names) / 2
+        overlapped_count = simulation.fault_counts["overlapped computations"]
+        assert overlapped_count > 50 * len(simulation.names) * 2 / 3  # Some members have no step in a round.
+        assert overlapped_count > 0.95 * simulation.fault_counts["computations"]
+
+
+def test_computation_starts_within_a_round_trip_of_its_proposal(monkeypatch):
+    simulation, reports = create_busy_pool(42, token_budget=UNLIMITED_TOKEN_BUDGET), []
+
+    @run_after_warm_up(simulation)
+    async def collect_reports():
+        monkeypatch.setattr(StepQueue, "record_round", lambda _, report: reports.append(report))
+        await simulation.wait_for_acks(20)
+
+    # A message takes up to 10 ms.
+    assert 0 < max(report.phase_seconds["propose"] for report in reports) < 0.02
 
 
 def test_slow_commits_do_not_delay_the_exchange():
@@ -74,6 +91,9 @@ def test_abort_returns_the_steps_of_all_rounds_and_keeps_the_oldest_computation(
         assert [process.attempts[0].computation for process in survivors] == computations
         await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.55)
         assert all(process.member.get_status().aborted_round_count == 1 for process in survivors)
+        outcomes = [step.outcome.result() for step in steps]  # Delayed duplicates are rejected.
+        assert not any(isinstance(outcome, RefusalCause) for outcome in outcomes)
+        assert max(ack.scored_version for ack in outcomes if isinstance(ack, Ack)) <= version + 1
         for computation in filter(None, computations):
             acked_versions = [step.outcome.result().scored_version for step in computation.steps]
             assert acked_versions == [version - score.version_lag for score in await computation.get_scores()]
@@ -97,8 +117,12 @@ def test_no_step_commits_after_a_pause_that_an_open_round_contains():
 def test_finished_rounds_are_freed_without_the_garbage_collector(step_seconds):
     simulation = create_busy_pool(43)
 
-    def count_rounds():
-        return sum(type(item) in (Computation, RoundAttempt, RoundChannel) for item in gc.get_objects())
+    def count_finished_rounds():
+        """Return the number of objects of each type that belong to no open round."""
+        attempts = [attempt for process in simulation.processes.values() for attempt in process.attempts]
+        open_ids = {id(item) for a in attempts for item in (a, a.computation, a.channel)}
+        types = Computation, RoundAttempt, RoundChannel
+        return Counter(type(x) for x in gc.get_objects() if type(x) in types and id(x) not in open_ids)
 
     @run_after_warm_up(simulation)
     async def run_rounds():
@@ -106,10 +130,10 @@ def test_finished_rounds_are_freed_without_the_garbage_collector(step_seconds):
         gc.collect()
         gc.disable()
         try:
-            initial_count = count_rounds()
+            initial_counts = count_finished_rounds()
             await simulation.wait_for_acks(20)
-            # Each holds megabytes of uploads or tiles.
-            assert count_rounds() <= initial_count + MAX_OPEN_ROUND_COUNT * 2 * len(simulation.names)
+            # Each holds megabytes of uploads or tiles. A member may also have its next round's channel.
+            assert count_finished_rounds() <= initial_counts + Counter({RoundChannel: len(simulation.names)})
             assert bool(simulation.fault_counts["truncated computations"]) == bool(step_seconds)
         finally:
             gc.enable()
