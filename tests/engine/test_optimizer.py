@@ -261,3 +261,18 @@ def test_state_of_an_earlier_release_continues_in_few_bits(token_count, max_bits
 
     assert 8 * (len(update) + len(state)) < max_bits_per_weight * total.size
     assert compute_relative_error(state, scale * (0.9 * momentum + 0.1 * total)) < 0.35
+
+
+@pytest.mark.parametrize(
+    ("token_count", "is_large_back", "expected_bits"),
+    [(4095, False, 5), (4096, False, 3), (2047, True, 5), (2048, True, 3)],
+)
+def test_momentum_has_fewer_bits_in_large_rounds(token_count, is_large_back, expected_bits):
+    shape, progress = (512, 512), replace(PROGRESS, round_token_count=token_count)
+    gradients, _, _ = generate_inputs(shape)
+
+    _, state = compute_update(
+        TileKind.MATRIX, shape, gradients, b"", progress, TrainingSettings(), is_large_back=is_large_back
+    )
+
+    assert round(8 * len(state) / math.prod(shape)) == expected_bits

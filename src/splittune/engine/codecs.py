@@ -45,9 +45,9 @@ ELEMENT_TYPES = (
     ElementType.LOW_RANK_LEVELS_16,
 )
 _MIN_COMPRESSED_SIDE = 128  # The factors of a narrower matrix would take most of the bytes that they save.
-# From this size, memory limits a round's tokens and the links set its period, so gradients get fewer bits
-# (journal/0362).
-_LARGE_BACK_WEIGHT_COUNT = 800_000_000
+# From this size, memory limits a round's tokens and the links set its period, so gradients and momenta get
+# fewer bits (journal/0361, 0362).
+LARGE_BACK_WEIGHT_COUNT = 800_000_000
 
 
 def is_compressible(shape: MatrixShape) -> bool:
@@ -67,7 +67,7 @@ def select_element_type(
 
 
 def allocate_gradient(shape: MatrixShape, encoding: TensorEncoding, back_weight_count: int) -> Buffer:
-    is_large_back = back_weight_count >= _LARGE_BACK_WEIGHT_COUNT
+    is_large_back = back_weight_count >= LARGE_BACK_WEIGHT_COUNT
     compressed_type = ElementType.LOW_RANK_LEVELS_4 if is_large_back else ElementType.LOW_RANK_LEVELS_6
     return allocate_matrices(shape, 1, select_element_type(encoding, shape, compressed_type))
 

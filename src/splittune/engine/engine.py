@@ -11,7 +11,7 @@ import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.engine.codecs import build_update, view_update
+from splittune.engine.codecs import LARGE_BACK_WEIGHT_COUNT, build_update, view_update
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
@@ -40,6 +40,7 @@ class Engine:
     def __init__(self, settings: EngineSettings, weights: WeightSource) -> None:
         self.settings = settings
         self.tiles = build_tiles(settings.architecture, settings.cut_layer)
+        self._is_large_back = sum(tile.size for tile in self.tiles) >= LARGE_BACK_WEIGHT_COUNT
         self.workers = WorkerPool(settings.thread_count)
         packed_weights = PackedWeights(settings.architecture, settings.cut_layer, settings.product_types)
         # The front runs on one thread, for seconds with a large model, so it overlaps with loading the back.
@@ -124,6 +125,7 @@ class Engine:
             settings.training,
             settings.product_types.float_type,
             tile.key_rows,
+            is_large_back=self._is_large_back,
         )
         average_weight = compute_average_weight(progress, settings.training)
         decay_fraction = compute_decay_fraction(progress, settings.training)

@@ -35,6 +35,7 @@ _MAX_DOMINANT_RATE_FACTOR = 0.6
 _BLOCK_ROUND_TOKENS = 4096  # The round size for which muon_block_rows holds (journal/0262).
 # From this size, the exchange and the log limit a pool, so the momentum gets fewer bits (journal/0260).
 _LARGE_ROUND_TOKENS = 4096
+_LARGE_BACK_ROUND_TOKENS = 2048  # Replaces it for a large back, whose updates take gigabytes (journal/0361).
 _WORKSPACE = ThreadArena()
 
 
@@ -53,6 +54,8 @@ def compute_update(
     settings: TrainingSettings,
     element_type: ElementType = ElementType.FLOAT32,
     key_rows: range = range(0),
+    *,
+    is_large_back: bool = False,
 ) -> tuple[Buffer, Buffer]:
     """Return (encoded update, new state) without changing gradients or state.
 
@@ -94,7 +97,10 @@ def compute_update(
     )
 
     moment_count = int(momentum > 0) if uses_muon else 2
-    update_type, state_type = _select_element_types(shape, progress, settings, uses_muon=uses_muon)
+    large_round_tokens = _LARGE_BACK_ROUND_TOKENS if is_large_back else _LARGE_ROUND_TOKENS
+    update_type, state_type = _select_element_types(
+        shape, settings, uses_muon=uses_muon, is_large_round=progress.round_token_count >= large_round_tokens
+    )
     update, new_state = (
         allocate_matrices(shape, 1, update_type),
         allocate_matrices(shape, moment_count, state_type),
@@ -123,13 +129,12 @@ def _count_block_rows(progress: RoundProgress, settings: TrainingSettings) -> in
 
 
 def _select_element_types(
-    shape: MatrixShape, progress: RoundProgress, settings: TrainingSettings, *, uses_muon: bool
+    shape: MatrixShape, settings: TrainingSettings, *, uses_muon: bool, is_large_round: bool
 ) -> tuple[ElementType, ElementType]:
     """Return the types of the update and of the state."""
     update_type = select_element_type(settings.update_encoding, shape, ElementType.LEVELS_4, ElementType.INT4)
     if not uses_muon:  # Only Muon's rows are close to normally distributed.
         is_below_8_bits = update_type in (ElementType.LEVELS_4, ElementType.INT4)
         return ElementType.INT8 if is_below_8_bits else update_type, ElementType.BFLOAT16
-    is_large_round = progress.round_token_count >= _LARGE_ROUND_TOKENS
     state_type = ElementType.LOW_RANK_LEVELS_4 if is_large_round else ElementType.LOW_RANK_LEVELS_16
     return update_type, select_element_type(settings.state_encoding, shape, state_type)
