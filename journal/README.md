@@ -156,6 +156,9 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0290 Reading one version while rounds continue](0290-reading-one-version.md)
 - [0291 Memory, restarts and accuracy with Pythia-1.4b](0291-memory-at-real-size.md)
 - [0292 The length of a large model's rounds, and two false symptoms](0292-rounds-at-real-size.md)
+- [0360 A bound on the round log, and two smaller costs of a large model](0360-a-bound-on-the-round-log.md)
+- [0361 Memory, stalls and restarts with Pythia-1.4b, again](0361-memory-stalls-and-restarts-at-real-size.md)
+- [0362 More steps through the same links](0362-more-steps-through-the-same-links.md)
 
 ## Network, front end and access
 
