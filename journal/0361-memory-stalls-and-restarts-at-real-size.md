@@ -1,7 +1,7 @@
 # Memory, stalls and restarts with Pythia-1.4b, again
 
 **Problem.** After 0291 and 0244, a server peaked at 25.3 GiB during a backup, stalled for up to 1.46 s, and took 105 s from `kill -9` to its first ack. The
-targets were 24 GiB, 0.2 s and 60 s. **Memory now meets its target. The stall and the restart do not.**
+targets were 24 GiB, 0.2 s and 60 s. **A backup now fits, but all three are still missed narrowly:** 24.3 GiB after a restart, 0.26 s and 60.1 s.
 
 Each run below had one overloaded server with the real weights and 8 threads, on 26 cores that other work shared. The load differed, so the times do not show what
 one change gained.
@@ -10,7 +10,7 @@ one change gained.
 |---|---|---|---|---|---|
 | A: `large_pool.py`, with freed optimizer states and the reserved heap | 35 to 52 | 6 GiB | 24.2 GiB | 0.21 s | 98 s |
 | B: 55 rounds on etcd, also with the collector's threshold and batched reads; one checkpoint, no backup | 20 to 30 | 5.5 GiB | 25.4 GiB | 0.16 s | 96 s |
-| C: `large_pool.py`, also with the narrow momentum | 9 to 19 | 5.5 GiB | 23.3 GiB | 0.26 s | 60.1 s |
+| C: `large_pool.py`, also with the narrow momentum | 9 to 19 | 5.5 GiB | 23.3 GiB, and 24.3 after the restart | 0.26 s | 60.1 s |
 
 ## Memory
 
@@ -19,6 +19,7 @@ one change gained.
 - **Wrong guess:** less activation memory was expected to lower the peak, and B's was 1.2 GiB higher than A's. Its rounds had fallen below 4,096 tokens, so every
   open round had the wider momentum. A back of 800 million weights or more now has the narrow one from 2,048 tokens. In 0260, that width cost no accuracy
   in rounds of 32 and of 80 steps.
+- After C's restart, writes took 12 s instead of 1 s, and the first rounds were small. The higher peak probably comes from three open rounds with the wider momentum.
 
 ## Stalls
 
