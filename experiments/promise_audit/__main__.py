@@ -2,7 +2,7 @@
 
     python -m experiments.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
 
-The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0322.
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0401.
 """
 
 import argparse
@@ -85,6 +85,13 @@ _SUITES = {
         operations.check_pin_and_revocation,
         operations.export_model,
     ],
+    "handover": [
+        operations.revoke_device,
+        operations.pin_and_back_up,
+        operations.stop_and_erase_history_holders,
+        operations.check_pin_and_revocation,
+        operations.export_model,
+    ],
     "reference": [
         faults.kill_coordinator,
         faults.pause_coordinator,
@@ -95,7 +102,7 @@ _SUITES = {
 }
 _ROLLBACKS = {"operations": operations.restore_backup, "float32": operations.roll_back_all_disks}
 # With 7 servers, one zone has enough servers to form a pool by itself.
-_SERVER_COUNTS = {"slow": 8, "history": 7, "reference": 3}
+_SERVER_COUNTS = {"slow": 8, "history": 7, "handover": 7, "reference": 3}
 _ADDITIONAL_COVERAGE = {
     "slow": [
         "recomputed rounds with dropped steps",

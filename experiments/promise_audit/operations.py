@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shutil
+import signal
 import time
 import tomllib
 from collections import Counter
@@ -18,6 +19,7 @@ from experiments.promise_audit.small_segments import SEGMENT_RECORD_COUNT
 from experiments.promise_audit.workload import Workload
 
 _MIN_OVERLOAD_ROUNDS = 4
+_HANDOVER_DELAY_SECONDS = 25  # Longer than a server waits when the whole pool stops.
 _CHECKPOINT_NAMES = {
     "gpt_neox.": "",
     "layers.": "blocks.",
@@ -242,6 +244,29 @@ async def wait_for_three_history_copies(workload: Workload) -> None:
         while len(indexes := [index for index, path in enumerate(paths) if path.exists()]) != 3:
             await asyncio.sleep(0.3)
         assert len({index % 3 for index in indexes}) >= 2, f"{segment=} is on the servers {indexes}"
+
+
+async def stop_and_erase_history_holders(workload: Workload) -> None:
+    """Send SIGTERM to all three holders of the first segment while no copy proceeds, then erase them."""
+    deployment = workload.deployment
+    await wait_for_three_history_copies(workload)
+    expected_records = await workload.read_step_records()
+    paths = {index: deployment.get_data_directory(index) / "history-00000000" for index in deployment.indexes}
+    indexes = [index for index, path in paths.items() if path.exists()]
+    processes = [deployment.processes[f"server-{index}"] for index in indexes]
+    (trigger_path := deployment.observed_directory / "delay-history").touch()
+    for process in processes:
+        process.send_signal(signal.SIGTERM)
+    await asyncio.sleep(_HANDOVER_DELAY_SECONDS)
+    await workload.wait_for_steps()
+    exit_codes = [process.poll() for process in processes]
+    trigger_path.unlink()
+    assert exit_codes == [None] * 3, f"{exit_codes=} before the step history was copied"
+    assert await deployment.wait_for_server_exits(indexes) == [0] * 3
+    deployment.delete_disks(indexes)
+    assert sum(path.exists() for path in paths.values()) >= 2, "the first segment has fewer than 2 copies"
+    assert (await workload.read_step_records()).startswith(expected_records)
+    deployment.start_servers(indexes)
 
 
 async def check_pin_and_revocation(workload: Workload) -> None:

@@ -23,7 +23,7 @@ copy_tiny_job(Path(sys.argv[1], "history-job"), training={"horizon_tokens": 100_
 PYTHON
 
 exit_code=0
-for suites in "slow ${reference_job:+reference}" "disks old-disks links random" "operations replacement float32 history"; do
+for suites in "slow handover ${reference_job:+reference}" "disks old-disks links random" "operations replacement float32 history"; do
     pids=()
     for suite in $suites; do
         job_directory=$output_directory/$suite-job
