@@ -12,6 +12,7 @@ _COMPRESSED_FORMATS = {
     6: (16, 6, 3),
     7: (16, 16, 2),
 }  # Rank, levels, values a byte.
+_LEVEL_DISTANCES = {4: 0.996, 6: 0.733, 16: 0.335}  # In standard deviations, by the number of levels.
 
 
 def is_compressed(buffer: bytes) -> bool:
@@ -34,6 +35,23 @@ def decompress_matrix(buffer: bytes, shape: tuple[int, int]) -> tuple[Tensor, Te
     digits = np.hstack([codes // level_count**index % level_count for index in range(values_per_byte)])
     levels = torch.from_numpy(digits.reshape(row_count, -1)[:, :column_count]) - (level_count - 1) / 2
     return levels, torch.outer(left[0], right[0]), left[1:].T @ right[1:]
+
+
+def measure_compression_errors(buffer: bytes, expected: Tensor) -> dict[str, float]:
+    """Return how far buffer is from an encoding of expected. The rounding to levels counts in neither error.
+
+    "levels" is the root mean square distance from the expected values to their levels' intervals, in
+    distances between two levels. "scales" is the relative error of those distances.
+    """
+    levels, step_sizes, product = decompress_matrix(buffer, expected.shape)
+    level_count, residual = _COMPRESSED_FORMATS[buffer[2]][1], expected - product
+    limits = step_sizes * (level_count - 1) / 2
+    excess = ((residual.clamp(-limits, limits) - levels * step_sizes).abs() - step_sizes / 2).relu()
+    column_scales = residual.square().mean(0).sqrt()
+    row_scales = (residual / column_scales).nan_to_num().square().mean(1).sqrt()
+    expected_sizes = torch.outer(row_scales * _LEVEL_DISTANCES[level_count], column_scales)
+    errors = {"levels": excess, "scales": step_sizes - expected_sizes}
+    return {name: float(error.norm() / expected_sizes.norm()) for name, error in errors.items()}
 
 
 def decode_matrices(buffer: bytes, shape: tuple[int, int]) -> list[Tensor]:

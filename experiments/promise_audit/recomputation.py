@@ -22,6 +22,7 @@ from experiments.promise_audit.encodings import (
     decode_matrices,
     decompress_matrix,
     is_compressed,
+    measure_compression_errors,
     split_update,
 )
 from experiments.promise_audit.findings import Findings
@@ -43,6 +44,8 @@ _UPDATE_TOLERANCE = 0.25  # Relative. Rounding to int4 alone gives about 0.11.
 _STATE_TOLERANCE = 1 / 126  # Relative to the row's largest value: one int8 step.
 _COMPRESSED_UPDATE_TOLERANCE = 0.5  # Relative. Four levels alone give about 0.35, and no update gives 1.
 _COMPRESSED_STATE_TOLERANCE = 0.5  # Root mean square, in distances between levels. Rounding alone gives 0.29.
+# Of `measure_compression_errors`, which excludes the rounding (journal/0373).
+_ENCODING_TOLERANCES = {"update": 0.05, "optimizer state": 0.01}
 _FLOAT32_TOLERANCES = {"loss": 1e-5, "scalar": 2e-3}
 _INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead.
 _MIN_SCALAR_CORRELATION = 0.98  # See "Precision" in docs/guarantees.md.
@@ -337,6 +340,11 @@ class RoundChecker:
             error = abs(expected[name] - float(step[name]))
             self._findings.add_error(f"P2 {name} equals its recomputation", error, tolerance, step)
 
+    def _check_encoding(self, kind: str, buffer: bytes, expected: Tensor, evidence: object) -> None:
+        for part, error in measure_compression_errors(buffer, expected).items():
+            name = f"P1 a compressed {kind} has the expected {part}"
+            self._findings.add_error(name, error, _ENCODING_TOLERANCES[kind], evidence)
+
     def _check_update(self, index: int, gradient: Tensor, observed: dict, steps: np.ndarray) -> None:
         """It must continue from the previous round's optimizer state, whatever failed in between."""
         _, state = split_update(self._last_updates[index])
@@ -362,6 +370,7 @@ class RoundChecker:
         if is_compressed(observed_matrix):
             name = "P1 a compressed update is one optimizer step"
             self._findings.add_error(name, error, _COMPRESSED_UPDATE_TOLERANCE, evidence)
+            self._check_encoding("update", observed_matrix, update, evidence)
         else:
             self._findings.add_error("P1 update is one optimizer step", error, _UPDATE_TOLERANCE, evidence)
         if is_compressed(observed_state):
@@ -369,6 +378,7 @@ class RoundChecker:
             error = float((levels * step_sizes + product - moments[0]).norm() / step_sizes.norm())
             name = "P1 a compressed optimizer state continues"
             self._findings.add_error(name, error, _COMPRESSED_STATE_TOLERANCE, evidence)
+            self._check_encoding("optimizer state", observed_state, moments[0], evidence)
             return
         for expected, actual in zip(moments, decode_matrices(observed_state, tile.shape), strict=True):
             error = float(((actual - expected).abs().amax(1) / (expected.abs().amax(1) + 1e-20)).max())
