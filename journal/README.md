@@ -58,6 +58,11 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0321 Three copies of the step history](0321-three-copies-of-the-history.md)
 - [0322 The audit for the new rounds](0322-the-audit-for-the-new-rounds.md)
 - [0323 Duplicate member ids, discarded exceptions and monitoring on the ack path](0323-member-ids-and-isolated-failures.md)
+- [0370 The window after a rollback](0370-the-window-after-a-rollback.md)
+- [0371 Handing over the history before a planned stop](0371-handing-over-the-history.md)
+- [0372 The rounds after a failure](0372-rounds-after-a-failure.md)
+- [0373 A second check of the overlap test and the audit's compressed tiles](0373-second-check-of-two-tolerances.md)
+- [0374 What each mechanism of the rounds gains](0374-what-each-round-mechanism-gains.md)
 
 ## Admission and overload
 
