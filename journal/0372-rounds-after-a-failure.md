@@ -41,6 +41,18 @@ within 2 s and the p99, as the mean of six seeds. The last row ran after a923674
 
 **Wrong guess.** We expected the short rounds to explain most of the miss. In the model they explain under one point. The peer timeout and the snapshot take 1.3 s of the 2 s.
 
+## Local pools
+
+8 local servers of one thread with the reference model, without packet loss, alternating. The machine's load average was 25 to 49 on 32 cores. In the starred runs, the
+median was already above 1 s before the fault, against about 0.6 s in the others. **These runs show no difference beyond their noise.**
+
+| Fault | 0.35 three times | 0.35, 0.55, 0.75 |
+|---|---|---|
+| 3 servers lose their peers, at 300 steps/s | 12.1%, 9.7 s\*; 92.6%, 2.9 s; 98.7%, 2.1 s | 24.3%, 6.3 s\*; 93.0%, 2.8 s; 87.2%, 3.0 s\* |
+| The coordinator is suspended, at 350 steps/s | 97.8%, 2.2 s; 99.5%, 1.9 s; 38.9%, 9.8 s\* | 18.5%, 6.9 s\*; 100.0%, 1.6 s; 97.9%, 2.2 s |
+
+The shares count acked steps only. Each unstarred suspension also had a step of 5.5 to 5.9 s. It was probably a device's first request, which has no inactivity timeout.
+
 ## Not built
 
 | Option | Why not |
