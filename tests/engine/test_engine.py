@@ -70,18 +70,26 @@ def test_plus_and_minus_take_the_same_numerical_path(precision):
     assert [score.scalar for score in scores] == [0] * len(payloads)
 
 
-@pytest.mark.parametrize(
-    ("precision", "tolerance"),
-    [("float32", 2e-5), ("bfloat16", 0.02), ("int8", 0.05 if MAX_CODE == 127 else 0.1)],
-)
-def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
-    """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
-    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+def compute_swap_errors(precision, step_count):
+    """Return the sum of each step's scalar and its scalar with the passes swapped."""
+    payloads = generate_payloads(ARCHITECTURES["neox"], step_count)
     swapped = [msgspec.structs.replace(step, plus=step.minus, minus=step.plus) for step in payloads]
     with open_engine(precision=precision) as engine:
-        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
-        negated_scalars = [-score.scalar for score in compute_round(engine, swapped)[0]]
-    assert negated_scalars == pytest.approx(scalars, rel=0, abs=tolerance)
+        scores = compute_round(engine, payloads + swapped)[0]
+    return np.reshape([score.scalar for score in scores], (2, -1)).sum(axis=0)
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.02)])
+def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
+    """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
+    assert np.abs(compute_swap_errors(precision, 20)).max() <= tolerance
+
+
+def test_swapping_plus_and_minus_negates_int8_scalars_within_their_noise():
+    """The errors have heavy tails, so the largest one depends mostly on the seed (journal/0350)."""
+    errors = compute_swap_errors("int8", 2000)
+    assert errors.std() < 3.5 / MAX_CODE
+    assert abs(errors.mean()) < 0.003
 
 
 @pytest.mark.parametrize("precision", ["bfloat16", "int8", "auto"])
