@@ -90,6 +90,10 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0280 Winograd's inner product, with 7-bit codes](0280-fewer-multiplications.md)
 - [0281 The rest of the compute phase](0281-the-rest-of-the-compute-phase.md)
 - [0282 Fewer bits for an upload's difference, and SmolLM2's scalars](0282-bits-of-an-upload.md)
+- [0350 Precise queries, keys and start token](0350-precise-queries-keys-and-start-token.md)
+- [0351 7-bit codes for the minus pass's differences](0351-seven-bit-differences.md)
+- [0352 Sampling the logits' gradients](0352-sampled-head-gradients.md)
+- [0353 The engine against 0.2.0](0353-the-engine-against-0.2.0.md)
 
 ## The optimizer and its encodings
 
