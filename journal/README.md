@@ -71,6 +71,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0117 Timeouts that suit any model size](0117-request-timeouts.md)
 - [0155 Round size and routing for overlapped rounds](0155-round-size-and-routing.md)
 - [0156 Reservations under overload](0156-reservations.md)
+- [0382 Suspending a few devices under overload](0382-suspending-devices.md)
 - [0157 When a light round starts](0157-light-rounds.md)
 - [0207 Pacing at middling load](0207-pacing-middling-load.md)
 - [0227 Background work at the peak rate](0227-background-work-at-the-peak-rate.md)
@@ -144,6 +145,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0210 int8 products on a device](0210-int8-front.md)
 - [0211 Deferring a device's updates](0211-deferred-updates.md)
 - [0212 A device's cost among hundreds of processes](0212-device-cost-in-a-fleet.md)
+- [0383 The cost of a large emulated fleet](0383-cost-of-a-large-fleet.md)
 - [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
 
 ## Models, notes and exports
@@ -184,6 +186,8 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0310 Priorities on a server's uplink](0310-priorities-on-the-uplink.md)
 - [0311 aiohttp in the front end, and h11 under the client](0311-aiohttp-and-h11.md)
 - [0312 CPU time outside the kernels](0312-cpu-time-outside-the-kernels.md)
+- [0380 The packets of a step](0380-packets-of-a-step.md)
+- [0381 Wake-ups, huge pages and the CPU time of a step](0381-wake-ups-and-huge-pages.md)
 
 ## Tests, emulation and reviews
 
