@@ -117,3 +117,19 @@ def test_stop_of_all_servers_in_turn_ends_without_moving_the_whole_history(monke
         moved_count = sum(not {"s8", "s9"}.isdisjoint(list_holders(simulation, i)) for i in segments)
         assert moved_count < len(segments)
         await resume_pool(simulation, monkeypatch)
+
+
+def test_server_that_stops_before_it_has_caught_up_warns_that_its_disk_is_needed(monkeypatch, caplog):
+    simulation = Simulation(84, server_count=6)
+
+    @run_after_warm_up(simulation)
+    async def stop_during_start():
+        await fill_segments(simulation, monkeypatch, 15)
+        names = list_holders(simulation, 0)
+        for name in names:
+            simulation.kill_process(name)
+            simulation.start_server(name)
+        await stop_servers(simulation, names)
+        assert list_holders(simulation, 0) == names
+        assert all(f"`splittune check-removal {name}`" in caplog.text for name in names)
+        await resume_pool(simulation, monkeypatch)

@@ -29,6 +29,8 @@ async def hand_over_history(context: MemberContext, settled_server_count: int) -
     history, step_count = context.history, context.history.earlier_step_count
     deadline, next_log_time = math.inf, 0.0
     if not (history.is_verified.is_set() and step_count):
+        if not history.is_verified.is_set() or context.replica.ledger.version < context.view.record.version:
+            _warn_about_last_copy(context, "this server has not caught up")
         return
     while get_time() < deadline and not all(p.is_leaving for p in context.peers.get_heartbeats().values()):
         successor_count = len(history.list_staying_peers())
@@ -50,8 +52,13 @@ async def hand_over_history(context: MemberContext, settled_server_count: int) -
                 copy_count,
             )
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    _warn_about_last_copy(context, "most of the pool is stopping or unreachable")
+
+
+def _warn_about_last_copy(context: MemberContext, reason: str) -> None:
     _logger.warning(
-        "most of the pool is stopping or unreachable, so this disk may hold the last copy of some step "
-        "history; keep it until `splittune check-removal %s` succeeds",
+        "%s, so this disk may hold the last copy of some step history; keep it until "
+        "`splittune check-removal %s` succeeds",
+        reason,
         context.info.member_id,
     )
