@@ -125,6 +125,8 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0271 The average's window](0271-the-averages-window.md)
 - [0272 Whether the int8 front costs accuracy on GCIDE](0272-int8-front-on-gcide.md)
 - [0273 The quality table of 0.3.0](0273-the-quality-table-of-0.3.0.md)
+- [0390 The rate of large rounds, and a larger stale share](0390-the-rate-of-large-rounds.md)
+- [0391 The quality table on the final numerics](0391-the-final-quality-table.md)
 
 ## Devices
 
