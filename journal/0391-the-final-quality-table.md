@@ -10,6 +10,7 @@
 | gcide | gcide | 35,785 | 30.28 (3.883) | 30.10 (4.120) | -0.18 | 1 | 33 | 0 |  |
 | gcide | gcide | 305,495 | 37.13 (3.335) | 37.20 (3.360) | 0.07 | 1 | 205 | 0 |  |
 | gcide | gcide | 8,005,867 | 45.55 (2.711) | 46.50 (2.660) | 0.95 | 1 | 5,197 | 0 |  |
+| one-large-device | maintnorm | 300,001 | 49.17 (3.053) | 50.00 (3.330) | 0.83 | 1.5 | 8,067 | 0 |  |
 | smollm2 | maintnorm | 100,527 | 53.86 (2.502) | 54.31 (2.460) | 0.45 | 1.5 | 97 | 0 |  |
 | four-turns | maintnorm | 402,121 | 47.49 (3.126) | 48.20 (2.980) | 0.71 | 2 | 700 | 113,054 |  |
 | four-turns | banking77 | 402,121 | 47.13 (2.373) | 48.30 (2.360) | 1.17 | 2 | 700 | 113,054 |  |
@@ -24,9 +25,9 @@
 | wrong-labels | banking77 | 153,055 | 47.89 (2.268) | 48.04 (2.266) | 0.16 | 0.5 | 198 | 0 | outlying_device, banking77-0 |
 | many-small-devices | maintnorm | 300,754 | 49.70 (3.111) | 50.00 (3.330) | 0.30 | 1.5 | 345 | 0 |  |
 
-These cases have no result on that commit, and the docs keep their figures of 0262 and 0273: `large-rounds`, `one-large-device`.
+These cases have no result on that commit, and the docs keep their figures of 0262 and 0273: `large-rounds`.
 
-The longest finished case took 24 minutes.
+The longest finished case took 27 minutes.
 
 ## An earlier run
 
