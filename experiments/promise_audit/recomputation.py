@@ -51,6 +51,7 @@ _INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead
 _MIN_SCALAR_CORRELATION = 0.98  # See "Precision" in docs/guarantees.md.
 _CONTROL_INTERVAL_VERSIONS = 12
 _DECAYS_PER_HORIZON = 1024
+_MIN_GRADIENT_NORM = 1e-12  # As in the optimizer. A small round's samples can miss a head tile.
 
 
 def estimate_multiplicities(terms: Tensor, total: Tensor) -> list[float]:
@@ -350,7 +351,7 @@ class RoundChecker:
         _, state = split_update(self._last_updates[index])
         observed_matrix, observed_state = split_update(observed["update"])
         tile, settings, token_count = self._tiles[index], self._settings, int(steps["token_count"].sum())
-        gradient = gradient * (math.sqrt(token_count) / gradient.norm())
+        gradient = gradient * (math.sqrt(token_count) / (gradient.norm() + _MIN_GRADIENT_NORM))
         moments = decode_matrices(state, tile.shape) or [torch.zeros(1)] * 2
         if tile.matrix_name == VECTORS_NAME:
             update, moments = compute_adam_step(settings, gradient, moments, self._update_count)
