@@ -20,4 +20,5 @@ Correlation with float64, on the samples of 0350:
 **Wrong guess:** that nothing amplifies the difference's errors. In the last row, one step of the generated notes has 82% of the squared error, and
 the sample misses the target of 0.98. The third row takes about 1% more time than the last, and changes no loss and no gradient.
 
-**Decision.** The last row is the default. The comparison came after the arithmetic had been fixed for the quality table; the third row is the better trade.
+**Decision.** The third row is the default. The last row was the default at first, because the comparison came after the arithmetic had been fixed for
+the quality table.

@@ -21,6 +21,8 @@ LAYER_KINDS = ("attention_input", "attention_output", "mlp_input", "mlp_output",
 _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
 # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
 _GATED_FLOAT_PRODUCTS = frozenset([("mlp_output", Product.FORWARD)])
+# A saturated softmax amplifies the errors of the queries' and keys' differences (journal/0351).
+_SENSITIVE_PRODUCTS = frozenset([("attention_input", Product.FORWARD)])
 
 
 @dataclass(frozen=True)
@@ -30,7 +32,7 @@ class ProductTypes:
     # Those of int8_products with 7-bit codes. Of a forward product, only the difference has them.
     int7_products: frozenset[tuple[str, Product]] = frozenset()
     # Whether the plus pass computes queries and keys in float_type, although the attention input is in int8.
-    # A saturated softmax amplifies their rounding errors, but not those of the difference (journal/0350).
+    # A saturated softmax amplifies their rounding errors (journal/0350).
     has_float_scores: bool = False
     has_sparse_head: bool = False  # Whether `sparse_gradients` replaces the head's two backward products.
 
@@ -69,6 +71,6 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
     if not HAS_AVX2:
         return ProductTypes(float_type)
     int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
-    # Only the plus pass's errors are amplified. The rest has 7 bits if that is faster (journal/0280, 0351).
-    int7_products = int8_products if HAS_SEPARATE_ADDERS else frozenset()
+    # Gradients and differences have 7 bits if that is faster (journal/0280, 0351).
+    int7_products = int8_products - _SENSITIVE_PRODUCTS if HAS_SEPARATE_ADDERS else frozenset()
     return ProductTypes(float_type, int8_products, int7_products, has_float_scores=True, has_sparse_head=True)
