@@ -11,7 +11,6 @@ from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from tests.simulation.harness import Simulation
-from tests.simulation.ports import TILE_COUNT
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
 
 
@@ -158,7 +157,7 @@ def test_state_export_outlasts_commits():
         assert len(states) >= 10
         assert len({state.header.version for state in states}) > 5
         for state in states:  # `check_promises` compares each with the reference weights of its version.
-            tiles = [struct.unpack("<qq", state.tiles.export_tile(index)) for index in range(TILE_COUNT)]
+            tiles = [struct.unpack("<qq", tile) for tile in state.tiles.consume_tiles()]
             simulation.checkpoints.append((state.header.version, tiles))
 
 
@@ -241,7 +240,7 @@ def test_paused_server_writes_no_version_from_memory(seed, caplog):
     assert "from memory" not in caplog.text
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(12))
 def test_servers_that_stop_together_confirm_each_others_copies(seed, caplog):
     simulation = Simulation(seed, server_count=8)
 

@@ -211,7 +211,9 @@ class Member:
             # A server that can prove a restore of the metadata store gets time to fence it.
             return context.info in context.view.record.members or context.view.has_grace_period_elapsed
 
-        if self._lifecycle.state.is_caught_up and context.view.is_connected and not can_trust_store():
+        # A server can catch up from its own disk before its first poll of the store has ended.
+        is_store_reachable = context.view.is_connected or not context.view.has_polled
+        if self._lifecycle.state.is_caught_up and is_store_reachable and not can_trust_store():
             await context.signal.wait_until(can_trust_store, context.settings.lag_timeout_seconds)
         if not (self._lifecycle.state.is_caught_up and can_trust_store()):
             raise PoolUnavailableError(self._supervisor.unavailable_reason)

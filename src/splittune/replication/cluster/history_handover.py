@@ -11,7 +11,7 @@ import asyncio
 import logging
 import math
 
-from splittune.common.concurrency import get_time
+from splittune.common.concurrency import get_time, run_until_first
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.placement import COPY_COUNT
 
@@ -27,19 +27,27 @@ async def hand_over_history(context: MemberContext, settled_server_count: int) -
     settled_server_count is `HistoryRepair.settled_server_count`.
     """
     history, step_count = context.history, context.history.earlier_step_count
-    deadline, next_log_time = math.inf, 0.0
     if not (history.is_verified.is_set() and step_count):
         if not history.is_verified.is_set() or context.replica.ledger.version < context.view.record.version:
             _warn_about_last_copy(context, "this server has not caught up")
         return
-    while get_time() < deadline and not all(p.is_leaving for p in context.peers.get_heartbeats().values()):
+    # Servers that stop together must exit together, to confirm each other's copies of the last version.
+    pool_stop = context.peers.membership_signal.wait_until(lambda: _is_pool_stopping(context))
+    if await run_until_first(pool_stop, _wait_for_copies(context, step_count, settled_server_count)):
+        _warn_about_last_copy(context, "most of the pool is stopping or unreachable")
+
+
+async def _wait_for_copies(context: MemberContext, step_count: int, settled_server_count: int) -> bool:
+    """Wait until other servers hold this disk's steps up to step_count. Return True after a timeout."""
+    history, deadline, next_log_time = context.history, math.inf, 0.0
+    while get_time() < deadline:
         successor_count = len(history.list_staying_peers())
         absent_count = settled_server_count - successor_count
         # With two copies, a rolling restart need not wait, and the pool still survives the loss of a disk.
         copy_count = 2 if successor_count > 1 and absent_count <= COPY_COUNT else 1
         survey = await history.survey_copies()
         if not (pending_count := survey.count_steps_to_hand_over(context.info, step_count, copy_count)):
-            return
+            return False
         if successor_count and absent_count <= max(COPY_COUNT, successor_count):
             deadline = math.inf
         else:
@@ -52,7 +60,11 @@ async def hand_over_history(context: MemberContext, settled_server_count: int) -
                 copy_count,
             )
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-    _warn_about_last_copy(context, "most of the pool is stopping or unreachable")
+    return True
+
+
+def _is_pool_stopping(context: MemberContext) -> bool:
+    return all(peer.is_leaving for peer in context.peers.get_heartbeats().values())
 
 
 def _warn_about_last_copy(context: MemberContext, reason: str) -> None:

@@ -154,6 +154,7 @@ class Peers:
             is_new
             or heartbeat.reachable_member_ids != previous.reachable_member_ids
             or heartbeat.failed_epoch != previous.failed_epoch
+            or heartbeat.is_leaving != previous.is_leaving
         ):
             self.membership_signal.notify()
 

@@ -80,7 +80,7 @@ class Supervisor:
         )
 
     async def send_heartbeats_forever(self) -> None:
-        """Send periodically, and at once if this member aborts a round or the peers that it hears change."""
+        """Send periodically, and at once if this member aborts a round, leaves, or hears other peers."""
         peers = self._context.peers
         while True:
             previous = self._send_heartbeat()
@@ -89,6 +89,7 @@ class Supervisor:
             while (
                 get_time() < deadline
                 and previous.failed_epoch == self._lifecycle.state.failed_epoch
+                and previous.is_leaving == self._lifecycle.state.is_leaving
                 and previous.reachable_member_ids == peers.get_heartbeats().keys()
             ):
                 timeout_seconds = min(deadline, peers.get_next_expiry_time()) - get_time()

@@ -56,7 +56,9 @@ class VersionRescue:
     async def secure_version(self) -> None:
         """Apply the rule before an exit. Only heartbeats that arrive after the call confirm a copy."""
         context = self._context
-        if self._must_write(context.view.record, 0):
+        # A peer that is leaving too needs this member's heartbeats, even if this member has nothing to write.
+        has_leaving_peer = any(peer.is_leaving for peer in context.peers.get_heartbeats().values())
+        if has_leaving_peer or self._must_write(context.view.record, 0):
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             await self._write_version(context.view.record, self._count_copies(heartbeats))
