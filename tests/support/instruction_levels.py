@@ -8,7 +8,13 @@ from splittune.engine.arithmetic import build_environment, detect_arithmetic
 
 _AVX2 = ("avx", "avx2", "fma")
 _AVX512 = (*_AVX2, "avx512f", "avx512vl", "avx512bw", "avx512dq")
-LEVELS = {"sse2": (), "avx2": _AVX2, "avx-vnni": (*_AVX2, "avxvnni"), "avx512": _AVX512}
+LEVELS = {
+    "sse2": (),
+    "avx2": _AVX2,
+    "avx-vnni": (*_AVX2, "avxvnni"),
+    "avx512": _AVX512,
+    "avx512-vnni": (*_AVX512, "avx512vnni", "avx512bf16"),
+}
 
 
 def build_level_environment(level):

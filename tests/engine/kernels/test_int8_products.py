@@ -33,7 +33,7 @@ def test_extreme_codes_neither_saturate_nor_overflow(token_count, magnitude, ele
     np.testing.assert_allclose(total, values.T.astype(np.float64) @ values, rtol=2e-3)
 
 
-@pytest.mark.parametrize("token_count", [2, 14, 16, 18, 30, 32, 198])
+@pytest.mark.parametrize("token_count", [2, 14, 16, 18, 30, 32, 60, 62, 64, 66, 198, 512, 514])
 @pytest.mark.parametrize("element_type", ELEMENT_TYPES)
 def test_product_is_exact_for_each_combination_of_extreme_codes(token_count, element_type):
     """The sums of INT7's pairs reach both ends of a byte's range, and the last words form no pair."""

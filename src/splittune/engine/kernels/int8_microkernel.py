@@ -13,12 +13,13 @@ by Winograd's identity (journal/0280):
 The sums fit a byte, because left[1] has no offset. Words after the last whole run are not paired.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 from llvmlite import ir
 from numba.core import cgutils
 from numba.core.types import UniTuple, int64, void
 
+from splittune.engine.kernels.amx import BLOCK_HEIGHT, emit_panel_product
 from splittune.engine.kernels.compilation import (
     HAS_AVX2,
     HAS_AVX512_BYTES,
@@ -60,6 +61,7 @@ from splittune.engine.kernels.vectors import (
 MAX_CODE = 90 if HAS_AVX2 and not HAS_VNNI else 127
 MAX_INT7_CODE = 63
 RUN_LENGTH = 4  # In words.
+_VECTOR_INDEXES = range(BLOCK_WIDTH // LANE_COUNT)
 
 
 def _emit_x86_byte_products(builder: Any, left: Any, right: Any, total: Any) -> Any:
@@ -120,6 +122,49 @@ def _emit_opaque_copy(builder: Any, address: Any) -> Any:
     return emit_assembly(builder, "", "=r,0", address.type, address, has_side_effect=False)
 
 
+def _load_row(builder: Any, address: Any, offset: int = 0) -> list[Vector]:
+    addresses = (
+        builder.add(address, address.type(offset + index * VECTOR_BYTES)) for index in _VECTOR_INDEXES
+    )
+    return [load_full_vector(builder, address) for address in addresses]
+
+
+def _load_word(builder: Any, address: Any, offset: int) -> Vector:
+    return emit_broadcast(builder, load_scalar(builder, builder.add(address, address.type(offset))))
+
+
+def _emit_constants(builder: Any, terms: Any, bias: Any) -> list[Vector]:
+    """Emit the sum of two optional rows."""
+    constants = [cgutils.alloca_once(builder, FLOATS, zfill=True) for _ in _VECTOR_INDEXES]
+    for address in (terms, bias):
+        with builder.if_then(cgutils.is_not_null(builder, address)):
+            for constant, value in zip(constants, _load_row(builder, address), strict=True):
+                builder.store(builder.fadd(builder.load(constant), value), constant)
+    return [builder.load(constant) for constant in constants]
+
+
+class _Epilogue(NamedTuple):
+    """Converts int32 totals to outputs. Every instruction set shares it, so equal totals give equal bits."""
+
+    is_left_panel: bool
+    column_scales: list[Vector]
+    constants: list[Vector]
+    addend: Any  # None if absent.
+    output: Any
+
+    def emit_row(self, builder: Any, row: Any, scale_address: Any, totals: list[Vector]) -> None:
+        row_scale = _load_word(builder, scale_address, 0)
+        row_term = _load_word(builder, scale_address, TERMS_OFFSET) if self.is_left_panel else FLOATS(1.0)
+        for index, total in enumerate(totals):
+            value = FLOATS(-0.0)
+            if self.addend is not None:
+                value = load_full_vector(builder, emit_cell_address(builder, self.addend, row, index))
+            value = multiply_add(builder, self.constants[index], row_term, value)
+            product = builder.fmul(builder.sitofp(total, FLOATS), self.column_scales[index])
+            value = multiply_add(builder, product, row_scale, value)
+            store_full_vector(builder, emit_cell_address(builder, self.output, row, index), value)
+
+
 def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bool) -> Intrinsic:
     """Return an intrinsic that computes output = left @ right + terms + bias + addend for one block.
 
@@ -129,8 +174,7 @@ def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bo
         terms: the address of one row, or 0. If is_left_panel, it is multiplied by each row's own term.
     """
     assert HAS_SEPARATE_ADDERS or not has_pairs
-    vector_indexes = range(BLOCK_WIDTH // LANE_COUNT)
-    cells = [(row, index) for row in range(row_count) for index in vector_indexes]
+    cells = [(row, index) for row in range(row_count) for index in _VECTOR_INDEXES]
     word_stride, total_offset = (
         (PANEL_STRIDE, OFFSETS_OFFSET) if is_left_panel else (WORD_BYTES, FLOAT32_BYTES)
     )
@@ -145,26 +189,20 @@ def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bo
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
         totals = {cell: cgutils.alloca_once(builder, INTEGERS) for cell in cells}
 
-        def load_row(address: Any, offset: int = 0) -> list[Vector]:
-            addresses = (
-                builder.add(address, address.type(offset + index * VECTOR_BYTES)) for index in vector_indexes
-            )
-            return [load_full_vector(builder, address) for address in addresses]
-
-        def load_word(address: Any, offset: int) -> Vector:
-            return emit_broadcast(builder, load_scalar(builder, builder.add(address, address.type(offset))))
-
-        def load_header(row: int, offset: int) -> Vector:
-            return load_word(emit_address(builder, left_scales, row, left_stride), offset)
+        def emit_scale_address(row: int) -> Any:
+            return emit_address(builder, left_scales, row, left_stride)
 
         def emit_words(left_offset: Any, right_address: Any, indexes: range) -> None:
             """Emit the products of one word or of one pair."""
-            columns = [load_row(right_address, WORDS_OFFSET + index * PANEL_STRIDE) for index in indexes]
+            columns = [
+                _load_row(builder, right_address, WORDS_OFFSET + index * PANEL_STRIDE) for index in indexes
+            ]
             for row, address in enumerate(left_rows):
                 words = [
-                    load_word(builder.add(address, left_offset), index * word_stride) for index in indexes
+                    _load_word(builder, builder.add(address, left_offset), index * word_stride)
+                    for index in indexes
                 ]
-                for index in vector_indexes:
+                for index in _VECTOR_INDEXES:
                     factors = words[0], columns[0][index]
                     if len(indexes) == 2:
                         factors = (
@@ -200,27 +238,20 @@ def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bo
                 offset = builder.add(offset, offset.type(step * word_stride))
                 builder.store(offset if is_left_panel else _emit_opaque_copy(builder, offset), left_offset)
 
-        def emit_stores(has_addend: bool) -> None:
-            column_scales = load_row(right)
+        def emit_stores(addend: Any) -> None:
+            epilogue = _Epilogue(is_left_panel, _load_row(builder, right), constants, addend, output)
             for row in range(row_count):
-                row_scale = load_header(row, 0)
-                row_term = load_header(row, TERMS_OFFSET) if is_left_panel else FLOATS(1.0)
-                for index in vector_indexes:
-                    value = FLOATS(-0.0)
-                    if has_addend:
-                        value = load_full_vector(builder, emit_cell_address(builder, addend, row, index))
-                    value = multiply_add(builder, builder.load(constants[index]), row_term, value)
-                    product = builder.sitofp(builder.load(totals[row, index]), FLOATS)
-                    value = multiply_add(
-                        builder, builder.fmul(product, column_scales[index]), row_scale, value
-                    )
-                    store_full_vector(builder, emit_cell_address(builder, output, row, index), value)
+                values = [builder.load(totals[row, index]) for index in _VECTOR_INDEXES]
+                epilogue.emit_row(builder, row, emit_scale_address(row), values)
 
-        column_totals = load_row(right, OFFSETS_OFFSET)
+        column_totals = _load_row(builder, right, OFFSETS_OFFSET)
         for (row, index), total in totals.items():
             value = builder.bitcast(column_totals[index], INTEGERS)
             if has_pairs:
-                value = builder.add(value, builder.bitcast(load_header(row, total_offset), INTEGERS))
+                value = builder.add(
+                    value,
+                    builder.bitcast(_load_word(builder, emit_scale_address(row), total_offset), INTEGERS),
+                )
             builder.store(value, total)
         if not is_left_panel:
             with builder.if_then(has_addend):
@@ -236,15 +267,62 @@ def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bo
         else:  # A row has whole groups of 16 words.
             emit_depth_loop(word_count.type(0), word_count, 2 * RUN_LENGTH if has_pairs else RUN_LENGTH)
 
-        constants = [cgutils.alloca_once(builder, FLOATS, zfill=True) for _ in vector_indexes]
-        for address in (terms, bias):
-            with builder.if_then(cgutils.is_not_null(builder, address)):
-                for constant, value in zip(constants, load_row(address), strict=True):
-                    builder.store(builder.fadd(builder.load(constant), value), constant)
+        constants = _emit_constants(builder, terms, bias)
         with builder.if_else(has_addend) as (if_present, if_absent):
             with if_present:
-                emit_stores(True)
+                emit_stores(addend)
             with if_absent:
-                emit_stores(False)
+                emit_stores(None)
 
     return multiply_block
+
+
+def build_int8_amx_kernel(*, is_left_panel: bool) -> Intrinsic:
+    """Like `build_int8_microkernel`, for any number of rows, which is the first argument. The differences:
+
+    left: (address of the first word, stride between rows, address of the first scale). A row's words are
+        contiguous, also if is_left_panel; see `amx.emit_panel_product`.
+    prefetch: (address, size in bytes).
+    """
+
+    @define_intrinsic(void(int64, int64, UniTuple(int64, 3), int64, int64, int64, STRIDED, STRIDED, STRIDED))
+    def multiply_rows(builder: Any, *arguments: Any) -> None:
+        row_count, word_count, left, right, terms, bias, addend, output, prefetch = arguments
+        left_words, left_stride, left_scales = cgutils.unpack_tuple(builder, left)
+        column_scales, column_totals = _load_row(builder, right), _load_row(builder, right, OFFSETS_OFFSET)
+        constants = _emit_constants(builder, terms, bias)
+
+        def emit_product(addend: Any) -> None:
+            def emit_row(row: Any, products: list[Vector]) -> None:
+                totals = [
+                    builder.add(*(builder.bitcast(value, INTEGERS) for value in pair))
+                    for pair in zip(products, column_totals, strict=True)
+                ]
+                for operand in [output] if is_left_panel or addend is None else [output, addend]:
+                    for index in _VECTOR_INDEXES:
+                        later_row = builder.add(row, row.type(BLOCK_HEIGHT))
+                        prefetch_line(builder, emit_cell_address(builder, operand, later_row, index))
+                address = emit_address(
+                    builder, left_scales, row, WORD_BYTES if is_left_panel else left_stride
+                )
+                epilogue.emit_row(builder, row, address, totals)
+
+            epilogue = _Epilogue(is_left_panel, column_scales, constants, addend, output)
+            words = builder.add(right, right.type(WORDS_OFFSET))
+            emit_panel_product(
+                builder,
+                "tdpbusd",
+                row_count,
+                word_count,
+                (left_words, left_stride),
+                words,
+                prefetch,
+                emit_row,
+            )
+
+        with builder.if_else(cgutils.is_not_null(builder, builder.extract_value(addend, 0))) as branches:
+            for branch, operand in zip(branches, (addend, None), strict=True):
+                with branch:
+                    emit_product(operand)
+
+    return multiply_rows

@@ -5,9 +5,14 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels.compilation import HAS_AVX512, HAS_SEPARATE_ADDERS, compile_kernel
+from splittune.engine.kernels.amx import STEP_WORD_COUNT, build_stack_allocator
+from splittune.engine.kernels.compilation import HAS_AMX_INT8, HAS_AVX512, HAS_SEPARATE_ADDERS, compile_kernel
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
-from splittune.engine.kernels.int8_microkernel import RUN_LENGTH, build_int8_microkernel
+from splittune.engine.kernels.int8_microkernel import (
+    RUN_LENGTH,
+    build_int8_amx_kernel,
+    build_int8_microkernel,
+)
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_STRIDE,
@@ -28,11 +33,12 @@ from splittune.engine.kernels.matrices import (
     round_up,
     slice_columns,
     slice_rows,
+    transpose_matrix,
 )
 from splittune.engine.kernels.memory import load_full_vector, load_scalar, store_full_vector
 from splittune.engine.kernels.microkernel import BLOCK_WIDTH
 from splittune.engine.kernels.quantization import halve_panel
-from splittune.engine.kernels.vectors import VECTOR_BYTES, multiply_add
+from splittune.engine.kernels.vectors import VECTOR_BYTES, broadcast_scalar, keep_lanes, multiply_add
 
 _BLOCK_HEIGHT = 6 if HAS_AVX512 else 4
 _INT7_BLOCK_HEIGHT = 5
@@ -52,6 +58,11 @@ _multiply_int7_gradient_block, _multiply_last_int7_gradient_block = (
     build_int8_microkernel(height, has_pairs=HAS_SEPARATE_ADDERS, is_left_panel=True)
     for height in (_INT7_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)  # A panel has 12 * 5 + 4 columns.
 )
+
+_multiply_amx_rows = build_int8_amx_kernel(is_left_panel=False)
+_multiply_amx_gradient_rows = build_int8_amx_kernel(is_left_panel=True)
+_MAX_AMX_WORD_COUNT = 128  # Of a microbatch's tokens. It limits the memory on the stack.
+_allocate_left_rows = build_stack_allocator(PANEL_WIDTH * _MAX_AMX_WORD_COUNT * WORD_BYTES)
 
 
 class PassOperands(NamedTuple):
@@ -100,6 +111,19 @@ def _multiply_panel(
     """
     word_count = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH) // WORD_BYTES
     left, scales = inputs.address + depth_start, get_scale_address(inputs, 0, depth_start)
+    if HAS_AMX_INT8:
+        _multiply_amx_rows(
+            inputs.row_count,
+            word_count,
+            (left, inputs.row_stride, scales),
+            panel,
+            constants[0],
+            constants[1],
+            (addend.address, addend.row_stride),
+            (outputs.address, outputs.row_stride),
+            prefetch,
+        )
+        return
     is_int7 = HAS_SEPARATE_ADDERS and inputs.element_type == ElementType.INT7
     block_height = _INT7_BLOCK_HEIGHT if is_int7 else _BLOCK_HEIGHT
     block_count = (inputs.row_count + block_height - 1) // block_height
@@ -203,6 +227,85 @@ def accumulate_gradient(
     operands: npt.NDArray[np.int64], element_type: ElementType, total: Matrix, is_initialized: bool
 ) -> None:
     """Like `products.accumulate_gradient`, for results of `quantization.pack_columns`."""
+    if not HAS_AMX_INT8:
+        _accumulate_with_vectors(operands, element_type, total, is_initialized)
+        return
+    for index in range(len(operands)):
+        has_addend = is_initialized or index > 0
+        if STEP_WORD_COUNT <= count_words(operands[index, 2], ElementType.INT8) <= _MAX_AMX_WORD_COUNT:
+            _accumulate_with_amx(operands[index], operands[(index + 1) % len(operands)], total, has_addend)
+        else:
+            _accumulate_with_vectors(operands[index : index + 1], element_type, total, has_addend)
+
+
+@compile_kernel
+def _transpose_words(source: int, word_count: int, target: int, row_stride: int) -> None:
+    """Write the columns of a panel's words as the left rows of `amx.emit_panel_product`."""
+    for word in range(0, word_count, STEP_WORD_COUNT):
+        first_word = min(word, word_count - STEP_WORD_COUNT)
+        address = target + word * WORD_BYTES
+        transpose_matrix(
+            Matrix(
+                source + first_word * PANEL_STRIDE,
+                PANEL_STRIDE,
+                STEP_WORD_COUNT,
+                PANEL_WIDTH,
+                ElementType.FLOAT32,
+            ),
+            Matrix(address, row_stride, PANEL_WIDTH, STEP_WORD_COUNT, ElementType.FLOAT32),
+        )
+        if first_word < word:
+            for row in range(address, address + PANEL_WIDTH * row_stride, row_stride):
+                store_full_vector(
+                    row, keep_lanes(broadcast_scalar(0.0), word - first_word, load_full_vector(row))
+                )
+
+
+@compile_kernel
+def _accumulate_with_amx(
+    operands: npt.NDArray[np.int64], following: npt.NDArray[np.int64], total: Matrix, has_addend: bool
+) -> None:
+    """Add one microbatch's product, and prefetch the operands of the following microbatch."""
+    word_count = count_words(operands[2], ElementType.INT8)
+    panel_bytes = WORDS_OFFSET + word_count * PANEL_STRIDE
+    left_rows, row_stride = _allocate_left_rows(), round_up(word_count, STEP_WORD_COUNT) * WORD_BYTES
+    row_panel_count = round_up(total.row_count, PANEL_WIDTH) // PANEL_WIDTH
+    column_panel_count = round_up(total.column_count, PANEL_WIDTH) // PANEL_WIDTH
+    # Even products prefetch the left operand, and odd ones the right.
+    pair_count = max(row_panel_count * column_panel_count // 2, 1)
+    sizes = (
+        get_packed_size(following[2], total.row_count, ElementType.INT8) // pair_count,
+        get_packed_size(following[2], total.column_count, ElementType.INT8) // pair_count,
+    )
+    for row_index in range(row_panel_count):
+        left, strip = (
+            operands[0] + row_index * panel_bytes,
+            slice_rows(total, row_index * PANEL_WIDTH, PANEL_WIDTH),
+        )
+        _transpose_words(left + WORDS_OFFSET, word_count, left_rows, row_stride)
+        for column_index in range(column_panel_count):
+            right, address = (
+                operands[1] + column_index * panel_bytes,
+                strip.address + column_index * PANEL_STRIDE,
+            )
+            pair_index, side = divmod(row_index * column_panel_count + column_index, 2)
+            _multiply_amx_gradient_rows(
+                strip.row_count,
+                word_count,
+                (left_rows, row_stride, left),
+                right,
+                right + TERMS_OFFSET,
+                0,
+                (address if has_addend else 0, strip.row_stride),
+                (address, strip.row_stride),
+                (following[side] + pair_index * sizes[side], sizes[side]),
+            )
+
+
+@compile_kernel
+def _accumulate_with_vectors(
+    operands: npt.NDArray[np.int64], element_type: ElementType, total: Matrix, is_initialized: bool
+) -> None:
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
         for index in range(len(operands)):

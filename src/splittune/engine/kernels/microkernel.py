@@ -11,6 +11,7 @@ from llvmlite import ir
 from numba.core import cgutils
 from numba.core.types import UniTuple, boolean, int64, void
 
+from splittune.engine.kernels.amx import emit_panel_product
 from splittune.engine.kernels.compilation import (
     HAS_AVX2,
     HAS_AVX512,
@@ -78,6 +79,34 @@ def emit_cell_address(builder: Any, operand: Any, row: Any, vector_index: int) -
     return emit_address(builder, emit_address(builder, address, row, stride), vector_index, VECTOR_BYTES)
 
 
+def _emit_stores(
+    builder: Any, totals: dict[tuple[Any, int], Any], bias: Any, addend: Any, output: Any
+) -> None:
+    """Emit output = totals + bias + addend. totals has a pointer for each (row, vector index)."""
+    for operand in (cgutils.pack_array(builder, [bias, bias.type(0)]), addend):
+        with builder.if_then(cgutils.is_not_null(builder, builder.extract_value(operand, 0))):
+            for cell, total in totals.items():
+                value = load_full_vector(builder, emit_cell_address(builder, operand, *cell))
+                builder.store(builder.fadd(builder.load(total), value), total)
+    for cell, total in totals.items():
+        store_full_vector(builder, emit_cell_address(builder, output, *cell), builder.load(total))
+
+
+@define_intrinsic(void(int64, int64, STRIDED, int64, int64, STRIDED, STRIDED, STRIDED))
+def multiply_amx_rows(builder: Any, *arguments: Any) -> None:
+    """Like `build_microkernel`, for bfloat16 rows and one panel. See `amx.emit_panel_product`."""
+    row_count, word_count, left, right, bias, addend, output, prefetch = arguments
+
+    def emit_row(row: Any, products: list[Vector]) -> None:
+        totals = {
+            (row, index): cgutils.alloca_once_value(builder, value) for index, value in enumerate(products)
+        }
+        _emit_stores(builder, totals, bias, addend, output)
+
+    left = cgutils.unpack_tuple(builder, left)
+    emit_panel_product(builder, "tdpbf16ps", row_count, word_count, left, right, prefetch, emit_row)
+
+
 def build_microkernel(row_count: int, column_count: int) -> Intrinsic:
     """Return an intrinsic that computes output = left @ right + bias + addend for one block.
 
@@ -114,12 +143,6 @@ def build_microkernel(row_count: int, column_count: int) -> Intrinsic:
                         if HAS_AVX2 and not HAS_AVX512:
                             _emit_scheduling_barrier(builder, builder.load(total))
 
-        def emit_addition(operand: Any) -> None:
-            with builder.if_then(cgutils.is_not_null(builder, builder.extract_value(operand, 0))):
-                for cell, total in totals.items():
-                    value = load_full_vector(builder, emit_cell_address(builder, operand, *cell))
-                    builder.store(builder.fadd(builder.load(total), value), total)
-
         for cell in cells:
             prefetch_line(builder, emit_cell_address(builder, output, *cell))
         with builder.if_else(is_bfloat16) as (if_bfloat16, if_float32):
@@ -127,9 +150,6 @@ def build_microkernel(row_count: int, column_count: int) -> Intrinsic:
                 emit_depth_loop(_emit_pair_product)
             with if_float32:
                 emit_depth_loop(multiply_add)
-        emit_addition(cgutils.pack_array(builder, [bias, bias.type(0)]))
-        emit_addition(addend)
-        for cell, total in totals.items():
-            store_full_vector(builder, emit_cell_address(builder, output, *cell), builder.load(total))
+        _emit_stores(builder, totals, bias, addend, output)
 
     return multiply_block

@@ -4,7 +4,8 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels import memory
-from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.amx import STEP_WORD_COUNT
+from splittune.engine.kernels.compilation import HAS_AMX_BFLOAT16, compile_inline, compile_kernel
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
@@ -24,7 +25,7 @@ from splittune.engine.kernels.matrices import (
     slice_rows,
     transpose_matrix,
 )
-from splittune.engine.kernels.microkernel import BLOCK_WIDTH, build_microkernel
+from splittune.engine.kernels.microkernel import BLOCK_WIDTH, build_microkernel, multiply_amx_rows
 from splittune.engine.kernels.vectors import LANE_COUNT, VECTOR_BYTES, broadcast_scalar
 
 _BLOCK_HEIGHT = 6  # Products read and write rows up to the next multiple of this.
@@ -80,6 +81,20 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
         word_count = count_words(left.column_count, left.element_type)
         for panel_start in range(0, outputs.column_count, PANEL_WIDTH):
             next_panel = weights + word_count * PANEL_STRIDE
+            # AMX rounds differently, so the choice must not depend on the number of rows.
+            if HAS_AMX_BFLOAT16 and is_bfloat16 and word_count % STEP_WORD_COUNT == 0:
+                multiply_amx_rows(
+                    left.row_count,
+                    word_count,
+                    (left.address, left.row_stride),
+                    weights,
+                    bias + panel_start * FLOAT32_BYTES if bias else 0,
+                    (get_address(addend, 0, panel_start) if addend.address else 0, addend.row_stride),
+                    (get_address(outputs, 0, panel_start), outputs.row_stride),
+                    (next_panel, next_panel - weights),
+                )
+                weights = next_panel
+                continue
             for column in range(panel_start, panel_start + PANEL_WIDTH, BLOCK_WIDTH):
                 for block_index in range(block_count):
                     row = block_index * _BLOCK_HEIGHT
