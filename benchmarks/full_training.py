@@ -31,18 +31,22 @@ def main() -> None:
     parser.add_argument("--read-count", type=int, default=1)
     parser.add_argument("--threads", type=int, default=count_usable_cores())
     parser.add_argument(
+        "--intra-op-threads", type=int, default=1, help="of --threads; for a batch of one microbatch"
+    )
+    parser.add_argument(
         "--weights", type=Path, help="write the weights to this safetensors file at each read"
     )
     arguments = parser.parse_args()
 
-    torch.set_num_threads(1)
+    torch.set_num_threads(arguments.intra_op_threads)
     job, token_budget = JobDirectory(arguments.job_directory), arguments.token_budget
     settings = arguments.full_settings
     if (ratio := arguments.head_learning_rate_ratio) is not None:
         settings = msgspec.structs.replace(settings, head_learning_rate_ratio=ratio)
-    scorer = NoteScorer.from_job(job, [note.text for note in read_corpus(arguments.heldout)])
+    heldout_texts = [note.text for note in read_corpus(arguments.heldout)]
+    scorer = NoteScorer.from_job(job, heldout_texts, arguments.threads)
     texts = [note.text for note in read_corpus(arguments.train)]
-    with ThreadPoolExecutor(arguments.threads) as executor:
+    with ThreadPoolExecutor(max(1, arguments.threads // arguments.intra_op_threads)) as executor:
         training = FullTraining(job, texts, token_budget, settings, seed=0, executor=executor)
         for read_number in range(1, arguments.read_count + 1):
             while training.token_count < token_budget * read_number // arguments.read_count:
