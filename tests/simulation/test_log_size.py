@@ -1,11 +1,14 @@
-"""Without spare space, the round log stays within the size that `job.server_cost` states."""
+"""The round log stays within the size that `job.server_cost` states."""
 
 import asyncio
+import math
 from collections import Counter
 
 import pytest
 
 from splittune.job.pool_settings import get_max_logged_round_count
+from splittune.replication.formats.round_log import RoundLog
+from splittune.replication.state import log_writer
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.schedules import run_schedule
@@ -17,8 +20,17 @@ def no_spare_space(monkeypatch):
     monkeypatch.setattr(SimulatedDisk, "get_free_bytes", lambda _: asyncio.sleep(0, 0))
 
 
+@pytest.fixture(params=["full disk", "large model"])
+def full_disk_or_large_model(request, monkeypatch):
+    """The state of a large model exceeds SPARE_LOG_BYTES, so free space does not extend its log."""
+    if request.param == "full disk":
+        request.getfixturevalue("no_spare_space")
+    else:
+        monkeypatch.setattr(log_writer, "SPARE_LOG_BYTES", 1)
+
+
 @pytest.fixture
-def peak_counts(monkeypatch, no_spare_space):
+def peak_counts(monkeypatch):
     """The largest number of files of each kind on any disk. A snapshot's sync takes several rounds."""
     counts, write_file, sync_file = Counter(), SimulatedDisk.write, SimulatedDisk.sync
 
@@ -47,7 +59,7 @@ def check_bound(simulation, peak_counts):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_log_is_bounded_while_members_leave_and_join(seed, peak_counts):
+def test_log_is_bounded_while_members_leave_and_join(seed, peak_counts, no_spare_space):
     simulation = Simulation(seed, server_count=9, zone_count=3)
 
     @run_after_warm_up(simulation)
@@ -64,7 +76,7 @@ def test_log_is_bounded_while_members_leave_and_join(seed, peak_counts):
     check_bound(simulation, peak_counts)
 
 
-def test_log_is_bounded_while_snapshots_are_slower_than_rounds(peak_counts):
+def test_log_is_bounded_while_snapshots_are_slower_than_rounds(peak_counts, full_disk_or_large_model):
     simulation = Simulation(5, server_count=4, min_round_seconds=0.02)
 
     @run_after_warm_up(simulation)
@@ -74,7 +86,31 @@ def test_log_is_bounded_while_snapshots_are_slower_than_rounds(peak_counts):
     check_bound(simulation, peak_counts)
 
 
-def test_log_is_bounded_if_every_epoch_has_one_round(peak_counts):
+def test_log_with_free_space_exceeds_its_bound_by_at_most_the_spare_bytes(peak_counts, monkeypatch):
+    def measure_peak_bytes(spare_bytes):
+        simulation, peak_bytes = Simulation(5, server_count=1, min_round_seconds=0.01), 0
+        monkeypatch.setattr(log_writer, "SPARE_LOG_BYTES", spare_bytes)
+
+        async def measure_and_write(disk, name, offset, buffers):
+            nonlocal peak_bytes
+            await write_file(disk, name, offset, buffers)
+            peak_bytes = max(peak_bytes, await RoundLog(disk).get_size_bytes())
+
+        monkeypatch.setattr(SimulatedDisk, "write", measure_and_write)
+
+        @run_after_warm_up(simulation)
+        async def commit_rounds():
+            await simulation.wait_until(lambda: simulation.record.version > 100)
+
+        return peak_bytes
+
+    write_file = SimulatedDisk.write
+    bound_bytes = measure_peak_bytes(0)
+    assert bound_bytes < measure_peak_bytes(bound_bytes * 5 // 4) <= bound_bytes * 9 // 4
+    assert measure_peak_bytes(math.inf) > bound_bytes * 9 // 4
+
+
+def test_log_is_bounded_if_every_epoch_has_one_round(peak_counts, full_disk_or_large_model):
     simulation = Simulation(6, server_count=1, min_round_seconds=5.0)
 
     async def restart_repeatedly():

@@ -13,6 +13,8 @@ MAX_ACTIVATION_BYTES = 5632 << 20
 LARGE_POOL_SERVER_COUNT = 24
 # The free space that a copy of the whole state needs, as for a backup, including what it must leave.
 EXPORT_BYTES_PER_WEIGHT = 12
+# While its disk has room, a log may exceed its bound by less than this, if such a copy is smaller too.
+SPARE_LOG_BYTES = 4_000_000_000
 
 _PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
 _ROUND_TOKEN_COUNT = 4096

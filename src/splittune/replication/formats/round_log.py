@@ -18,6 +18,7 @@ from splittune.replication.formats.blob_file import (
 )
 from splittune.replication.ports import Disk
 
+_ENTRY_NAME = re.compile(r"(round|snapshot|optimizer)-(\d+)-(\d+)")
 _IDENTITY_NAME = "identity"
 _PROBE_NAME = "probe"
 _PROBE_SIZE_BYTES = 1 << 16
@@ -80,9 +81,13 @@ class RoundLog:
 
     async def list_entries(self) -> list[LogEntry]:
         """Return all entries, including uncommitted and torn ones."""
-        names = sorted(await self._disk.list_sizes())
-        matches = (re.fullmatch(r"(round|snapshot|optimizer)-(\d+)-(\d+)", name) for name in names)
+        matches = map(_ENTRY_NAME.fullmatch, sorted(await self._disk.list_sizes()))
         return [LogEntry(EntryKind(match[1]), int(match[2]), int(match[3])) for match in matches if match]
+
+    async def get_size_bytes(self) -> int:
+        """Return the total size of all entries."""
+        sizes_bytes = await self._disk.list_sizes()
+        return sum(size_bytes for name, size_bytes in sizes_bytes.items() if _ENTRY_NAME.fullmatch(name))
 
     async def get_free_bytes(self) -> int:
         return await self._disk.get_free_bytes()

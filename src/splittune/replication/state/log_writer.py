@@ -2,18 +2,20 @@
 
 One round and one snapshot are written at a time. A disk that falls behind skips to the latest round.
 
-A disk has spare space while a copy of the whole state fits. Without that, the log has at most two snapshots,
-including a partial one, and one round more than max_round_count (journal/0360).
+A log has spare space while a copy of the whole state fits on the disk, and beside the log in SPARE_LOG_BYTES.
+Without that, it has at most two snapshots, including a partial one, and one round more than max_round_count.
+Only `VersionRescue` and the replacement of damaged entries add to that (journal/0360, 0450).
 """
 
 import errno
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all, run_until_first
-from splittune.job.server_cost import EXPORT_BYTES_PER_WEIGHT
+from splittune.job.server_cost import EXPORT_BYTES_PER_WEIGHT, SPARE_LOG_BYTES
 from splittune.replication.formats.pool_record import PoolRecord, get_part_blob_name
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, get_snapshot_blob_name
 from splittune.replication.state.committed_log import CommittedLog
@@ -98,11 +100,15 @@ class LogWriter:
         await self._signal.wait_until(lambda: entry in self._committed_log or entry.epoch in self._errors)
         self.check_disk(entry.epoch)
 
-    async def reclaim_space(self) -> bool:
-        """Return True if the disk has spare space. Otherwise delete all entries that are superseded."""
+    async def reclaim_space(self, max_log_bytes: float = math.inf) -> bool:
+        """Return True if a copy of the whole state fits on the disk, and with the log in max_log_bytes.
+
+        Otherwise delete all entries that are superseded.
+        """
         required_bytes = EXPORT_BYTES_PER_WEIGHT * sum(self._replica.trainer.tile_sizes)
         with suppress(OSError):  # The next write reports a failed disk.
-            if await self._log.get_free_bytes() >= required_bytes:
+            unused_bytes = max_log_bytes - await self._log.get_size_bytes()
+            if min(await self._log.get_free_bytes(), unused_bytes) >= required_bytes:
                 return True
         await self._committed_log.delete_obsolete_entries(self._get_record(), includes_superseded=True)
         return False
@@ -153,7 +159,7 @@ class LogWriter:
         snapshot = self._snapshot
         assert snapshot is not None
         try:
-            await self.reclaim_space()
+            await self.reclaim_space(SPARE_LOG_BYTES)
             await self.write_snapshot(*snapshot, lambda: self._snapshot is snapshot)
         except OSError as error:
             self._errors = {snapshot.entry.epoch: error}
@@ -163,9 +169,9 @@ class LogWriter:
     async def _write_rounds(self) -> None:
         while True:
             await self._signal.wait_until(self._is_round_ready)
-            if self._is_log_full() and not await self.reclaim_space() and self._is_log_full():
+            if self._is_log_full() and not await self.reclaim_space(SPARE_LOG_BYTES) and self._is_log_full():
                 await self._signal.wait_until(lambda: not self.is_writing_snapshot)
-                await self.reclaim_space()
+                await self.reclaim_space(SPARE_LOG_BYTES)
             if self._is_round_ready():  # A later round may have replaced it.
                 await self._write_next_round()
             self._signal.notify()
