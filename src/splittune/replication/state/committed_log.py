@@ -3,9 +3,10 @@
 The log may have holes, because a commit does not wait for every holder.
 """
 
+import asyncio
 import logging
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -26,6 +27,8 @@ class _Item:
     part_count: int = 0  # Of a snapshot.
     file: BlobFile | None = None  # Opened by the first read.
     snapshot_parts: dict[str, tuple[int, str]] | None = None
+    # Concurrent reads would each decode the index, which takes milliseconds with thousands of tiles.
+    opening_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 class CommittedLog:
@@ -193,7 +196,8 @@ class CommittedLog:
         return blob
 
     async def _open_file(self, entry: LogEntry, item: _Item) -> BlobFile:
-        item.file = item.file or await self._log.open_entry(entry)
+        async with item.opening_lock:
+            item.file = item.file or await self._log.open_entry(entry)
         if not item.file.blob_names:
             self._report_failed_read(entry)
         return item.file

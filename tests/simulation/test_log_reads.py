@@ -1,0 +1,27 @@
+"""The cost of replaying the round log."""
+
+import asyncio
+from collections import Counter
+
+from splittune.replication.formats.round_log import RoundLog
+from tests.simulation.harness import Simulation
+from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
+
+
+def test_replay_does_not_open_an_entry_for_each_concurrent_part(monkeypatch):
+    simulation, open_counts, open_entry = Simulation(0, server_count=1), Counter(), RoundLog.open_entry
+
+    async def count_and_open(log, entry):
+        open_counts[entry] += 1
+        await asyncio.sleep(0.01)
+        return await open_entry(log, entry)
+
+    @run_after_warm_up(simulation)
+    async def restart_server():
+        version = simulation.record.version
+        monkeypatch.setattr(RoundLog, "open_entry", count_and_open)
+        restart_pool(simulation)
+        await simulation.wait_until(lambda: simulation.record.version > version + 2)
+
+    # For its manifest and for its parts. `roll_record_forward` also opens the last round.
+    assert len(open_counts) > 1 and max(open_counts.values()) <= 3
