@@ -42,7 +42,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 checks[f"etcd {name} certificate"] = partial(preflight.check_certificate_file, path)
         for endpoint in metadata.endpoints:
             checks[f"etcd {endpoint}"] = partial(preflight.check_etcd_endpoint, metadata, endpoint)
-    checks["memory"] = partial(preflight.check_memory, job)
+    checks["memory"] = partial(preflight.check_memory, job, arguments.threads)
     checks["disk space"] = partial(
         preflight.check_disk_space, arguments.data_directory, job, is_single_server=arguments.single_server
     )

@@ -56,7 +56,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         parse_address(address)
     job = JobDirectory(arguments.job_directory)
     metadata = build_metadata_settings(arguments, job.load_settings().job_id)
-    require_server_resources(arguments.data_directory, job, is_single_server=arguments.single_server)
+    require_server_resources(
+        arguments.data_directory, job, arguments.threads, is_single_server=arguments.single_server
+    )
     config = ServerConfig(
         job=job,
         data_directory=arguments.data_directory,

@@ -1,14 +1,19 @@
-"""The memory and the disk space that one server of a job needs. docs/sizing.md compares them with runs."""
+"""The memory and the disk space that one server of a job needs, on any CPU type.
+
+tests/job/test_server_cost.py compares each term with the engine's allocations, and docs/sizing.md compares
+the totals with runs.
+"""
 
 import math
+from collections import Counter
 
 import msgspec
 
 from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.job.settings import JobSettings
-from splittune.job.training_settings import TensorEncoding
+from splittune.job.training_settings import MatrixOptimizer, TensorEncoding
 
-# The activations of one round. A server takes no more tokens than fit: 3,850 with Pythia-1.4b.
+# The activations of one round. A server takes no more tokens than fit: about 3,900 with Pythia-1.4b.
 MAX_ACTIVATION_BYTES = 5632 << 20
 LARGE_POOL_SERVER_COUNT = 24
 # The free space that a copy of the whole state needs, as for a backup, including what it must leave.
@@ -17,11 +22,15 @@ EXPORT_BYTES_PER_WEIGHT = 12
 SPARE_LOG_BYTES = 4_000_000_000
 
 _PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
-_ROUND_TOKEN_COUNT = 4096
+_DEFAULT_THREAD_COUNT = 8
+_ROUND_TOKEN_COUNT = 4096  # A fast server of a small model takes more.
 _ACTIVATION_BYTES_PER_FEATURE = 2  # For each token, and each input or output of a matrix.
 _ACTIVATION_PADDING = 1.2
+_UPLOAD_FRACTION = 0.05  # Of the activations: the uploads of the open rounds and of a full queue.
+_MICROBATCH_ROW_COUNT = 224  # With padding. A microbatch can exceed it by one step.
+_SCRATCH_BYTES_PER_FEATURE = 8  # For each row of a microbatch, and each logit.
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
-_PACKED_BYTES = {"auto": 2, "int8": 2, "bfloat16": 4, "float32": 8}
+_PACKED_BYTES = {"auto": 2.1, "int8": 2.1, "bfloat16": 4, "float32": 8}  # With their scales.
 _VALUE_BYTES = {
     TensorEncoding.INT4: 0.5,
     TensorEncoding.INT8: 1,
@@ -29,20 +38,32 @@ _VALUE_BYTES = {
     TensorEncoding.FLOAT32: 4,
 }
 _GRADIENT_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.5}
-_MOMENTUM_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.6}
-_UPDATE_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.3}
+_UPDATE_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.3}  # Without the optimizer state.
+_COMPRESSED_UPDATE_BYTES = 0.25, 0.5  # The values of an update and of its momentum; twice that if narrow.
+_ADAM_BYTES, _FLOAT32_ADAM_BYTES = 6, 12  # An update and two moments.
+_FACTOR_BYTES = 36.1  # For each row and column of a tile: scales, low-rank factors and headers.
+_TILE_SIDE, _MIN_COMPRESSED_SIDE = 512, 128  # As in `engine.tiles` and `engine.codecs`, which import Numba.
 _OPEN_ROUND_COUNT = 3
-_UPDATE_COPY_COUNT = 4  # The last one, staged ones, and those that a checkpoint defers.
+# Besides the open rounds' updates: the last one, one that a backup holds, and one that a slow disk writes.
+_MAX_RETAINED_UPDATE_COUNT = 3
+_DEFERRED_ROUND_COUNT = 3  # While a version is held. They have no momentum.
 _HOLDER_COUNT = 4  # Of each tile.
 _PIN_BYTES = 8  # An automatic pin and its successor.
 
 
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
-    memory_bytes: int
+    memory_bytes: int  # Under full load. A machine with less is refused.
+    # With the largest rounds and microbatches, a backup and a slow disk at once. A member that is more than
+    # _OPEN_ROUND_COUNT rounds behind also buffers the later updates, until its lag timeout.
+    max_memory_bytes: int
     heap_bytes: int  # The part of memory_bytes that holds the updates of overlapping rounds.
     log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 7.
     export_bytes: int  # The free space that a server needs in order to send a backup.
     pin_bytes: int
+
+    @property
+    def spare_log_bytes(self) -> int:
+        return SPARE_LOG_BYTES if self.export_bytes <= SPARE_LOG_BYTES else 0
 
     def get_log_bytes(self, member_count: int) -> int:
         """Return the largest log. With several zones, one member may hold every tile of its group."""
@@ -50,39 +71,106 @@ class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
         return self.log_bytes * math.ceil(member_count / group_count) // member_count
 
     def describe_memory(self) -> str:
-        return f"about {self.memory_bytes / 2**30:,.1f} GiB"
+        max_gib = self.max_memory_bytes / 2**30
+        return f"about {self.memory_bytes / 2**30:,.1f} GiB, and {max_gib:,.1f} GiB in the worst case"
 
     def describe_disk(self) -> str:
         share_bytes = self.get_log_bytes(LARGE_POOL_SERVER_COUNT - 1)
+        spare = f"; {self.spare_log_bytes / 1e9:g} GB more if free" if self.spare_log_bytes else ""
         return (
             f"up to {self.log_bytes / 1e9:,.1f} GB for the log "
-            f"({share_bytes / 1e9:,.1f} GB with {LARGE_POOL_SERVER_COUNT} servers, or one fewer), "
+            f"({share_bytes / 1e9:,.1f} GB with {LARGE_POOL_SERVER_COUNT} servers, or one fewer{spare}), "
             f"{self.pin_bytes / 1e9:,.1f} GB for automatic pins, "
             f"and {self.export_bytes / 1e9:,.1f} GB during a backup"
         )
 
 
-def estimate_server_cost(settings: JobSettings) -> ServerCost:
+def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THREAD_COUNT) -> ServerCost:
     shapes = settings.architecture.get_back_shapes(settings.cut_layer).values()
     weight_count = sum(map(math.prod, shapes))
     token_bytes = _ACTIVATION_BYTES_PER_FEATURE * sum(sum(shape) for shape in shapes if len(shape) == 2)
     training, is_float32 = settings.resolve_training(), settings.pool.precision == "float32"
     gradient_bytes = _GRADIENT_BYTES[TensorEncoding.FLOAT32 if is_float32 else training.gradient_encoding]
-    update_bytes = _UPDATE_BYTES[training.update_encoding] + _MOMENTUM_BYTES[training.state_encoding]
-    weight_bytes = (
-        _STATE_BYTES
-        + _PACKED_BYTES[settings.pool.precision]
-        + _OPEN_ROUND_COUNT * gradient_bytes
-        + _UPDATE_COPY_COUNT * update_bytes
+    update_bytes = estimate_update_bytes(settings)
+    fixed_bytes = (
+        _PROCESS_BYTES
+        + weight_count * (_STATE_BYTES + _OPEN_ROUND_COUNT * gradient_bytes)
+        + estimate_packed_bytes(settings)
+        + _OPEN_ROUND_COUNT * update_bytes
     )
-    activation_bytes = _ACTIVATION_PADDING * min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
+    memory_bytes = (
+        fixed_bytes
+        + _ACTIVATION_PADDING * min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
+        + thread_count * estimate_scratch_bytes(settings, _MICROBATCH_ROW_COUNT)
+    )
+    max_row_count = _MICROBATCH_ROW_COUNT + settings.device.max_step_tokens
+    max_memory_bytes = (
+        fixed_bytes
+        + (_ACTIVATION_PADDING + _UPLOAD_FRACTION) * MAX_ACTIVATION_BYTES
+        + thread_count * estimate_scratch_bytes(settings, max_row_count)
+        + _MAX_RETAINED_UPDATE_COUNT * update_bytes
+        + _DEFERRED_ROUND_COUNT * weight_count * _UPDATE_BYTES[training.update_encoding]
+    )
     # `LogWriter` enforces this bound. The further round is the first one of a new epoch.
     round_count = get_max_logged_round_count(settings.pool.snapshot_interval_versions) + 1
-    log_bytes = 2 * (_STATE_BYTES + update_bytes) + round_count * update_bytes
     return ServerCost(
-        memory_bytes=round(_PROCESS_BYTES + weight_count * weight_bytes + activation_bytes),
-        heap_bytes=round(weight_count * _OPEN_ROUND_COUNT * update_bytes),
-        log_bytes=round(weight_count * log_bytes),
+        memory_bytes=round(memory_bytes),
+        max_memory_bytes=round(max_memory_bytes),
+        heap_bytes=_OPEN_ROUND_COUNT * update_bytes,
+        log_bytes=2 * (_STATE_BYTES * weight_count + update_bytes) + round_count * update_bytes,
         export_bytes=weight_count * EXPORT_BYTES_PER_WEIGHT,
         pin_bytes=weight_count * _PIN_BYTES,
     )
+
+
+def estimate_update_bytes(settings: JobSettings) -> int:
+    """Return an upper bound on one round's updates, with their optimizer state."""
+    training = settings.resolve_training()
+    encodings = training.update_encoding, training.state_encoding
+
+    def estimate_tile_bytes(row_count: int, column_count: int) -> float:
+        if row_count == 1 or training.matrix_optimizer is MatrixOptimizer.ADAMW:
+            weight_bytes: float = (
+                _ADAM_BYTES if TensorEncoding.FLOAT32 not in encodings else _FLOAT32_ADAM_BYTES
+            )
+        else:
+            is_narrow = min(row_count, column_count) < _MIN_COMPRESSED_SIDE
+            weight_bytes = sum(
+                _VALUE_BYTES.get(encoding, compressed_bytes * (1 + is_narrow))
+                for encoding, compressed_bytes in zip(encodings, _COMPRESSED_UPDATE_BYTES, strict=True)
+            )
+        factor_bytes = _FACTOR_BYTES * (row_count + column_count) if row_count > 1 else 0
+        return weight_bytes * row_count * column_count + factor_bytes
+
+    def count_sides(size: int) -> Counter[int]:
+        return Counter(min(_TILE_SIDE, size - start) for start in range(0, size, _TILE_SIDE))
+
+    shapes = settings.architecture.get_back_shapes(settings.cut_layer).values()
+    return round(
+        sum(
+            row_tile_count * column_tile_count * estimate_tile_bytes(row_count, column_count)
+            for shape in shapes
+            for row_count, row_tile_count in count_sides(math.prod(shape[:-1])).items()
+            for column_count, column_tile_count in count_sides(shape[-1]).items()
+        )
+    )
+
+
+def estimate_packed_bytes(settings: JobSettings) -> int:
+    """Return an upper bound on `PackedWeights`. It is reached on a CPU with AVX2 and without bfloat16."""
+    architecture, precision = settings.architecture, settings.pool.precision
+    shapes = architecture.get_back_shapes(settings.cut_layer)
+    size_bytes = _PACKED_BYTES[precision] * sum(map(math.prod, shapes.values()))
+    if precision == "auto":  # Some copies are in floating point; see `select_product_types`.
+        score_size = (architecture.head_count + architecture.key_value_head_count) * architecture.head_size
+        row_bytes = 4 * score_size + 3 * architecture.mlp_size * architecture.has_gated_mlp
+        size_bytes += (architecture.layer_count - settings.cut_layer) * architecture.hidden_size * row_bytes
+        size_bytes += math.prod(shapes["head.weight"])
+    return round(size_bytes)
+
+
+def estimate_scratch_bytes(settings: JobSettings, row_count: int) -> int:
+    """Return an upper bound on one compute thread's temporary memory for a microbatch of row_count rows."""
+    architecture = settings.architecture
+    feature_count = architecture.vocabulary_size + 2 * architecture.mlp_size
+    return _SCRATCH_BYTES_PER_FEATURE * row_count * feature_count

@@ -127,8 +127,8 @@ def check_metadata_store(settings: EtcdSettings | Path) -> Finding:
     return asyncio.run(measure_store())
 
 
-def check_memory(job: JobDirectory) -> Finding:
-    cost, memory = estimate_server_cost(job.load_settings()), psutil.virtual_memory()
+def check_memory(job: JobDirectory, thread_count: int) -> Finding:
+    cost, memory = estimate_server_cost(job.load_settings(), thread_count), psutil.virtual_memory()
     total_bytes = min(memory.total, get_memory_headroom_bytes())
     available_bytes = min(memory.available, total_bytes)
     message = (
@@ -154,12 +154,14 @@ def check_disk_space(data_directory: Path, job: JobDirectory, *, is_single_serve
     return Severity.WARNING if free_bytes < required_bytes else Severity.OK, message
 
 
-def require_server_resources(data_directory: Path, job: JobDirectory, *, is_single_server: bool) -> None:
+def require_server_resources(
+    data_directory: Path, job: JobDirectory, thread_count: int, *, is_single_server: bool
+) -> None:
     """Raise SplittuneError if this machine lacks the memory, or a new data directory lacks the space.
 
     A directory that has data may be the only copy, so its server starts with any free space.
     """
-    findings = [check_memory(job)]
+    findings = [check_memory(job, thread_count)]
     if not any(data_directory.glob("*")):
         findings.append(check_disk_space(data_directory, job, is_single_server=is_single_server))
     if messages := [message for severity, message in findings if severity is Severity.ERROR]:
