@@ -265,7 +265,7 @@ def test_state_of_an_earlier_release_continues_in_few_bits(token_count, max_bits
 
 @pytest.mark.parametrize(
     ("token_count", "is_large_back", "expected_bits"),
-    [(4095, False, 5), (4096, False, 3), (2047, True, 5), (2048, True, 3)],
+    [(4095, False, 5), (4096, False, 3), (767, True, 5), (768, True, 3)],
 )
 def test_momentum_has_fewer_bits_in_large_rounds(token_count, is_large_back, expected_bits):
     shape, progress = (512, 512), replace(PROGRESS, round_token_count=token_count)
