@@ -240,6 +240,28 @@ def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog(server_coun
     assert simulation.run_for(10).on_time_fraction >= 0.99
 
 
+def test_first_steps_of_a_process_have_a_short_round():
+    scheduler = StepScheduler(PoolSettings(), 32, "url", random.Random(0), lambda: 0)
+    scheduler.capacity.set_initial_speed(4000, 0.5)
+    assert not scheduler.take_steps(0)
+    for key in range(2 * scheduler.capacity.round_token_budget // PAYLOADS[32].token_count):
+        step = QueuedStep(
+            device_key=key,
+            sequence=1,
+            chain_hash=b"",
+            ticket_version=1,
+            payload=PAYLOADS[32],
+            payload_hash=b"",
+            outcome=None,
+            times=StepTimes(granted=0, received=0),
+        )
+        scheduler.queue.append_step(step)
+
+    first_count, second_count = (len(scheduler.take_steps(version)) for version in (1, 2))
+
+    assert 0 < first_count < second_count / 10
+
+
 def test_servers_behind_one_url_share_a_site_limit_and_never_redirect():
     schedulers = [
         StepScheduler(PoolSettings(), 32, "balancer", random.Random(0), lambda: 0) for _ in range(3)

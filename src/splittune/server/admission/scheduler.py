@@ -32,6 +32,9 @@ _RETRY_SECONDS = {
 # The first rounds after an abort are short, so that the oldest steps do not wait for the whole backlog.
 # They grow, because the smallest drains no backlog at half of the capacity (journal/0372).
 _SHORT_ROUND_FRACTIONS = 0.35, 0.55, 0.75
+# Of the first steps that a process takes. After a restart, a full round would delay the first ack by most of
+# target_round_seconds (journal/0451).
+_FIRST_ROUND_FRACTION = 0.1
 # After a stall, a first-in, first-out queue makes every step late until the backlog has drained. So steps
 # that would be late anyway get only the spare capacity, for a limited time (journal/0206). These durations
 # are multiples of target_round_seconds.
@@ -68,6 +71,7 @@ class StepScheduler:
         self._upload_count = self._peer_count = 0
         self._failover_end_time = -math.inf
         self._scored_version = -1
+        self._has_taken_steps = False
         self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
         self._sent_load = self._build_load_report()
@@ -176,6 +180,7 @@ class StepScheduler:
             self._short_fractions = dict(enumerate(_SHORT_ROUND_FRACTIONS, scored_version))
         self._scored_version = scored_version
         steps = self._pop_steps(now, self._short_fractions.get(scored_version, 0.0))
+        self._has_taken_steps |= bool(steps)
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
         for step in steps:
             step.times.proposed = now
@@ -219,6 +224,9 @@ class StepScheduler:
         # If memory limits the round, its exchange takes longer than its computation, however short that is.
         is_short = is_short and capacity.round_token_budget < capacity.max_round_tokens
         fraction = short_fraction if is_short else _TAKEN_FRACTION
+        # A smaller queue stays whole, since closed-loop devices would remain in two groups (journal/0292).
+        if not self._has_taken_steps and capacity.tokens_per_second and self.has_backlog(0.6):
+            fraction = _FIRST_ROUND_FRACTION
         return self.queue.pop_steps(
             min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
         )
