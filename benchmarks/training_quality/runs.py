@@ -1,8 +1,10 @@
 """Trains one case with the service, or one setting of its full-training reference."""
 
 import sys
+import threading
 import time
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +23,8 @@ from splittune.evaluation.service_training import ServiceTraining
 from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer, Score
 
+_PROGRESS_INTERVAL_SECONDS = 60
+
 
 class Reading(msgspec.Struct, frozen=True, kw_only=True):
     """The held-out scores of the averaged weights at one token count."""
@@ -32,6 +36,22 @@ class Reading(msgspec.Struct, frozen=True, kw_only=True):
     seconds: float
     named_device_ids: list[str]  # Those that `status` lists as outlying.
     warning_kinds: list[str]
+
+
+@contextmanager
+def print_progress(describe_progress: Callable[[], str]) -> Iterator[None]:
+    """Print the result of describe_progress to stderr at intervals, until the context exits."""
+    stop_event = threading.Event()
+
+    def print_lines() -> None:
+        while not stop_event.wait(_PROGRESS_INTERVAL_SECONDS):
+            print(time.strftime("%X"), describe_progress(), file=sys.stderr, flush=True)
+
+    threading.Thread(target=print_lines, daemon=True).start()
+    try:
+        yield
+    finally:
+        stop_event.set()
 
 
 @dataclass(frozen=True)
@@ -51,7 +71,12 @@ class CaseRunner:
         notes, heldout_notes = self._read_notes("train"), self._read_notes("heldout")
         scorer = NoteScorer.from_job(self.job, [note.text for note in heldout_notes], case.core_count)
         turns = plan_turns(self.job, notes, case.read_token_counts[-1], case.site_turn_count)
-        with self._start_training(notes) as training:
+        with (
+            self._start_training(notes) as training,
+            print_progress(
+                lambda: f"{self.name}: {training.token_count:,} of {case.read_token_counts[-1]:,} tokens"
+            ),
+        ):
             for read_token_count in case.read_token_counts:
                 for end_token_count, site in turns:
                     training.train_until(min(end_token_count, read_token_count), site)
