@@ -5,7 +5,8 @@
 
 CORPUS is a directory with train.jsonl and heldout.jsonl. A VARIANT is a value of pool.precision, or "all" for
 int8 in every product, optionally with exceptions: "all-head.forward-weight_gradient". "dense" is "auto"
-without the sampling of the head's gradients. Fronts are frozen.
+without the sampling of the head's gradients, and "unsampled" is "auto" without that of rows.
+Fronts are frozen.
 """
 
 import dataclasses
@@ -43,10 +44,12 @@ STEP_TOKEN_COUNT, BATCH_STEP_COUNT = 40, 8
 def build_settings(job, variant):
     name, *exceptions = variant.split("-")
     settings = EngineSettings.from_job(job.load_settings(), THREAD_COUNT)
-    precision = {"all": "int8", "dense": "auto"}.get(name, name)
+    precision = {"all": "int8", "dense": "auto", "unsampled": "auto"}.get(name, name)
     types = dataclasses.replace(settings, precision=precision).product_types
     if name == "dense":
         types = dataclasses.replace(types, has_sparse_head=False)
+    if name == "unsampled":
+        types = dataclasses.replace(types, relative_row_threshold=0.0)
     if name == "all":
         pairs = itertools.product(LAYER_KINDS, Product)
         kept = (pair for pair in pairs if not {*pair, ".".join(pair)} & set(exceptions))
@@ -106,8 +109,8 @@ def build_payloads(batch, passes, encoding):
 
 def train_back(job, corpus, token_count, round_token_count, variant, seed="0", output_file=None):
     (settings, types), weights = build_settings(job, variant), load_base_weights(job)
-    # Both passes are equal, so the midpoint pass gives the same gradient in less time.
-    settings = dataclasses.replace(settings, uses_midpoint_gradient=True)
+    # Both passes are equal, so the midpoint pass gives the same gradient in less time. It samples no rows.
+    settings = dataclasses.replace(settings, uses_midpoint_gradient=not types.relative_row_threshold)
     encoding = Encoding.INT8 if types.int8_products else Encoding.FLOAT16
     front = {
         name: weight.bfloat16() if name.startswith("blocks") and weight.ndim == 2 else weight

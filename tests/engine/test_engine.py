@@ -15,6 +15,7 @@ from splittune.engine.kernels import precision as precision_module
 from splittune.engine.kernels import tracing
 from splittune.engine.kernels.int8_microkernel import MAX_CODE
 from splittune.engine.kernels.precision import LAYER_KINDS, Product
+from splittune.engine.kernels.row_sampling import EXACT_TOKEN_COUNT
 from splittune.engine.scheduler import RoundControl
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from splittune.protocol.activations import encode_passes
@@ -283,7 +284,12 @@ def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision
         for step_count in (2, 7, 60):
             indexes = rng.integers(len(payloads), size=step_count)
             scores = engine.compute_steps([payloads[index] for index in indexes], lambda *_: None)
-            assert scores == [expected[index] for index in indexes]
+            token_stops = np.cumsum([payloads[index].token_count for index in indexes])
+            for index, score, token_stop in zip(indexes, scores, token_stops, strict=True):
+                if precision == "auto" and token_stop > EXACT_TOKEN_COUNT and score.linearized_scalar is None:
+                    assert score == msgspec.structs.replace(expected[index], linearized_scalar=None)
+                else:
+                    assert score == expected[index]
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)

@@ -178,6 +178,9 @@ class Engine:
         unseen_stops = starts + [payload.unseen_token_count for payload in payloads]
         is_unseen = np.arange(len(tokens.results)) < unseen_stops.repeat(token_counts)
         unseen_sums = np.add.reduceat(tokens.results[:, [PLUS_LOSS, IS_CORRECT]] * is_unseen[:, None], starts)
+        linearized_count = (
+            0 if self.settings.uses_midpoint_gradient else self._scheduler.count_projected_steps(tokens)
+        )
         return list(
             map(
                 StepScore,
@@ -186,7 +189,7 @@ class Engine:
                 unseen_sums[:, 0].tolist(),
                 unseen_sums[:, 1].astype(int).tolist(),
                 (results[0] > compute_outlier_loss(self.settings.architecture.vocabulary_size)).tolist(),
-                [None] * len(payloads) if self.settings.uses_midpoint_gradient else results[2].tolist(),
+                [*results[2, :linearized_count].tolist(), *[None] * (len(payloads) - linearized_count)],
                 [int(index < control.stale_step_count) for index in range(len(payloads))],
             )
         )

@@ -32,6 +32,7 @@ from splittune.engine.kernels.layouts import get_row_capacity
 from splittune.engine.kernels.losses import PROJECTION
 from splittune.engine.kernels.matrices import Matrix, ThreadArena
 from splittune.engine.kernels.packed_weights import PackedWeights
+from splittune.engine.kernels.row_sampling import EXACT_TOKEN_COUNT
 from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
 from splittune.engine.kernels.tracing import Trace
 from splittune.engine.kernels.truncation import Truncation, create_truncation, get_kept_count
@@ -91,6 +92,11 @@ class RoundScheduler:
     def max_chunk_token_count(self) -> int:
         """A longer round cannot be truncated, and needs a float32 accumulator for each weight."""
         return max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
+
+    def count_projected_steps(self, tokens: Tokens) -> int:
+        """Return the number of leading steps that have projections, which sampled microbatches lack."""
+        is_sampled = self._trace.code.relative_row_threshold > 0
+        return int(np.count_nonzero(tokens.step_stops <= (EXACT_TOKEN_COUNT if is_sampled else np.inf)))
 
     def close(self) -> None:
         self._threads.shutdown()
@@ -168,13 +174,14 @@ class RoundScheduler:
 
     def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
         if tile.kind is TileKind.VECTOR:
-            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0, 0, 0
+            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0, 0, 0, 0
         operands = self._trace.gradient_operands[tile.matrix_name]
         fields = (
             operands.output_gradients.offset_per_row,
             operands.inputs.offset_per_row,
             operands.inputs.row_stride,
             operands.output_gradients.element_type,
+            operands.pack_index,
         )
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
@@ -215,6 +222,7 @@ class RoundScheduler:
                 vector_gradients=Matrix(
                     vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, ElementType.FLOAT32
                 ),
+                packed_row_counts=np.empty((len(chunk), len(self._trace.code.opcodes)), np.int64),
                 accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes)
                 if len(chunks) > 1
                 else 0,

@@ -14,6 +14,7 @@ from splittune.engine.kernels import (
     losses,
     products,
     quantization,
+    row_sampling,
     rowwise,
     sparse_gradients,
     uploads,
@@ -30,7 +31,9 @@ OPERAND_DTYPE = np.dtype(
         (name, np.int64)
         for name in ("region", "offset", "offset_per_row", "row_stride", "width", "element_type")
     ]
+    + [("selection_offset_per_row", np.int64)]  # Within Region.SCRATCH, or NO_SELECTION.
 )
+NO_SELECTION = -1
 
 
 class Opcode(IntEnum):
@@ -42,12 +45,16 @@ class Opcode(IntEnum):
     SUM = auto()  # two terms, their sum
     ROUND = auto()  # source, [centers], source minus centers in the type of a product
     SAMPLE = auto()  # source, its copy in Region.SAMPLES
+    GATHER = auto()  # source, selection, its kept rows
+    GATHER_GRADIENTS = auto()  # source, selection, its kept rows times their factors
+    SCATTER = auto()  # kept rows, selection, all rows
+    SCATTER_ADD = auto()  # kept rows, selection, totals
     ROW_NORMS = auto()  # source, the norm of each row
     NORM = auto()  # inputs, weight, [bias], outputs
     NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient or each row's term of it
     HEAD_NORM = auto()  # projections, weight, outputs
     HEAD_NORM_BACKWARD = auto()  # projections, weight, gradients, weight gradient
-    ACTIVATION = auto()  # inputs, outputs, [derivatives]
+    ACTIVATION = auto()  # inputs, outputs, [derivatives], [copy of inputs; not with derivatives]
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
     PLUS_LOSS = auto()  # logits, which become their gradients
     MINUS_LOSS = auto()  # logits
@@ -58,7 +65,8 @@ class Opcode(IntEnum):
     ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
     ROUND_START = auto()  # source, centers, start direction, result of ROUND, coefficient; for the first row
-    CLIP = auto()  # gradients, [row weights], clipped gradients (may be the first)
+    SELECT = auto()  # gradients, selection
+    CLIP = auto()  # gradients, [row weights], the first or its sparse sample
     # These work on the whole microbatch.
     # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference],
     # [coefficients of ROUND_START], [floating-point weights and inputs for the leading outputs]
@@ -83,6 +91,7 @@ class Code(NamedTuple):
     opcodes: npt.NDArray[np.int64]
     operands: npt.NDArray[np.void]  # [len(opcodes), MAX_OPERAND_COUNT]
     stage_starts: npt.NDArray[np.int64]  # Indexes into opcodes; the last is len(opcodes).
+    is_for_cut_gradient: npt.NDArray[np.bool_]  # By instruction; see `Microbatch.is_sampled`.
     clip_indexes: npt.NDArray[np.int64]  # For each instruction, the number of earlier CLIP instructions.
     max_gradient_sizes: npt.NDArray[np.float64]  # By clip index; infinite until calibrated.
     samples_address: npt.NDArray[np.int64]  # One element; 0 skips the SAMPLE instructions.
@@ -90,6 +99,7 @@ class Code(NamedTuple):
     head_count: int
     head_size: int
     max_score_sensitivity: float  # See `attention`.
+    relative_row_threshold: float  # See `row_sampling.select_rows`. With 0, no microbatch is sampled.
     activation_code: int
     norm_epsilon: float
 
@@ -97,6 +107,7 @@ class Code(NamedTuple):
 class Microbatch(NamedTuple):
     """Consecutive segments that one thread computes together."""
 
+    is_sampled: bool  # Whether its backward pass samples rows, and omits the gradient at the cut.
     note_lengths: npt.NDArray[np.uint16]  # Without a shared start token.
     shares_start: npt.NDArray[np.bool_]  # By note: whether its start token is the first of its segment.
     upload_addresses: npt.NDArray[np.int64]  # [token_count, uploads.UPLOAD_FIELD_COUNT]
@@ -105,6 +116,7 @@ class Microbatch(NamedTuple):
     labels: losses.Labels
     saved_address: int
     vector_gradients: Matrix
+    packed_row_counts: npt.NDArray[np.int64]  # By instruction; valid for those that pack.
 
 
 class _Rows(NamedTuple):
@@ -120,12 +132,19 @@ class _Rows(NamedTuple):
 @compile_inline
 def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
     address = rows.region_addresses[operand["region"]] + operand["offset"]
+    start, stop = rows.start, rows.stop
+    if operand["selection_offset_per_row"] != NO_SELECTION:
+        selection = (
+            rows.region_addresses[Region.SCRATCH.value] + operand["selection_offset_per_row"] * rows.capacity
+        )
+        start = row_sampling.count_kept_rows(selection, start)
+        stop = row_sampling.count_kept_rows(selection, stop)
     if operand["region"] != Region.ABSOLUTE:  # Rotary tables have a row for each position in a note.
-        address += operand["offset_per_row"] * rows.capacity + operand["row_stride"] * rows.start
+        address += operand["offset_per_row"] * rows.capacity + operand["row_stride"] * start
     return Matrix(
         address,
         operand["row_stride"],
-        rows.stop - rows.start,
+        stop - start,
         operand["width"],
         cast_element_type(operand["element_type"]),
     )
@@ -157,6 +176,13 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.SAMPLE:
         if code.samples_address[0]:
             copy_matrix(first, second)
+    elif opcode in (Opcode.GATHER, Opcode.GATHER_GRADIENTS):
+        row_sampling.gather_rows(first, second, third, opcode == Opcode.GATHER_GRADIENTS)
+    elif opcode in (Opcode.SCATTER, Opcode.SCATTER_ADD):
+        row_sampling.scatter_rows(first, second, third, opcode == Opcode.SCATTER_ADD)
+    elif opcode == Opcode.SELECT:
+        relative_threshold = code.relative_row_threshold if microbatch.is_sampled else 0.0
+        row_sampling.select_rows(first, second, rows.start, relative_threshold)
     elif opcode == Opcode.ROW_NORMS:
         clipping.compute_row_norms(first, second)
     elif opcode == Opcode.NORM:
@@ -168,7 +194,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.HEAD_NORM_BACKWARD:
         head_norms.backpropagate_head_norm(first, second, third, fourth, code.head_count, code.norm_epsilon)
     elif opcode == Opcode.ACTIVATION:
-        rowwise.apply_activation(first, second, third, code.activation_code)
+        rowwise.apply_activation(first, second, third, fourth, code.activation_code)
     elif opcode == Opcode.ACTIVATION_BACKWARD:
         rowwise.backpropagate_activation(first, second, third)
     elif opcode in (Opcode.ATTENTION, Opcode.ATTENTION_BACKWARD):
@@ -226,16 +252,20 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         quantization.quantize_start_row(first, second, third, fourth, fifth, workspace)
     elif opcode == Opcode.CLIP:
         clip_index = code.clip_indexes[index]
-        size = clipping.clip_gradients(first, second, third, code.max_gradient_sizes[clip_index])
-        microbatch.gradient_sizes[tokens, clip_index] = size
-    elif has_byte_codes(second.element_type):
-        quantization.pack_columns(
-            first, second.address, second.element_type, opcode == Opcode.PACK_GRADIENTS, third
+        size = clipping.clip_gradients(
+            first, second, third, rows.stop - rows.start, code.max_gradient_sizes[clip_index]
         )
+        microbatch.gradient_sizes[tokens, clip_index] = size
     else:
-        products.pack_panels(first, second.address, second.element_type, True)
-        if third.address:
-            add_rows(first, third)
+        microbatch.packed_row_counts[index] = first.row_count
+        if has_byte_codes(second.element_type):
+            quantization.pack_columns(
+                first, second.address, second.element_type, opcode == Opcode.PACK_GRADIENTS, third
+            )
+        else:
+            products.pack_panels(first, second.address, second.element_type, True)
+            if third.address:
+                add_rows(first, third)
 
 
 @compile_inline
@@ -251,7 +281,8 @@ def _run_instructions(
         for row in range(rows.start, rows.stop, height):
             strip = _Rows(rows.region_addresses, rows.capacity, row, min(row + height, rows.stop), rows.notes)
             for index in range(start, strip_stop):
-                _run_instruction(code, index, microbatch, strip, workspace)
+                if not (microbatch.is_sampled and code.is_for_cut_gradient[index]):
+                    _run_instruction(code, index, microbatch, strip, workspace)
         start = strip_stop
 
 

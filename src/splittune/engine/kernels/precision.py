@@ -23,6 +23,7 @@ _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
 _GATED_FLOAT_PRODUCTS = frozenset([("mlp_output", Product.FORWARD)])
 # A saturated softmax amplifies the errors of the queries' and keys' differences (journal/0351).
 _SENSITIVE_PRODUCTS = frozenset([("attention_input", Product.FORWARD)])
+_RELATIVE_ROW_THRESHOLD = 0.75  # A larger one is faster, and costs accuracy (journal/0420).
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,7 @@ class ProductTypes:
     # A saturated softmax amplifies their rounding errors (journal/0350).
     has_float_scores: bool = False
     has_sparse_head: bool = False  # Whether `sparse_gradients` replaces the head's two backward products.
+    relative_row_threshold: float = 0.0  # See `row_sampling.select_rows`; 0 disables the sampling of rows.
 
     @property
     def name(self) -> Precision:
@@ -73,4 +75,11 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
     int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
     # Gradients and differences have 7 bits if that is faster (journal/0280, 0351).
     int7_products = int8_products - _SENSITIVE_PRODUCTS if HAS_SEPARATE_ADDERS else frozenset()
-    return ProductTypes(float_type, int8_products, int7_products, has_float_scores=True, has_sparse_head=True)
+    return ProductTypes(
+        float_type,
+        int8_products,
+        int7_products,
+        has_float_scores=True,
+        has_sparse_head=True,
+        relative_row_threshold=_RELATIVE_ROW_THRESHOLD,
+    )

@@ -158,18 +158,24 @@ def _evaluate_activation(code: int, value: Vector) -> tuple[Vector, Vector]:
 
 
 @compile_inline
-def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
+def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, copy: Matrix, code: int) -> None:
     width = outputs.column_count
     is_gated = inputs.column_count > width
-    first_derivatives = slice_columns(derivatives, 0, width)
+    first_derivatives, first_copy = slice_columns(derivatives, 0, width), slice_columns(copy, 0, width)
     for row in range(outputs.row_count):
         for column in range(0, width, WIDE_LANE_COUNT):
             prefetch_wide(inputs, row + 1, column)
-            value, derivative = _evaluate_activation(code, load_wide(inputs, row, column))
+            value = load_wide(inputs, row, column)
+            if copy.address:
+                prefetch_wide_converted(copy, row + 1, column)
+                store_converted(first_copy, row, column, value)
+            value, derivative = _evaluate_activation(code, value)
             if is_gated:
                 if derivatives.address:
                     store_converted(derivatives, row, width + column, value)
                 factor = load_wide(inputs, row, width + column)
+                if copy.address:
+                    store_converted(copy, row, width + column, factor)
                 value, derivative = value * factor, derivative * factor
             store_vector(outputs, row, column, value)
             if derivatives.address:
@@ -178,12 +184,15 @@ def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: i
 
 
 @compile_kernel
-def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
-    """Apply the activation, gated if inputs is wider than outputs. derivatives, like inputs, is optional."""
+def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, copy: Matrix, code: int) -> None:
+    """Apply the activation, gated if inputs is wider than outputs.
+
+    At most one of derivatives and copy is present. Both have the shape of inputs.
+    """
     if derivatives.address:
-        _activate_rows(inputs, outputs, derivatives, code)
+        _activate_rows(inputs, outputs, derivatives, ABSENT_MATRIX, code)
     else:  # The constant removes the derivative's instructions.
-        _activate_rows(inputs, outputs, ABSENT_MATRIX, code)
+        _activate_rows(inputs, outputs, ABSENT_MATRIX, copy, code)
 
 
 @compile_kernel

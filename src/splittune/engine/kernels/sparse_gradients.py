@@ -32,6 +32,7 @@ from splittune.engine.kernels.matrices import (
     prefetch_wide_converted,
     store_vector,
 )
+from splittune.engine.kernels.row_sampling import compute_phase
 from splittune.engine.kernels.vectors import (
     VECTOR,
     VECTOR_BYTES,
@@ -98,8 +99,7 @@ def sample_rows(gradients: Matrix, sparse: Matrix, workspace: int) -> None:
         small_sum = reduce_sum(small_totals) + _MIN_SUM
         interval = small_sum / np.ceil(small_sum / threshold)
         # The small values lie end to end, lane after lane. A hash of their sum is the first sample's offset.
-        phase = np.float32(small_sum).view(np.int32) * 0x9E3779B1 % 2**32 / 2**32
-        positions = multiply_add(_sum_earlier_lanes(small_totals), 1 / interval, phase)
+        positions = multiply_add(_sum_earlier_lanes(small_totals), 1 / interval, compute_phase(small_sum))
         entry = sparse.address + row * sparse.row_stride
         last_entry, counts = entry + _COLUMNS_OFFSET - FLOAT32_BYTES, round_to_integer(positions)
         for column in range(0, gradients.column_count, WIDE_LANE_COUNT):

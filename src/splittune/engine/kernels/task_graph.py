@@ -41,6 +41,7 @@ from splittune.engine.kernels.matrices import (
     slice_columns,
     slice_rows,
 )
+from splittune.engine.kernels.row_sampling import EXACT_TOKEN_COUNT
 from splittune.engine.kernels.synchronization import (
     add_atomic,
     get_element_address,
@@ -69,6 +70,7 @@ TILE_DTYPE = np.dtype(
     [(name, np.int64) for name in ("index", "first_stage")]  # first_stage is the first that reads the tile.
     + [(name, np.int64) for name in ("last_stage", "is_vector", "row", "column")]
     + [(name, np.int64) for name in ("left_offset", "right_offset", "right_stride", "element_type")]
+    + [("pack_index", np.int64)]  # Of the instruction that packs left. Unused if left is SPARSE.
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
 
@@ -106,6 +108,7 @@ class Chunk(NamedTuple):
     lease_number: int
     oldest_lease_number: Int64Array
     vector_gradients: Matrix  # One row for each microbatch of this and the earlier chunks.
+    packed_row_counts: Int64Array  # [microbatch, instruction]
     accumulators: int  # The address of ACCUMULATOR_BYTES for each tile; 0 if the round has one chunk.
     truncation: Truncation
     is_first: bool
@@ -218,10 +221,11 @@ def _claim_task(
 
 
 @compile_inline
-def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
+def _get_microbatch(code: Code, tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
     start, stop, vectors = chunk.token_starts[index], chunk.token_starts[index + 1], chunk.vector_gradients
     notes = slice(chunk.note_starts[index], chunk.note_starts[index + 1])
     return Microbatch(
+        code.relative_row_threshold > 0 and start >= EXACT_TOKEN_COUNT,
         tokens.note_lengths[notes],
         tokens.shares_start[notes],
         tokens.upload_addresses[start:stop],
@@ -230,6 +234,7 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
         Labels(tokens.label_starts[start : stop + 1], tokens.label_order, tokens.labels, tokens.results),
         chunk.saved_addresses[index],
         slice_rows(vectors, vectors.row_count - (len(chunk.token_starts) - 1) + index, 1),
+        chunk.packed_row_counts[index],
     )
 
 
@@ -254,6 +259,7 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix, operands: Int64Arr
         if element_type == ElementType.SPARSE:
             right += tile["column"] * get_element_size(sparse_gradients.DENSE_TYPE)
         else:
+            token_count = chunk.packed_row_counts[index, tile["pack_index"]]
             left += get_packed_size(token_count, tile["row"], element_type)
             right += get_packed_size(token_count, tile["column"], element_type)
         operands[index, 0], operands[index, 1], operands[index, 2] = left, right, token_count
@@ -342,7 +348,7 @@ def run_tasks(
             if is_final and chunk.is_last:
                 _send_value(outputs, KEPT_COUNT_FINAL)
             if index < get_kept_count(chunk.truncation):
-                run_stage(code, stage, _get_microbatch(tokens, chunk, index), scratch)
+                run_stage(code, stage, _get_microbatch(code, tokens, chunk, index), scratch)
             _add_to_counter(progress.completion_counts, task, 1)
             is_complete = _add_to_counter(progress.stage_completion_counts, stage, 1) == microbatch_count
             signal_event(inputs.events)

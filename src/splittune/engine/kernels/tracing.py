@@ -1,12 +1,13 @@
 """Derives the kernels' forward and backward instructions from the definition in `model.definition`."""
 
+import contextlib
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.engine.kernels import sparse_gradients
+from splittune.engine.kernels import row_sampling, sparse_gradients
 from splittune.engine.kernels.attention import MAX_SCORE_SENSITIVITY
 from splittune.engine.kernels.elements import ElementType
 from splittune.engine.kernels.interpreter import OPERAND_DTYPE, Code, Opcode, Region
@@ -30,6 +31,7 @@ class GradientOperands:
     output_gradients: Operand
     inputs: Operand
     stage_index: int
+    pack_index: int  # Of the instruction that writes output_gradients.
 
 
 class _Value:
@@ -41,6 +43,9 @@ class _Value:
     def __init__(self, *passes: Operand) -> None:
         self.passes, self.plus, self.gradients = passes, passes[0], ABSENT
         self.product: Instruction | None = None  # The one that computes it.
+        self.is_at_cut = False  # Whether it is the upload or a norm of it.
+        # For a linear layer's inputs: emits the code that restores a selection's rows of the plus pass.
+        self.restore_rows: Callable[[Operand], Operand] | None = None
 
 
 class Trace:
@@ -55,6 +60,11 @@ class Trace:
     gradients that leave a softmax only for their layer's weights. A gated MLP is quadratic in its input,
     and its outputs can dominate the residual stream, so with one, the gradients of the MLPs' and the norms'
     weights are clipped too (journal/0215). Losses do not depend on any of that.
+
+    Except before a softmax, where it costs accuracy, a layer's backward products run on a selection of the
+    rows (see `row_sampling`). Its inputs are packed only then, so norms and activations are computed again
+    for those rows. A sampled microbatch also omits the gradient at the cut, so the norms of the upload learn
+    only from the other microbatches.
     """
 
     def __init__(self, weights: PackedWeights, uses_midpoint_gradient: bool) -> None:
@@ -63,11 +73,13 @@ class Trace:
         self.first_stage_indexes: dict[str, int] = {}  # That read each matrix, in the order of first use.
         self.is_clip_propagated: list[bool] = []  # By clip index: whether it scales the gradient at the cut.
         self._weights = weights
+        self._saved_type = ElementType.FLOAT32 if weights.types.name == "float32" else ElementType.BFLOAT16
         self._stages: list[list[Instruction]] = [[]]
         self._stage_weight_count = 0
         self._backward_steps: list[Callable[[], None]] = []
 
         hidden = _Value(*(Operand(self.architecture.hidden_size) for _ in range(2 - uses_midpoint_gradient)))
+        hidden.is_at_cut = True
         self._emit_instruction(Opcode.LOAD, *hidden.passes)
         logits = run_back(self, hidden, weights.cut_layer)
         for opcode, operand in reversed(
@@ -76,7 +88,8 @@ class Trace:
             logits.gradients = self._emit_instruction(opcode, operand)
         for emit_backward in reversed(self._backward_steps):
             emit_backward()
-        self._emit_instruction(Opcode.PROJECT_DIFFERENCE, hidden.gradients)
+        with self._mark_gradient_of(hidden):
+            self._emit_instruction(Opcode.PROJECT_DIFFERENCE, hidden.gradients)
 
         pairs = ((item.output_gradients, item.inputs) for item in self.gradient_operands.values())
         bytes_per_row = assign_memory(self._stages, set(itertools.chain(*pairs)))
@@ -89,14 +102,16 @@ class Trace:
             opcodes=opcodes,
             operands=np.array([encode_operands(instruction) for instruction in instructions], OPERAND_DTYPE),
             stage_starts=np.cumsum([0, *map(len, self._stages)]),
+            is_for_cut_gradient=np.array([instruction.is_for_cut_gradient for instruction in instructions]),
             clip_indexes=is_clip.cumsum() - is_clip,
             max_gradient_sizes=np.full(is_clip.sum(), np.inf),
             samples_address=weights.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
             head_count=self.architecture.head_count,
             head_size=self.architecture.head_size,
-            # The midpoint's scalar comes from the gradient, and no factor can undo the clipping of scores.
+            # The midpoint's scalar comes from the gradient, and no factor can undo these two.
             max_score_sensitivity=np.inf if uses_midpoint_gradient else MAX_SCORE_SENSITIVITY,
+            relative_row_threshold=0.0 if uses_midpoint_gradient else weights.types.relative_row_threshold,
             activation_code=ACTIVATION_CODES[self.architecture.activation_kind],
             norm_epsilon=float(self.architecture.norm_epsilon),
         )
@@ -108,6 +123,7 @@ class Trace:
             weights.get_matrix(weight_name, Product.FORWARD),
             weights.shapes[weight_name],
         )
+        precedes_softmax = name.endswith(("head", "attention_input"))
         packed_type = weights.types.get_element_type(weight_name, Product.WEIGHT_GRADIENT)
         centers, start_direction = weights.get_centers(weight_name)
         if centers is not ABSENT:
@@ -127,7 +143,8 @@ class Trace:
             saved_inputs = self._emit_rounding(inputs.plus, ABSENT, sparse_gradients.DENSE_TYPE)
         else:
             saved_inputs = Operand(input_width, packed_type)
-            self._emit_instruction(Opcode.PACK_INPUTS, inputs.plus, saved_inputs)
+            if precedes_softmax:
+                self._emit_instruction(Opcode.PACK_INPUTS, inputs.plus, saved_inputs)
         outputs, bias = _Value(*(Operand(output_width) for _ in factors)), weights.get_vector(f"{name}.bias")
         passes = zip(factors, (ABSENT, outputs.plus), outputs.passes, strict=False)
         product_operands = [matrix, bias, *itertools.chain(*passes), ABSENT, ABSENT, ABSENT][:8]
@@ -138,36 +155,52 @@ class Trace:
         if has_gated_mlp and name.endswith("mlp_output"):
             input_norms = self._emit_instruction(Opcode.ROW_NORMS, inputs.plus, Operand(1))
 
-        def emit_sparse_products(matrix: Operand, term: Operand) -> Operand:
+        def emit_sparse_products(matrix: Operand) -> tuple[Operand, int]:
+            inputs.gradients = Operand(input_width)
             sample = Operand(sparse_gradients.CAPACITY, ElementType.SPARSE)
             self._emit_instruction(Opcode.SPARSIFY, outputs.gradients, sample)
-            self._emit_instruction(Opcode.MULTIPLY_SPARSE, sample, matrix, term)
+            self._emit_instruction(Opcode.MULTIPLY_SPARSE, sample, matrix, inputs.gradients)
             self.is_clip_propagated.append(False)
-            return self._emit_instruction(Opcode.CLIP, outputs.gradients, ABSENT, sample)
+            return self._emit_instruction(Opcode.CLIP, outputs.gradients, ABSENT, sample), 0
 
-        def emit_dense_products(matrix: Operand, term: Operand) -> Operand:
-            factor = self._emit_rounding(outputs.gradients, ABSENT, matrix.element_type)
+        def emit_dense_products(matrix: Operand) -> tuple[Operand, int]:
+            gradients, row_weights = outputs.gradients, input_norms
+            if not precedes_softmax:
+                gradients = gradients if gradients.selection else self._emit_sampling(gradients)
+                assert gradients.selection and inputs.restore_rows
+                self._emit_instruction(
+                    Opcode.PACK_INPUTS, inputs.restore_rows(gradients.selection), saved_inputs
+                )
+                if input_norms is not ABSENT:
+                    row_weights = self._emit_gathering(input_norms, gradients.selection)
+            with self._mark_gradient_of(inputs):
+                factor = self._emit_rounding(gradients, ABSENT, matrix.element_type)
+            term = inputs.gradients = Operand(input_width, selection=gradients.selection)
+
+            def emit_product() -> None:
+                with self._mark_gradient_of(inputs):
+                    self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, term)
+
             # Clipping changes the gradients in place, so a product that reads them directly comes first.
-            if is_product_first := factor is outputs.gradients:
-                self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, term)
-            gradients = outputs.gradients
-            if name.endswith(("head", "attention_input")) or (has_gated_mlp and ".mlp_" in name):
-                gradients = self._emit_clipping(gradients, input_norms, is_propagated=False)
+            if is_product_first := factor is gradients:
+                emit_product()
+            if precedes_softmax or (has_gated_mlp and ".mlp_" in name):
+                gradients = self._emit_clipping(gradients, row_weights, is_propagated=False)
             packed, bias_gradient = (
                 Operand(output_width, packed_type),
                 weights.get_vector(f"{name}.bias", is_gradient=True),
             )
+            pack_index = sum(map(len, self._stages))
             self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
             if not is_product_first:
-                self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, term)
-            return packed
+                emit_product()
+            return packed, pack_index
 
         def emit_backward() -> None:
-            matrix, term = weights.get_matrix(weight_name, Product.INPUT_GRADIENT), Operand(input_width)
-            saved_gradients = (emit_sparse_products if is_sparse else emit_dense_products)(matrix, term)
-            self._add_gradient(inputs, term)
+            matrix = weights.get_matrix(weight_name, Product.INPUT_GRADIENT)
+            saved_gradients, pack_index = (emit_sparse_products if is_sparse else emit_dense_products)(matrix)
             self.gradient_operands[weight_name] = GradientOperands(
-                saved_gradients, saved_inputs, len(self._stages) - 1
+                saved_gradients, saved_inputs, len(self._stages) - 1, pack_index
             )
             self._stage_weight_count += input_width * output_width
 
@@ -182,7 +215,17 @@ class Trace:
         for difference, minus in zip(inputs.passes[1:], outputs.passes[1:], strict=True):
             self._emit_instruction(Opcode.SUM, difference, inputs.plus, minus)
             self._emit_instruction(Opcode.NORM, minus, weight, bias, minus)
+        backward_inputs, outputs.is_at_cut = inputs.plus, inputs.is_at_cut
 
+        def restore_rows(selection: Operand) -> Operand:
+            nonlocal backward_inputs
+            backward_inputs = self._emit_gathering(inputs.plus, selection)
+            restored = Operand(weight.width, selection=selection)
+            return self._emit_instruction(Opcode.NORM, backward_inputs, weight, bias, restored)
+
+        outputs.restore_rows = restore_rows
+
+        @self._mark_gradient_of(inputs)
         def emit_backward() -> None:
             if name == "final_norm":
                 self._emit_clipping(outputs.gradients, is_propagated=True)
@@ -190,8 +233,12 @@ class Trace:
                 bias_gradient = self._weights.get_vector(f"{name}.bias", is_gradient=True)
                 self._emit_instruction(Opcode.ADD, outputs.gradients, bias_gradient)
             weight_gradient = self._weights.get_vector(f"{name}.weight", is_gradient=True)
-            terms = Operand(weight.width) if self.architecture.has_gated_mlp else weight_gradient
-            self._emit_instruction(Opcode.NORM_BACKWARD, inputs.plus, weight, bias, outputs.gradients, terms)
+            terms = weight_gradient
+            if self.architecture.has_gated_mlp:
+                terms = Operand(weight.width, selection=backward_inputs.selection)
+            self._emit_instruction(
+                Opcode.NORM_BACKWARD, backward_inputs, weight, bias, outputs.gradients, terms
+            )
             if terms is not weight_gradient:
                 self._emit_instruction(
                     Opcode.ADD, self._emit_clipping(terms, is_propagated=False), weight_gradient
@@ -234,8 +281,15 @@ class Trace:
             )
         )
 
+        saved_context = self._emit_rounding(context.plus, ABSENT, self._saved_type)
+        context.restore_rows = lambda selection: self._emit_gathering(saved_context, selection)
+
         def emit_backward() -> None:
-            operands = projections.plus, context.gradients, Operand(projections.plus.width)
+            operands = (
+                projections.plus,
+                self._emit_scattering(context.gradients),
+                Operand(projections.plus.width),
+            )
             self._add_gradient(
                 projections, self._emit_instruction(Opcode.ATTENTION_BACKWARD, *rotation, *operands)
             )
@@ -246,15 +300,25 @@ class Trace:
     def apply_activation(self, inputs: _Value) -> _Value:
         width, is_gated = self.architecture.mlp_size, self.architecture.has_gated_mlp
         outputs = _Value(*(Operand(width) if is_gated else operand for operand in inputs.passes))
-        is_exact = self._weights.types.name == "float32"
-        derivatives = Operand(inputs.plus.width, ElementType.FLOAT32 if is_exact else ElementType.BFLOAT16)
-        for operands in zip(inputs.passes, outputs.passes, (derivatives, ABSENT), strict=False):
-            self._emit_instruction(Opcode.ACTIVATION, *operands)
+        saved_inputs, derivatives = (Operand(inputs.plus.width, self._saved_type) for _ in range(2))
+        for source, target, copy in zip(inputs.passes, outputs.passes, (saved_inputs, ABSENT), strict=False):
+            self._emit_instruction(Opcode.ACTIVATION, source, target, ABSENT, copy)
+
+        def restore_rows(selection: Operand) -> Operand:
+            source, derivatives.selection = self._emit_gathering(saved_inputs, selection), selection
+            target = Operand(width, selection=selection) if is_gated else source
+            self._emit_instruction(Opcode.ACTIVATION, source, target, derivatives)
+            return target
+
+        outputs.restore_rows = restore_rows
 
         def emit_backward() -> None:
-            gradients = Operand(inputs.plus.width) if is_gated else outputs.gradients
-            self._emit_instruction(Opcode.ACTIVATION_BACKWARD, derivatives, outputs.gradients, gradients)
-            self._add_gradient(inputs, gradients)
+            inputs.gradients = outputs.gradients
+            if is_gated:
+                inputs.gradients = Operand(inputs.plus.width, selection=derivatives.selection)
+            self._emit_instruction(
+                Opcode.ACTIVATION_BACKWARD, derivatives, outputs.gradients, inputs.gradients
+            )
 
         self._backward_steps.append(emit_backward)
         return outputs
@@ -263,10 +327,23 @@ class Trace:
         assert branch.product is not None, "a branch ends with a linear layer"
         for index, addend in zip(_PRODUCT_ADDENDS, hidden.passes, strict=False):
             branch.product.operands[index] = addend
+
+        @self._mark_gradient_of(hidden)
+        def emit_backward() -> None:
+            self._add_gradient(hidden, branch.gradients)
+
         # hidden takes over the gradient's buffer, so the product's backward step must read it first.
-        self._backward_steps.insert(-1, lambda: self._add_gradient(hidden, branch.gradients))
+        self._backward_steps.insert(-1, emit_backward)
         self._backward_steps.append(lambda: self._limit_stage(_BACKWARD_STAGE_WEIGHT_COUNT))
         return branch
+
+    @contextlib.contextmanager
+    def _mark_gradient_of(self, value: _Value) -> Iterator[None]:
+        """Declare that the instructions of this context serve only the gradients of value and of its norm."""
+        start = len(self._stages[-1])
+        yield
+        for instruction in self._stages[-1][start:]:
+            instruction.is_for_cut_gradient = value.is_at_cut
 
     def _limit_stage(self, max_weight_count: int) -> None:
         if self._stage_weight_count >= max_weight_count:
@@ -281,19 +358,33 @@ class Trace:
     def _emit_rounding(self, source: Operand, centers: Operand, element_type: ElementType) -> Operand:
         if centers is ABSENT and element_type == source.element_type:
             return source
-        return self._emit_instruction(Opcode.ROUND, source, centers, Operand(source.width, element_type))
+        rounded = Operand(source.width, element_type, selection=source.selection)
+        return self._emit_instruction(Opcode.ROUND, source, centers, rounded)
+
+    def _emit_sampling(self, gradients: Operand) -> Operand:
+        selection = self._emit_instruction(Opcode.SELECT, gradients, Operand(row_sampling.SELECTION_WIDTH))
+        return self._emit_gathering(gradients, selection, Opcode.GATHER_GRADIENTS)
+
+    def _emit_gathering(self, source: Operand, selection: Operand, opcode: Opcode = Opcode.GATHER) -> Operand:
+        return self._emit_instruction(opcode, source, selection, Operand(source.width, selection=selection))
+
+    def _emit_scattering(self, source: Operand) -> Operand:
+        if source.selection is None:
+            return source
+        return self._emit_instruction(Opcode.SCATTER, source, source.selection, Operand(source.width))
 
     def _emit_clipping(
         self, gradients: Operand, row_weights: Operand = ABSENT, *, is_propagated: bool
     ) -> Operand:
-        """Clip in place, or with row_weights into a copy, because the residual stream keeps that gradient."""
+        """Clip in place."""
         self.is_clip_propagated.append(is_propagated)
-        clipped = gradients if row_weights is ABSENT else Operand(gradients.width)
-        return self._emit_instruction(Opcode.CLIP, gradients, row_weights, clipped)
+        return self._emit_instruction(Opcode.CLIP, gradients, row_weights, gradients)
 
     def _add_gradient(self, value: _Value, term: Operand) -> None:
         """Add term to the gradient of value, which may take over and later overwrite its buffer."""
         if value.gradients is ABSENT:
-            value.gradients = term
+            value.gradients = self._emit_scattering(term)
+        elif term.selection:
+            self._emit_instruction(Opcode.SCATTER_ADD, term, term.selection, value.gradients)
         else:
             self._emit_instruction(Opcode.ADD, term, value.gradients)
