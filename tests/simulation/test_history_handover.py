@@ -119,17 +119,44 @@ def test_stop_of_all_servers_in_turn_ends_without_moving_the_whole_history(monke
         await resume_pool(simulation, monkeypatch)
 
 
-def test_server_that_stops_before_it_has_caught_up_warns_that_its_disk_is_needed(monkeypatch, caplog):
+async def restart_servers(simulation, names, uptime_seconds):
+    for name in names:
+        simulation.kill_process(name)
+        simulation.start_server(name)
+    await asyncio.sleep(uptime_seconds)
+
+
+@pytest.mark.parametrize("uptime_seconds", [0.0, 0.1, 0.2, 0.4, 1.0])
+@pytest.mark.parametrize("restarts_all", [False, True])
+def test_erasing_servers_that_stopped_during_their_start_loses_no_history(
+    monkeypatch, restarts_all, uptime_seconds
+):
     simulation = Simulation(84, server_count=6)
 
     @run_after_warm_up(simulation)
     async def stop_during_start():
         await fill_segments(simulation, monkeypatch, 15)
         names = list_holders(simulation, 0)
-        for name in names:
-            simulation.kill_process(name)
-            simulation.start_server(name)
+        await restart_servers(simulation, simulation.names if restarts_all else names, uptime_seconds)
         await stop_servers(simulation, names)
-        assert list_holders(simulation, 0) == names
-        assert all(f"`splittune check-removal {name}`" in caplog.text for name in names)
+        for name in names:
+            destroy_server(simulation, name)
+        assert min(len(list_holders(simulation, i)) for i in range(count_sealed_segments(simulation))) >= 2
+        await resume_pool(simulation, monkeypatch)
+
+
+@pytest.mark.parametrize("has_history", [False, True])
+def test_server_that_cannot_catch_up_stops_and_warns_if_its_disk_is_needed(monkeypatch, caplog, has_history):
+    simulation = Simulation(84, server_count=6)
+
+    @run_after_warm_up(simulation)
+    async def stop_without_store():
+        await fill_segments(simulation, monkeypatch, 15)
+        simulation.cut_links.update([("s0", "metadata")])
+        if not has_history:
+            simulation.replace_disk("s0")
+        await restart_servers(simulation, ["s0"], 0.0)
+        assert await stop_servers(simulation, ["s0"]) < (14 if has_history else 2)
+        assert ("`splittune check-removal s0`" in caplog.text) == has_history
+        simulation.cut_links.clear()
         await resume_pool(simulation, monkeypatch)

@@ -16,7 +16,7 @@ from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.cluster.history import StepHistory
-from splittune.replication.cluster.history_handover import hand_over_history
+from splittune.replication.cluster.history_handover import hand_over_history, wait_until_history_checked
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.replication.formats.history_files import HistoryFiles
@@ -49,6 +49,7 @@ from splittune.replication.state.log_writer import LogWriter
 from splittune.replication.state.replica import Replica
 
 _WRITE_TIMEOUT_FACTOR = 4  # Of the lag timeout. Commits do not wait for a slow disk, but its reads hang too.
+_LEAVE_TIMEOUT_FACTOR = 3  # Of the lag timeout: for catching up, and again for the epoch without this member.
 _logger = logging.getLogger(__name__)
 
 
@@ -346,14 +347,16 @@ class Member:
         return self._context.view.record.has_holder(self._context.info.member_id)
 
     async def _hand_over_copies(self) -> None:
-        await self._wait_until_released()
-        await hand_over_history(self._context, self.history_repair.settled_server_count)
-
-    async def _wait_until_released(self) -> None:
-        """Return after `leave`, once the pool no longer needs this member or cannot continue without it."""
         context = self._context
+        timeout_seconds = _LEAVE_TIMEOUT_FACTOR * context.settings.lag_timeout_seconds
         await context.signal.wait_until(lambda: self._lifecycle.state.is_leaving)
-        deadline = get_time() + 3 * context.settings.lag_timeout_seconds
+        await wait_until_history_checked(context, timeout_seconds)
+        await self._wait_until_released(timeout_seconds)
+        await hand_over_history(context, self.history_repair.settled_server_count)
+
+    async def _wait_until_released(self, timeout_seconds: float) -> None:
+        """Return once the pool no longer needs this member, or cannot continue without it."""
+        context, deadline = self._context, get_time() + timeout_seconds
         while get_time() < deadline and (context.info in context.view.record.members or self._is_holder()):
             record, heartbeats = context.view.record, context.peers.get_heartbeats().values()
             successor_count = sum(peer.is_eligible and not peer.is_leaving for peer in heartbeats)

@@ -17,8 +17,32 @@ from splittune.replication.formats.placement import COPY_COUNT
 
 _POOL_STOP_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.5
+_CATCH_UP_POLL_INTERVAL_SECONDS = 0.05
 _LOG_INTERVAL_SECONDS = 30.0
 _logger = logging.getLogger(__name__)
+
+
+async def wait_until_history_checked(context: MemberContext, timeout_seconds: float) -> None:
+    """Wait until this server can offer its disk's steps to the others, which it cannot just after its start.
+
+    Logs a warning if the timeout expires or the whole pool is stopping.
+    """
+    history, view = context.history, context.view
+    try:
+        last_step_number = await history.store.files.get_last_step_number()
+    except OSError:  # No other server can copy from this disk.
+        return
+    deadline = get_time() + timeout_seconds
+    while last_step_number and not (
+        history.is_verified.is_set()
+        and not view.is_starting
+        and context.replica.ledger.step_count >= last_step_number
+        and history.store.coverage.checked_count >= min(last_step_number, history.earlier_step_count)
+    ):
+        if get_time() >= deadline or (not view.is_starting and _is_pool_stopping(context)):
+            _warn_about_last_copy(context, "this server has not caught up")
+            return
+        await asyncio.sleep(_CATCH_UP_POLL_INTERVAL_SECONDS)
 
 
 async def hand_over_history(context: MemberContext, settled_server_count: int) -> None:
@@ -28,8 +52,6 @@ async def hand_over_history(context: MemberContext, settled_server_count: int) -
     """
     history, step_count = context.history, context.history.earlier_step_count
     if not (history.is_verified.is_set() and step_count):
-        if not history.is_verified.is_set() or context.replica.ledger.version < context.view.record.version:
-            _warn_about_last_copy(context, "this server has not caught up")
         return
     # Servers that stop together must exit together, to confirm each other's copies of the last version.
     pool_stop = context.peers.membership_signal.wait_until(lambda: _is_pool_stopping(context))

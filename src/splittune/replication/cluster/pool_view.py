@@ -82,6 +82,11 @@ class PoolView:
         return self._contact_time is not None or self._has_logged_failure
 
     @property
+    def is_starting(self) -> bool:
+        """Whether this process is so new that a running peer may not have sent it a heartbeat yet."""
+        return self._poll_count < _SETTLED_POLL_COUNT
+
+    @property
     def is_connected(self) -> bool:
         return (
             self._contact_time is not None and get_time() - self._contact_time < self._contact_timeout_seconds
