@@ -6,6 +6,8 @@ import pytest
 
 from splittune.protocol.control import SetPaused
 from splittune.replication.rounds import stragglers
+from splittune.replication.rounds.plan import StepSelection
+from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
 from splittune.replication.rounds.stragglers import Demotion
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedTrainer
@@ -42,16 +44,28 @@ async def collect_demoted_names(simulation, duration_seconds):
     return names
 
 
+@pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("server_count", [3, 4])  # A pool of 3 leaves no member out.
-def test_slow_computation_is_truncated_and_its_steps_commit_later(server_count):
-    simulation = create_busy_pool(0, server_count, device_count=60)
+def test_every_plan_limits_a_slow_members_steps_and_the_rest_commit_later(monkeypatch, server_count, seed):
+    simulation, close_selection = create_busy_pool(seed, server_count, device_count=60), StepSelection.close
+    step_counts = []  # The slow member's (admitted, planned) steps in each round.
+
+    def record_step_counts(selection, planned_counts, earlier):
+        step_counts.append((len(selection._identities.get(2, ())), planned_counts.get(2, 0)))
+        return close_selection(selection, planned_counts, earlier)
 
     @run_after_warm_up(simulation)
     async def slow_down_member():
         simulation.processes["s2"].step_seconds = 0.1  # Its 15 steps would take 1.5 s.
-        assert await measure_period(simulation) < 0.5
-        counts = simulation.fault_counts
-        assert counts["truncated computations"] + (server_count > 3) * counts["plans without a member"] >= 5
+        epoch = simulation.record.epoch
+        await measure_period(simulation, MAX_OPEN_ROUND_COUNT)  # These rounds may have been computed before.
+        monkeypatch.setattr(StepSelection, "close", record_step_counts)
+        assert await measure_period(simulation, 20) < 0.3
+        assert sum(admitted_count > planned_count for admitted_count, planned_count in step_counts) >= 5
+        await simulation.wait_for_acks()
+        # The first step takes no time, and the truncation after 0.14 s arrives during the third.
+        assert max(planned_count for _, planned_count in step_counts) <= 3
+        assert simulation.record.epoch == epoch
         simulation.processes["s2"].step_seconds = 0.0
 
 
