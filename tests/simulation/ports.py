@@ -237,7 +237,7 @@ class SimulatedDisk:
         return rows
 
     async def get_free_bytes(self):
-        return 1 << 30
+        return self.process.simulation.free_bytes[self.process.name]
 
     async def list_sizes(self):
         return {name: len(contents) for name, contents in self.image.files.items()}

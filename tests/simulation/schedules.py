@@ -201,6 +201,9 @@ def run_schedule(seed):
 
     if seed % 30 in (7, 13):  # Every commit then needs the last server's disk.
         simulation.zones = dict.fromkeys(simulation.names[:-1], "large") | {simulation.names[-1]: "small"}
+    if seed % 19 < 6:  # Every disk, or every second one, has no space for a copy of the whole state.
+        simulation.free_bytes |= dict.fromkeys(simulation.names[:: 1 + seed % 19 % 2], 0)
+        simulation.fault_counts["schedules with little free space"] += 1
     simulation.step_seconds = 0.02 if len(simulation.acks) > 4 else 0.0
 
     async def inject_faults():

@@ -11,6 +11,7 @@ from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from tests.simulation.harness import Simulation
+from tests.simulation.ports import TILE_COUNT, SimulatedTrainer
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
 
 
@@ -210,6 +211,43 @@ def test_survivors_write_the_only_copy_before_they_lose_power(event, seed):
         restart_pool(simulation)
         await simulation.wait_for_full_pool()
         await simulation.processes["s0"].member.execute_command(SetPaused(False))
+
+
+@pytest.mark.parametrize(
+    ("free_bytes_per_weight", "lost_count", "is_written"),
+    [(10, 4, True), (8, 4, False), (10, 3, False), (12, 3, True)],
+)
+def test_only_the_last_copy_may_take_all_free_space(
+    monkeypatch, caplog, free_bytes_per_weight, lost_count, is_written
+):
+    simulation, tile_size = Simulation(27, server_count=8), 10_000
+    export_tile, advance_tiles = SimulatedTrainer.export_tile, SimulatedTrainer.advance_tiles
+
+    async def export_padded_tile(trainer, tile_index):
+        return (await export_tile(trainer, tile_index)).ljust(9 * tile_size)
+
+    async def advance_padded_tiles(trainer, deltas):
+        await advance_tiles(
+            trainer, {i: d._replace(state=d.state and d.state[:16]) for i, d in deltas.items()}
+        )
+
+    monkeypatch.setattr(SimulatedTrainer, "tile_sizes", (tile_size,) * TILE_COUNT)
+    monkeypatch.setattr(SimulatedTrainer, "export_tile", export_padded_tile)
+    monkeypatch.setattr(SimulatedTrainer, "advance_tiles", advance_padded_tiles)
+    simulation.free_bytes = dict.fromkeys(simulation.names, free_bytes_per_weight * tile_size * TILE_COUNT)
+
+    @run_after_warm_up(simulation)
+    async def lose_disks():
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)  # Prevents a commit.
+        await asyncio.sleep(6)
+        for name in ["s0", "s2", "s4", "s6"][:lost_count]:  # The holders of one tile.
+            simulation.replace_disk(name)
+        await asyncio.sleep(3)
+        assert (f"copy_count={4 - lost_count}; wrote it from memory" in caplog.text) == is_written
+        assert ("no space to write" in caplog.text) != is_written
+        simulation.cut_links.clear()
+        if is_written:
+            restart_pool(simulation)
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -35,6 +35,12 @@ def test_schedules_include_the_reactions_to_slow_members(event):
     assert any(run_schedule(seed).fault_counts[event] for seed in range(50))
 
 
+def test_schedules_include_disks_with_and_without_free_space():
+    free_bytes = {frozenset(run_schedule(seed).free_bytes.values()) for seed in (0, 1, 6)}
+
+    assert free_bytes == {frozenset({0}), frozenset({0, 1 << 30}), frozenset({1 << 30})}
+
+
 def test_schedule_depends_on_its_seed_alone():
     first, second = run_schedule(13), run_schedule(13)
 

@@ -46,8 +46,7 @@ class VersionRescue:
                 # After a pause of this process, one poll may precede the peers' heartbeats.
                 exposure = record.version, get_time()
             elif get_time() - exposure[1] >= copy_count * delay_per_copy_seconds:
-                # A full disk would also fail the commit that restores the copies.
-                if not (has_space := await context.log_writer.reclaim_space()):
+                if not (has_space := await self._make_space(copy_count)):
                     _logger.warning("the disk has no space to write version=%d from memory", record.version)
                 if not (has_space and await self._write_version(record, copy_count)):
                     await asyncio.sleep(context.settings.lag_timeout_seconds)
@@ -62,6 +61,14 @@ class VersionRescue:
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             await self._write_version(context.view.record, self._count_copies(heartbeats))
+
+    async def _make_space(self, copy_count: int) -> bool:
+        """Return whether the disk can afford the snapshot.
+
+        A full disk would fail the commit that restores the copies. Only the last copy justifies that risk.
+        """
+        log_writer = self._context.log_writer
+        return await log_writer.reclaim_space() or (copy_count == 0 and await log_writer.has_snapshot_space())
 
     def _must_write(self, record: PoolRecord, copy_count: int) -> bool:
         context = self._context

@@ -113,6 +113,13 @@ class LogWriter:
         await self._committed_log.delete_obsolete_entries(self._get_record(), includes_superseded=True)
         return False
 
+    async def has_snapshot_space(self) -> bool:
+        """Return whether a snapshot of all parts fits, even if nothing else does afterwards."""
+        size_bytes = await self._replica.estimate_state_bytes()
+        with suppress(OSError):  # The write reports a failed disk.
+            return await self._log.get_free_bytes() >= size_bytes
+        return True
+
     async def write_forever(self) -> None:
         await run_until_first(self._write_rounds(), self._write_snapshots())
 

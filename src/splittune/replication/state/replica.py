@@ -68,6 +68,13 @@ class Replica:
     async def export_part(self, part: int) -> Buffer:
         return self.ledger.export_state() if part == LEDGER_PART else await self.trainer.export_tile(part)
 
+    async def estimate_state_bytes(self) -> int:
+        """Return the size of all exported parts, extrapolated from the largest tile."""
+        tile_sizes = self.trainer.tile_sizes
+        async with self.lock:
+            tile_bytes = len(await self.export_part(tile_sizes.index(max(tile_sizes))))
+            return len(await self.export_part(LEDGER_PART)) + tile_bytes * sum(tile_sizes) // max(tile_sizes)
+
     async def commit_round(
         self,
         version: int,
