@@ -182,7 +182,7 @@ class Simulation:
         self.cut_links = Counter()  # (sender, receiver or "metadata")
         self.crash_triggers = {}  # Crash point -> function of the name of the server that reaches it.
         self.damaged_names = set()
-        self.free_bytes = dict.fromkeys(self.names, 1 << 30)  # As each disk reports it. Writes do not fail.
+        self.free_bytes = {}  # By name, for disks that report little free space. Their writes still succeed.
         self.loss_rate = self.delay_rate = self.swap_delay_rate = self.non_finite_rate = 0.0
         self.step_seconds = 0.0  # Of new processes.
         self.token_counts = {}  # Of each step, by device key. Other devices draw from 1 to 4.

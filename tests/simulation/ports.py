@@ -237,7 +237,7 @@ class SimulatedDisk:
         return rows
 
     async def get_free_bytes(self):
-        return self.process.simulation.free_bytes[self.process.name]
+        return self.process.simulation.free_bytes.get(self.process.name, 1 << 30)
 
     async def list_sizes(self):
         return {name: len(contents) for name, contents in self.image.files.items()}

@@ -36,9 +36,9 @@ def test_schedules_include_the_reactions_to_slow_members(event):
 
 
 def test_schedules_include_disks_with_and_without_free_space():
-    free_bytes = {frozenset(run_schedule(seed).free_bytes.values()) for seed in (0, 1, 6)}
+    simulations = map(run_schedule, (0, 1, 6))
 
-    assert free_bytes == {frozenset({0}), frozenset({0, 1 << 30}), frozenset({1 << 30})}
+    assert [len(simulation.free_bytes) / len(simulation.names) for simulation in simulations] == [1, 0.5, 0]
 
 
 def test_schedule_depends_on_its_seed_alone():

@@ -25,24 +25,30 @@ _logger = logging.getLogger(__name__)
 async def wait_until_history_checked(context: MemberContext, timeout_seconds: float) -> None:
     """Wait until this server can offer its disk's steps to the others, which it cannot just after its start.
 
-    Logs a warning if the timeout expires or the whole pool is stopping.
+    Logs a warning if the wait ends earlier: by the timeout, a stop of the whole pool or a cancellation.
     """
-    history, view = context.history, context.view
+    history, view, deadline = context.history, context.view, get_time() + timeout_seconds
     try:
         last_step_number = await history.store.files.get_last_step_number()
     except OSError:  # No other server can copy from this disk.
         return
-    deadline = get_time() + timeout_seconds
-    while last_step_number and not (
-        history.is_verified.is_set()
-        and not view.is_starting
-        and context.replica.ledger.step_count >= last_step_number
-        and history.store.coverage.checked_count >= min(last_step_number, history.earlier_step_count)
-    ):
-        if get_time() >= deadline or (not view.is_starting and _is_pool_stopping(context)):
+
+    def is_checked() -> bool:
+        return not last_step_number or (
+            history.is_verified.is_set()
+            and not view.is_starting
+            and context.replica.ledger.step_count >= last_step_number
+            and history.store.coverage.checked_count >= min(last_step_number, history.earlier_step_count)
+        )
+
+    try:
+        while not is_checked() and get_time() < deadline:
+            if not view.is_starting and _is_pool_stopping(context):
+                break
+            await asyncio.sleep(_CATCH_UP_POLL_INTERVAL_SECONDS)
+    finally:
+        if not is_checked():
             _warn_about_last_copy(context, "this server has not caught up")
-            return
-        await asyncio.sleep(_CATCH_UP_POLL_INTERVAL_SECONDS)
 
 
 async def hand_over_history(context: MemberContext, settled_server_count: int) -> None:
