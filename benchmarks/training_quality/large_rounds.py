@@ -1,10 +1,9 @@
 """Trains the production engine with rounds of thousands of steps, on shuffled notes that are each used once.
 
-For speed, every step has the unperturbed base front, which runs in bfloat16 on many notes at once. Both
-passes are then equal, so the midpoint pass gives the default gradient in less time.
+For speed, every step has the unperturbed base front, which runs in bfloat16 on many notes at once. The engine
+runs both passes although they are equal, because uses_midpoint_gradient disables the sampling of rows.
 """
 
-import dataclasses
 import itertools
 import math
 import random
@@ -102,7 +101,6 @@ class LargeRoundTraining:
         front_thread_count = math.ceil(core_count / _CORES_PER_FRONT_THREAD)
         # The front's threads idle once the next round is ready, so the engine shares one of their cores.
         engine_settings = EngineSettings.from_job(settings, core_count - front_thread_count + 1)
-        engine_settings = dataclasses.replace(engine_settings, uses_midpoint_gradient=True)
         self.totals = RunningTotals()
         self._training, self._stale_fraction = settings.training, settings.pool.max_stale_fraction
         self._engine, self._front_weights = (
