@@ -64,6 +64,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0372 The rounds after a failure](0372-rounds-after-a-failure.md)
 - [0373 A second check of the overlap test and the audit's compressed tiles](0373-second-check-of-two-tolerances.md)
 - [0374 What each mechanism of the rounds gains](0374-what-each-round-mechanism-gains.md)
+- [0410 The last fixes of the round logic, and its fault schedules](0410-the-final-round-logic.md)
 
 ## Admission and overload
 

@@ -10,6 +10,7 @@ from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.peer_messages import FetchHistory
 from tests.simulation.harness import Simulation
 from tests.simulation.test_history_shares import (
+    SEGMENT_RECORD_COUNT,
     count_sealed_segments,
     destroy_server,
     list_holders,
@@ -76,6 +77,30 @@ def test_erasing_stopped_servers_loses_no_history(monkeypatch, server_count, sto
             destroy_server(simulation, name)
         copy_counts = [len(list_holders(simulation, i)) for i in range(count_sealed_segments(simulation))]
         assert min(copy_counts) >= (2 if stopped_count == 3 else 1)
+        await resume_pool(simulation, monkeypatch)
+
+
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_stop_of_most_servers_reports_the_history_that_only_their_disks_hold(
+    monkeypatch, caplog, is_simultaneous
+):
+    simulation = Simulation(85, server_count=10, device_count=16)
+
+    @run_after_warm_up(simulation)
+    async def stop_most_servers():
+        await fill_segments(simulation, monkeypatch, 20)
+        staying_names, names = simulation.names[:3], simulation.names[3:]
+        for group in [names] if is_simultaneous else [[name] for name in names]:
+            await stop_servers(simulation, group)
+        await asyncio.sleep(1)
+        holder_lists = [list_holders(simulation, i) for i in range(count_sealed_segments(simulation))]
+        stopped_lists = [holders for holders in holder_lists if set(holders).isdisjoint(staying_names)]
+        assert stopped_lists
+        for holders in stopped_lists:
+            assert any(f"`splittune check-removal {name}`" in caplog.text for name in holders)
+        for name in staying_names:  # `check-removal` fails if this count is positive.
+            missing_count = simulation.processes[name].member.history_repair.missing_step_count
+            assert missing_count >= SEGMENT_RECORD_COUNT * len(stopped_lists)
         await resume_pool(simulation, monkeypatch)
 
 
