@@ -12,7 +12,7 @@ from unittest import mock
 
 import numpy as np
 
-from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
+from splittune.job.server_cost import MAX_OPEN_ROUND_COUNT
 from splittune.server.admission import scheduler
 from tests.support.scheduling import Conditions, SchedulingSimulation
 

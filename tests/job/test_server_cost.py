@@ -103,7 +103,9 @@ def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size
         count * len(allocate_gradient(shape, engine_settings.gradient_encoding, weight_count))
         for shape, count in shapes.items()
     )
-    open_round_count, update_bytes = MAX_STAGED_VERSION_COUNT - 1, server_cost.estimate_update_bytes(settings)
+    open_round_count = server_cost.get_max_open_round_count(weight_count)
+    assert open_round_count < MAX_STAGED_VERSION_COUNT
+    update_bytes = server_cost.estimate_update_bytes(settings)
     allocated_bytes = (
         8 * weight_count
         + packed_bytes

@@ -12,11 +12,11 @@ import msgspec
 
 from splittune.common.concurrency import ChangeSignal
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, NonFiniteStepsError, StepScore
+from splittune.job.server_cost import MAX_OPEN_ROUND_COUNT
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.formats.peer_messages import Envelope, RoundMessage, RoundPlan, Topic
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
 
 TILE_COUNT = 4
 NON_FINITE_ACTIVATIONS = b"nan"

@@ -6,13 +6,13 @@ from collections import Counter
 
 import pytest
 
+from splittune.job import server_cost
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.control import SetPaused
 from splittune.protocol.messages import Ack, RefusalCause
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.computation import Computation
-from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
 from tests.simulation.harness import Simulation, StepQueue
 from tests.simulation.test_scenarios import run_after_warm_up
 
@@ -46,7 +46,10 @@ def test_computation_starts_within_a_round_trip_of_its_proposal(monkeypatch):
     assert 0 < max(report.phase_seconds["propose"] for report in reports) < 0.02
 
 
-def test_slow_commits_do_not_delay_the_exchange():
+@pytest.mark.parametrize(("is_large_back", "expected_round_count"), [(False, 3), (True, 2)])
+def test_slow_commits_do_not_delay_the_exchange(monkeypatch, is_large_back, expected_round_count):
+    if is_large_back:
+        monkeypatch.setattr(server_cost, "LARGE_BACK_WEIGHT_COUNT", 0)
     simulation = create_busy_pool(42)
 
     @run_after_warm_up(simulation)
@@ -55,7 +58,7 @@ def test_slow_commits_do_not_delay_the_exchange():
             disk.latency_seconds = 3.0
         await asyncio.sleep(1)
         for process in simulation.processes.values():
-            assert len(process.attempts) == MAX_OPEN_ROUND_COUNT
+            assert len(process.attempts) == expected_round_count
             assert all(attempt.milestones.is_staged.is_set() for attempt in process.attempts)
         for disk in simulation.disks.values():
             disk.latency_seconds = 0.01

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
+from splittune.job.server_cost import MAX_OPEN_ROUND_COUNT
 from splittune.protocol.control import SetPaused
 from splittune.replication.rounds import stragglers
 from splittune.replication.rounds.plan import StepSelection
-from splittune.replication.rounds.runner import MAX_OPEN_ROUND_COUNT
 from splittune.replication.rounds.stragglers import Demotion
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedTrainer

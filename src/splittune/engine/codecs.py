@@ -22,6 +22,7 @@ from splittune.engine.kernels import compression
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
 from splittune.engine.kernels.encodings import INT4_GROUP_SIZE
 from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, round_up
+from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
 from splittune.job.training_settings import TensorEncoding
 
 FORMAT_VERSION = 1
@@ -45,9 +46,6 @@ ELEMENT_TYPES = (
     ElementType.LOW_RANK_LEVELS_16,
 )
 _MIN_COMPRESSED_SIDE = 128  # The factors of a narrower matrix would take most of the bytes that they save.
-# From this size, memory limits a round's tokens and the links set its period, so gradients and momenta get
-# fewer bits (journal/0361, 0362).
-LARGE_BACK_WEIGHT_COUNT = 800_000_000
 
 
 def is_compressible(shape: MatrixShape) -> bool:

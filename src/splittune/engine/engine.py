@@ -11,7 +11,7 @@ import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.engine.codecs import LARGE_BACK_WEIGHT_COUNT, build_update, view_update
+from splittune.engine.codecs import build_update, view_update
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
@@ -24,6 +24,7 @@ from splittune.engine.scheduler import RoundControl, RoundScheduler
 from splittune.engine.tiles import build_tiles
 from splittune.engine.weight_store import WeightStore
 from splittune.engine.workers import WorkerPool
+from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
 from splittune.model.weight_arrays import WeightArrays, WeightSource
 from splittune.protocol.messages import StepPayload, WeightKind
 

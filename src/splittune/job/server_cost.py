@@ -15,6 +15,10 @@ from splittune.job.training_settings import MatrixOptimizer, TensorEncoding
 
 # The activations of one round. A server takes no more tokens than fit: about 3,900 with Pythia-1.4b.
 MAX_ACTIVATION_BYTES = 5632 << 20
+# From this size, memory limits a round's tokens and the links set its period, so gradients and momenta get
+# fewer bits (journal/0361, 0362).
+LARGE_BACK_WEIGHT_COUNT = 800_000_000
+MAX_OPEN_ROUND_COUNT = 3
 LARGE_POOL_SERVER_COUNT = 24
 # The free space that a copy of the whole state needs, as for a backup, including what it must leave.
 EXPORT_BYTES_PER_WEIGHT = 12
@@ -43,7 +47,6 @@ _COMPRESSED_UPDATE_BYTES = 0.25, 0.5  # The values of an update and of its momen
 _ADAM_BYTES, _FLOAT32_ADAM_BYTES = 6, 12  # An update and two moments.
 _FACTOR_BYTES = 36.1  # For each row and column of a tile: scales, low-rank factors and headers.
 _TILE_SIDE, _MIN_COMPRESSED_SIDE = 512, 128  # As in `engine.tiles` and `engine.codecs`, which import Numba.
-_OPEN_ROUND_COUNT = 3
 # Besides the open rounds' updates: the last one, one that a backup holds, and one that a slow disk writes.
 _MAX_RETAINED_UPDATE_COUNT = 3
 _DEFERRED_ROUND_COUNT = 3  # While a version is held. They have no momentum.
@@ -54,7 +57,7 @@ _PIN_BYTES = 8  # An automatic pin and its successor.
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     memory_bytes: int  # Under full load. A machine with less is refused.
     # With the largest rounds and microbatches, a backup and a slow disk at once. A member that is more than
-    # _OPEN_ROUND_COUNT rounds behind also buffers the later updates, until its lag timeout.
+    # its open rounds behind also buffers the later updates, until its lag timeout.
     max_memory_bytes: int
     heap_bytes: int  # The part of memory_bytes that holds the updates of overlapping rounds.
     log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 7.
@@ -85,18 +88,26 @@ class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
+def get_max_open_round_count(weight_count: int) -> int:
+    """The third open round hides a commit's latency.
+
+    A large back commits long before the next round has computed, and a round takes over 1 GiB (journal/0450).
+    """
+    return 2 if weight_count >= LARGE_BACK_WEIGHT_COUNT else MAX_OPEN_ROUND_COUNT
+
+
 def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THREAD_COUNT) -> ServerCost:
     shapes = settings.architecture.get_back_shapes(settings.cut_layer).values()
     weight_count = sum(map(math.prod, shapes))
     token_bytes = _ACTIVATION_BYTES_PER_FEATURE * sum(sum(shape) for shape in shapes if len(shape) == 2)
     training, is_float32 = settings.resolve_training(), settings.pool.precision == "float32"
     gradient_bytes = _GRADIENT_BYTES[TensorEncoding.FLOAT32 if is_float32 else training.gradient_encoding]
-    update_bytes = estimate_update_bytes(settings)
+    update_bytes, open_round_count = estimate_update_bytes(settings), get_max_open_round_count(weight_count)
     fixed_bytes = (
         _PROCESS_BYTES
-        + weight_count * (_STATE_BYTES + _OPEN_ROUND_COUNT * gradient_bytes)
+        + weight_count * (_STATE_BYTES + open_round_count * gradient_bytes)
         + estimate_packed_bytes(settings)
-        + _OPEN_ROUND_COUNT * update_bytes
+        + open_round_count * update_bytes
     )
     memory_bytes = (
         fixed_bytes
@@ -116,7 +127,7 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
     return ServerCost(
         memory_bytes=round(memory_bytes),
         max_memory_bytes=round(max_memory_bytes),
-        heap_bytes=_OPEN_ROUND_COUNT * update_bytes,
+        heap_bytes=open_round_count * update_bytes,
         log_bytes=2 * (_STATE_BYTES * weight_count + update_bytes) + round_count * update_bytes,
         export_bytes=weight_count * EXPORT_BYTES_PER_WEIGHT,
         pin_bytes=weight_count * _PIN_BYTES,

@@ -11,7 +11,7 @@ from functools import partial
 from typing import NoReturn
 
 from splittune.common.concurrency import cancel_tasks, get_time, run_until_first
-from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
+from splittune.job.server_cost import get_max_open_round_count
 from splittune.protocol.control import Command
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
 from splittune.protocol.step_records import StepRecords
@@ -28,7 +28,6 @@ from splittune.replication.rounds.epoch import EpochState, Milestones
 from splittune.replication.rounds.plan import Verdict
 from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy
 
-MAX_OPEN_ROUND_COUNT = MAX_STAGED_VERSION_COUNT - 1
 _MAX_OMISSION_COUNT = 2  # After this many consecutive plans without this member, its clients try another.
 _PHASES = "propose", "compute", "reduce", "persist", "commit", "apply"
 _VERDICT_OUTCOMES: dict[int | None, RefusalCause | Rejection] = {
@@ -171,6 +170,7 @@ class EpochRunner:
     async def _open_rounds(self, record: PoolRecord, state: EpochState) -> None:
         context, rank = self._context, record.members.index(self._context.info)
         parent, version, earliest_time, omission_count = Milestones(is_complete=True), record.version, 0.0, 0
+        max_round_count = get_max_open_round_count(sum(context.replica.trainer.tile_sizes))
         while True:
             version += 1
             channel = RoundChannel(context.peers, record, version, rank, state.policy.coordinator_rank)
@@ -179,7 +179,7 @@ class EpochRunner:
                 await run_until_first(
                     self._wait_for_work(channel, earliest_time), self._wait_for_start(channel)
                 )
-            await context.signal.wait_until(lambda: len(self._rounds) < MAX_OPEN_ROUND_COUNT)
+            await context.signal.wait_until(lambda: len(self._rounds) < max_round_count)
             earliest_time = get_time() + context.settings.min_round_seconds
             take_commands = partial(self._take_commands, version)
             attempt = RoundAttempt(state, channel, parent, take_commands, self._pop_computation(version - 1))
