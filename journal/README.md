@@ -210,5 +210,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0232 A review of the score clipping and the int8 front](0232-review-of-clipping-and-the-int8-front.md)
 - [0400 A review of the rounds and of the last changes before 0.3.0](0400-review-for-release-0-3-0.md)
 - [0401 The audit for release 0.3.0](0401-audit-for-release-0-3-0.md)
+- [0460 A review of row sampling, AMX and the last changes to the rounds](0460-review-of-row-sampling-amx-and-the-last-round-changes.md)
+- [0461 The final audit of release 0.3.0](0461-final-audit-of-release-0-3-0.md)
 - [0330 Review of the pipelined rounds, the kernels and the changed tests](0330-review-of-the-pipelined-rounds.md)
 - [0440 The quality table with sampled rows](0440-the-quality-table-with-sampled-rows.md)

@@ -2,7 +2,7 @@
 
     python -m experiments.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
 
-The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0401.
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0461.
 """
 
 import argparse
@@ -18,12 +18,13 @@ from pathlib import Path
 
 import msgspec
 
-from experiments.promise_audit import faults, operations, slow_servers
+from experiments.promise_audit import faults, large_rounds, operations, slow_servers
 from experiments.promise_audit.deployment import Deployment
 from experiments.promise_audit.recorder import Record
 from experiments.promise_audit.workload import Workload
 
 _SCENARIO_TIMEOUT_SECONDS = 120
+_TIMEOUT_FACTORS = {"submit_large_batches": 2, "verify_deeply": 2}  # These are limited by the CPU.
 _SUITES = {
     "disks": [
         faults.kill_coordinator,
@@ -99,10 +100,11 @@ _SUITES = {
         faults.kill_all_and_delete_two_disks,
         operations.overload_pool,
     ],
+    "large-rounds": [large_rounds.submit_large_batches],
 }
 _ROLLBACKS = {"operations": operations.restore_backup, "float32": operations.roll_back_all_disks}
 # With 7 servers, one zone has enough servers to form a pool by itself.
-_SERVER_COUNTS = {"slow": 8, "history": 7, "handover": 7, "reference": 3}
+_SERVER_COUNTS = {"slow": 8, "history": 7, "handover": 7, "reference": 3, "large-rounds": 3}
 _ADDITIONAL_COVERAGE = {
     "slow": [
         "recomputed rounds with dropped steps",
@@ -111,6 +113,7 @@ _ADDITIONAL_COVERAGE = {
     ],
     "float32": ["recomputed rounds with steps of the previous version"],
     "history": ["replays of a weight decay past the horizon"],
+    "large-rounds": ["recomputed batches with sampled tokens", "controls with sampled tokens"],
 }
 
 
@@ -118,7 +121,7 @@ async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) 
     """Return whether the scenario succeeded."""
     result = {"name": name, "start_time": time.monotonic(), "error": None}
     try:
-        await asyncio.wait_for(scenario, _SCENARIO_TIMEOUT_SECONDS)
+        await asyncio.wait_for(scenario, _SCENARIO_TIMEOUT_SECONDS * _TIMEOUT_FACTORS.get(name, 1))
     except Exception:
         result["error"] = traceback.format_exc()
     result["end_time"] = time.monotonic()
@@ -129,7 +132,7 @@ async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) 
 
 
 async def record_suite(suite: str, directory: Path, seed: int) -> None:
-    is_reference = suite == "reference"
+    is_reference = suite in ("reference", "large-rounds")
     sample_interval = 12 if is_reference else 1
     deployment = Deployment(
         directory, _SERVER_COUNTS.get(suite, 5), 2 if is_reference else 1, sample_interval
@@ -164,6 +167,8 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
         if not await record_scenario(record, scenario.__name__, run_and_recover(scenario)):
             break
     await record_scenario(record, "verify_history", verify_history())
+    if suite == "large-rounds":
+        await record_scenario(record, "verify_deeply", large_rounds.verify_deeply(workload))
     if final_scenario := _ROLLBACKS.get(suite):
         workload.recorder.record = Record()  # The pool then reuses step numbers and versions.
         await record_scenario(record, final_scenario.__name__, final_scenario(workload, record))

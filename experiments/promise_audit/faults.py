@@ -10,7 +10,7 @@ from experiments.promise_audit.deployment import ETCD_ADDRESS
 from experiments.promise_audit.workload import Workload
 
 
-async def _find_coordinator(workload: Workload) -> int:
+async def find_coordinator(workload: Workload) -> int:
     while True:
         for server in (await workload.call_operator("status"))["servers"]:
             if server["is_coordinator"]:
@@ -31,15 +31,16 @@ async def _hold_partition(workload: Workload) -> None:
     workload.deployment.unblock_links()
 
 
-async def kill_coordinator(workload: Workload) -> None:
-    index = await _find_coordinator(workload)
+async def kill_coordinator(workload: Workload, delay_seconds: float = 0.0) -> None:
+    index = await find_coordinator(workload)
+    await asyncio.sleep(delay_seconds)
     await workload.deployment.stop_servers([index])
     await workload.wait_for_steps()
     workload.deployment.start_servers([index])
 
 
 async def pause_coordinator(workload: Workload) -> None:
-    await _pause_process(workload, f"server-{await _find_coordinator(workload)}", 4)
+    await _pause_process(workload, f"server-{await find_coordinator(workload)}", 4)
 
 
 def _find_front_end(workload: Workload, index: int) -> psutil.Process:
@@ -56,7 +57,7 @@ async def kill_front_ends(workload: Workload) -> None:
 
 async def pause_front_end(workload: Workload) -> None:
     """It delivers its old uploads and acks afterwards."""
-    front_end = _find_front_end(workload, await _find_coordinator(workload))
+    front_end = _find_front_end(workload, await find_coordinator(workload))
     front_end.suspend()
     await asyncio.sleep(4)
     front_end.resume()
@@ -160,7 +161,7 @@ async def replace_zones_during_slow_history_copies(workload: Workload) -> None:
 async def isolate_coordinator(workload: Workload) -> None:
     """Clients still reach the coordinator, so it can return an old read."""
     deployment = workload.deployment
-    deployment.block_links([await _find_coordinator(workload)], [*deployment.addresses, ETCD_ADDRESS])
+    deployment.block_links([await find_coordinator(workload)], [*deployment.addresses, ETCD_ADDRESS])
     await _hold_partition(workload)
 
 
@@ -179,7 +180,7 @@ async def block_one_link(workload: Workload) -> None:
 
 
 async def block_coordinator_from_etcd(workload: Workload) -> None:
-    workload.deployment.block_links([await _find_coordinator(workload)], [ETCD_ADDRESS])
+    workload.deployment.block_links([await find_coordinator(workload)], [ETCD_ADDRESS])
     await _hold_partition(workload)
 
 

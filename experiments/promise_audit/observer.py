@@ -8,7 +8,7 @@ the checker the weights and optimizer state of every version, and it must reprod
 | File in OUTPUT_DIRECTORY/VERSION | Writer | Content |
 |---|---|---|
 | `EPOCH.plan` | The coordinator | The members, their demotions and the tiles' owners |
-| `CHECKSUM.tile` | The tile's owner | An update, and for one version in SAMPLE_INTERVAL its gradients |
+| `CHECKSUM.tile` | The tile's owner | An update, and its gradients if the checker recomputes the round |
 | `EPOCH-RANK.result` | Each member | The checksums of the updates that it is about to log |
 
 Each is written before its content leaves the process. The server's behavior is unchanged, except that its
@@ -25,6 +25,7 @@ from pathlib import Path
 import msgspec
 import xxhash
 
+from experiments.promise_audit.sampling import is_recomputed
 from experiments.promise_audit.small_segments import run_splittune
 from splittune.engine.trainer import EngineTrainer
 from splittune.replication.cluster.peers import Peers
@@ -61,7 +62,8 @@ def install_observer(directory: Path, sample_interval: int) -> None:
             await reduce_tile(trainer, scored_version, tile_index, gradients, progress),
             scored_version + 1,
         )
-        content = {"update": update, "gradients": [] if version % sample_interval else gradients}
+        has_gradients = is_recomputed(version, progress.round_token_count, sample_interval)
+        content = {"update": update, "gradients": gradients if has_gradients else []}
         save_observation(version, f"{xxhash.xxh3_128_hexdigest(update)}.tile", content)
         return update
 

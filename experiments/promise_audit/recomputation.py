@@ -28,6 +28,7 @@ from experiments.promise_audit.encodings import (
 from experiments.promise_audit.findings import Findings
 from experiments.promise_audit.front import Bundle, digest_tensors, is_generated
 from experiments.promise_audit.recorder import Exchange, Record
+from experiments.promise_audit.sampling import LARGE_ROUND_TOKEN_COUNT, is_recomputed
 from experiments.promise_audit.transformer import Back, compute_adam_step, compute_muon_step
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
@@ -130,16 +131,17 @@ class RoundChecker:
             assert len(tiles) == len(self._tiles) * bool(len(round_steps)), (
                 f"{version=} has {len(tiles)} updates"
             )
-            if len(round_steps):
-                self._token_count += int(round_steps["token_count"].sum())
+            if token_count := int(round_steps["token_count"].sum()):
+                self._token_count += token_count
                 self._update_count += 1
-                if (version + 1) % interval == 0 and (version + 1) // interval % shard_count == shard_index:
+                is_in_shard = sum(divmod(version + 1, interval)) % shard_count == shard_index
+                if is_in_shard and is_recomputed(version + 1, token_count, interval):
                     self._check_duties(version, plan, features, round_steps)
                     self._check_round(version, round_steps, tiles)
             for name, matrix in self._live.matrices.items() if version in stale_versions else ():
                 self._previous.matrices[name][:] = matrix
             if len(round_steps):
-                self._apply_updates(tiles, int(round_steps["token_count"].sum()))
+                self._apply_updates(tiles, token_count)
             self._has_previous_update = bool(len(round_steps))
         for engine in self._engines:
             engine.close()
@@ -292,7 +294,10 @@ class RoundChecker:
         # The regression has no term for a step that a late member dropped, so it could miss that gradient.
         is_equal = all(map(torch.equal, observed, self._compute_engine_gradients(payloads, stale_count)))
         self._findings.add_result("P1 the engine gives the same gradient for those steps", is_equal, version)
-        if (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0 and not stale_count:
+        is_sampled = not self._is_float32 and steps["token_count"].sum() >= LARGE_ROUND_TOKEN_COUNT
+        self._findings.counts["Coverage: recomputed batches with sampled tokens"] += int(is_sampled)
+        if (is_sampled or (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0) and not stale_count:
+            self._findings.counts["Coverage: controls with sampled tokens"] += int(is_sampled)
             shortest, *others = sorted(payloads, key=lambda payload: len(payload["labels"]))
             for altered in filter(None, (others, [shortest, shortest, *others])):
                 error = max(estimate_step_errors(self._compute_engine_gradients(altered)))

@@ -8,9 +8,12 @@ output_directory=$1 seed=$2 reference_job=${3:-}
 mkdir "$output_directory"
 
 splittune compile-kernels
-python - "$output_directory" <<'PYTHON'
+python - "$output_directory" "$reference_job" <<'PYTHON'
+import shutil
 import sys
 from pathlib import Path
+from splittune.job.settings import JobDirectory, apply_overrides
+from splittune.model.preparation.settings_files import write_settings
 from tests.support.jobs import copy_tiny_job
 
 copy_tiny_job(Path(sys.argv[1], "tiny-job"))
@@ -20,10 +23,15 @@ copy_tiny_job(Path(sys.argv[1], "float32-job"), pool={"precision": "float32"})
 copy_tiny_job(Path(sys.argv[1], "slow-job"), pool={"target_round_seconds": 0.3})
 # With the default, the first weight decay follows 10M tokens.
 copy_tiny_job(Path(sys.argv[1], "history-job"), training={"horizon_tokens": 100_000})
+if sys.argv[2]:  # A whole burst must arrive between two rounds, and fit in one, even on a busy machine.
+    job = JobDirectory(shutil.copytree(sys.argv[2], Path(sys.argv[1], "large-rounds-job")))
+    overrides = {"pool": {"target_round_seconds": 4.0, "min_round_seconds": 1.5}}
+    write_settings(job, apply_overrides(job.load_settings(), overrides))
 PYTHON
 
 exit_code=0
-for suites in "slow handover ${reference_job:+reference}" "disks old-disks links random" "operations replacement float32 history"; do
+for suites in "slow handover ${reference_job:+reference}" "disks old-disks links random" "operations replacement float32 history" \
+    ${reference_job:+large-rounds}; do
     pids=()
     for suite in $suites; do
         job_directory=$output_directory/$suite-job

@@ -56,9 +56,10 @@ class Workload:
         self._stop.set()
         await asyncio.gather(*self._tasks)
 
-    def build_device(self, index: int) -> AuditDevice:
+    def build_device(self, index: int, urls: list[str] | None = None) -> AuditDevice:
         credential = json.loads((self.directory / f"credentials/device-{index}.json").read_text())
-        return AuditDevice(self.recorder, self.bundle, credential, self.deployment.urls, self.rng.random())
+        urls = urls or self.deployment.urls
+        return AuditDevice(self.recorder, self.bundle, credential, urls, self.rng.random())
 
     async def call_operator(self, path: str, body: dict | None = None, url: str | None = None) -> dict:
         """Retry until url, or any server, answers with status 200."""

@@ -1,0 +1,18 @@
+# The final audit of release 0.3.0
+
+**Problem.** The [last audit](0401-audit-for-release-0-3-0.md) preceded row sampling and the last changes to the rounds. None of its parts required a round large enough
+for that sampling, and none ran `verify --deep`. This one is model-labelled: it is by a language model that wrote nothing in `src/`
+([0460](0460-review-of-row-sampling-amx-and-the-last-round-changes.md)). No person has reviewed it.
+
+**Method.** `experiments/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB` on a copy of the commit, with a job of Pythia-70m and 4,096 tokens from Banking77.
+
+The `large-rounds` suite is new. It runs the reference job with rounds of 1.5 to 4 s, and uploads bursts of 6,144 tokens to one server, until three of the members' batches had
+4,096 tokens. The coordinator is killed during the first burst. `splittune verify --deep` must then repeat every round. In every suite, the checker now also recomputes
+each round of 4,096 tokens, and plants a lost and a doubled gradient in each batch of that size. No existing tolerance or timeout changed.
+
+## Every run
+
+| Commit | Seed | Result |
+|---|---|---|
+| `7367586` | 41 | **Stopped after 6 minutes.** It had 4 cores for three pools, instead of 14, and the start of `reference` exceeded its 120 s. The scenarios that `slow` and `handover` reached had passed. |
+| `7367586` | 42 | A draft of `large-rounds`, alone on 4 cores: exit code 0. Deep verification repeated 2,404 steps. Its bursts took 99 s, so its two new scenarios now have 240 s instead of 120. |
