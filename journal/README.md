@@ -97,6 +97,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0351 7-bit codes for the minus pass's differences](0351-seven-bit-differences.md)
 - [0352 Sampling the logits' gradients](0352-sampled-head-gradients.md)
 - [0353 The engine against 0.2.0](0353-the-engine-against-0.2.0.md)
+- [0422 Full-range codes without VNNI](0422-full-range-codes-without-vnni.md)
 
 ## The optimizer and its encodings
 

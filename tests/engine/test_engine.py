@@ -13,7 +13,6 @@ from splittune.engine.engine import Engine
 from splittune.engine.interface import NonFiniteStepsError
 from splittune.engine.kernels import precision as precision_module
 from splittune.engine.kernels import tracing
-from splittune.engine.kernels.int8_microkernel import MAX_CODE
 from splittune.engine.kernels.precision import LAYER_KINDS, Product
 from splittune.engine.kernels.row_sampling import EXACT_TOKEN_COUNT
 from splittune.engine.scheduler import RoundControl
@@ -38,8 +37,8 @@ from tests.support.engines import (
     [
         ("float32", 2e-5, 1e-4),
         ("bfloat16", 0.1, 0.1),
-        ("int8", 0.2, 44 / MAX_CODE),
-        ("auto", 0.2, 44 / MAX_CODE),
+        ("int8", 0.2, 0.346),
+        ("auto", 0.2, 0.346),
     ],
 )
 def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
@@ -89,7 +88,7 @@ def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
 def test_swapping_plus_and_minus_negates_int8_scalars_within_their_noise():
     """The errors have heavy tails, so the largest one depends mostly on the seed (journal/0350)."""
     errors = compute_swap_errors("int8", 2000)
-    assert errors.std() < 3.5 / MAX_CODE
+    assert errors.std() < 0.0275
     assert abs(errors.mean()) < 0.003
 
 

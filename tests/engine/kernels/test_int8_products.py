@@ -6,13 +6,53 @@ import pytest
 from splittune.engine.kernels.clipping import SEGMENT_LENGTH
 from splittune.engine.kernels.compilation import HAS_SEPARATE_ADDERS, compile_entry_point
 from splittune.engine.kernels.elements import ElementType
-from splittune.engine.kernels.int8_products import accumulate_gradient
-from splittune.engine.kernels.layouts import PANEL_WIDTH, get_packed_size
-from splittune.engine.kernels.matrices import ABSENT_MATRIX, Arena, view_array
-from splittune.engine.kernels.quantization import pack_columns
+from splittune.engine.kernels.int8_products import (
+    PassOperands,
+    StartRows,
+    accumulate_gradient,
+    multiply_passes,
+)
+from splittune.engine.kernels.layouts import (
+    PANEL_WIDTH,
+    get_packed_size,
+    get_row_capacity,
+    get_row_stride,
+    get_weights_size,
+)
+from splittune.engine.kernels.matrices import ABSENT_MATRIX, Arena, Matrix, view_array
+from splittune.engine.kernels.quantization import ROW_WORKSPACE_BYTES, pack_columns, quantize_rows
+from splittune.engine.kernels.weight_packing import PACKING_WORKSPACE_BYTES, pack_weights
 
 ELEMENT_TYPES = [ElementType.INT8, ElementType.INT7] if HAS_SEPARATE_ADDERS else [ElementType.INT8]
 _pack_columns, _accumulate_gradient = map(compile_entry_point, (pack_columns, accumulate_gradient))
+_pack_weights, _quantize_rows, _multiply_passes = map(
+    compile_entry_point, (pack_weights, quantize_rows, multiply_passes)
+)
+
+
+def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_magnitude():
+    identity, arenas = np.eye(PANEL_WIDTH, dtype=np.float32), [Arena(), Arena(), Arena()]
+    values = np.concatenate([identity, -identity])
+    workspace = arenas[0].reserve_bytes(PACKING_WORKSPACE_BYTES + ROW_WORKSPACE_BYTES)
+    weights = arenas[1].reserve_bytes(get_weights_size(PANEL_WIDTH, len(values), ElementType.INT8))
+    row_stride = get_row_stride(PANEL_WIDTH, ElementType.INT8)
+    address = arenas[2].reserve_bytes(get_row_capacity(len(values)) * row_stride)
+    inputs = Matrix(address, row_stride, *values.shape, ElementType.INT8)
+    outputs = np.full((len(values), len(values)), np.nan, np.float32)
+    _pack_weights(view_array(values), True, ABSENT_MATRIX, weights, ElementType.INT8, workspace)
+    _quantize_rows(view_array(values), ABSENT_MATRIX, inputs, True, workspace)
+
+    _multiply_passes(
+        weights,
+        0,
+        PassOperands(inputs, ABSENT_MATRIX, view_array(outputs)),
+        PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX),
+        StartRows(np.zeros(0, np.int64), ABSENT_MATRIX),
+        0,
+        workspace,
+    )
+
+    np.testing.assert_allclose(outputs, values @ values.T, atol=0.01)
 
 
 # The second count exceeds the longest microbatch, which ends with a note of 65,535 tokens.

@@ -57,9 +57,11 @@ from splittune.engine.kernels.vectors import (
     multiply_add,
 )
 
-# Without VNNI, the sum of two products must fit an int16: 2 * (2 * 90) * 90 < 2**15.
-MAX_CODE = 90 if HAS_AVX2 and not HAS_VNNI else 127
+MAX_CODE = 127
 MAX_INT7_CODE = 63
+# Without VNNI, the products of each half of a word are summed in an int16. So both right codes of a half, and
+# also their sum, must be within +-128: (2 * MAX_CODE) * 128 < 2**15 (journal/0422).
+HAS_INT16_SUMS = HAS_AVX2 and not HAS_VNNI
 RUN_LENGTH = 4  # In words.
 _VECTOR_INDEXES = range(BLOCK_WIDTH // LANE_COUNT)
 

@@ -26,7 +26,13 @@ from splittune.engine.kernels.compilation import (
     define_intrinsic,
 )
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
-from splittune.engine.kernels.int8_microkernel import MAX_CODE, MAX_INT7_CODE, RUN_LENGTH, add_byte_products
+from splittune.engine.kernels.int8_microkernel import (
+    HAS_INT16_SUMS,
+    MAX_CODE,
+    MAX_INT7_CODE,
+    RUN_LENGTH,
+    add_byte_products,
+)
 from splittune.engine.kernels.layouts import (
     DEPTH_BLOCK_SIZE,
     OFFSETS_OFFSET,
@@ -264,6 +270,15 @@ def _store_group(address: int, group: Group) -> None:
 
 
 @compile_inline
+def _include_group(magnitudes: Vector, group: Group, is_left: bool) -> Vector:
+    """Raise magnitudes to those of all values of group that must fit the codes' range."""
+    if HAS_INT16_SUMS and not is_left:
+        low_sums, high_sums = group[0] + group[1], group[2] + group[3]
+        magnitudes = _raise_magnitudes(magnitudes, (low_sums, high_sums, low_sums, high_sums))
+    return _raise_magnitudes(magnitudes, group)
+
+
+@compile_inline
 def _store_scale(magnitudes: Vector, target: Matrix, row: int, start: int, staging: int) -> None:
     magnitude, max_code = _spread_magnitude(magnitudes), _get_max_code(target.element_type)
     memory.store_full_vector(staging, max_code / magnitude)
@@ -272,7 +287,9 @@ def _store_scale(magnitudes: Vector, target: Matrix, row: int, start: int, stagi
 
 
 @compile_inline
-def _rotate_rows(source: Matrix, centers: Matrix, target: Matrix, row: int, start: int, staging: int) -> None:
+def _rotate_rows(
+    source: Matrix, centers: Matrix, target: Matrix, is_left: bool, row: int, start: int, staging: int
+) -> None:
     """Stage the depth block of row, and with AVX-512 that of the next row, and store their scales."""
     next_row = min(row + 1, source.row_count - 1) if HAS_AVX512 else row
     magnitudes = next_magnitudes = broadcast_scalar(_MIN_MAGNITUDE)
@@ -294,10 +311,10 @@ def _rotate_rows(source: Matrix, centers: Matrix, target: Matrix, row: int, star
             memory.prefetch_line(target.address + (later_row + 2) * target.row_stride + column)
         group, next_group = _rotate_group(group), _rotate_group(next_group)
         address = staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES
-        magnitudes = _raise_magnitudes(magnitudes, group)
+        magnitudes = _include_group(magnitudes, group, is_left)
         _store_group(address, group)
         if HAS_AVX512:
-            next_magnitudes = _raise_magnitudes(next_magnitudes, next_group)
+            next_magnitudes = _include_group(next_magnitudes, next_group, is_left)
             _store_group(address + _STAGING_STRIDE, next_group)
     _store_scale(magnitudes, target, row, start, staging)
     if HAS_AVX512:
@@ -316,9 +333,8 @@ def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool
         stop_row = min(first_row + _STRIP_HEIGHT, source.row_count)
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
             for row in range(first_row, stop_row, _ROTATED_ROW_COUNT):
-                _rotate_rows(
-                    source, centers, target, row, start, workspace + (row - first_row) * _STAGING_STRIDE
-                )
+                staging = workspace + (row - first_row) * _STAGING_STRIDE
+                _rotate_rows(source, centers, target, is_left, row, start, staging)
             for row in range(first_row, stop_row):
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
                 factor = memory.load_full_vector(staging)
@@ -478,6 +494,8 @@ def _pack_vector_column(
     mean, row_count, stride = total * (1 / source.row_count), source.row_count, source.row_stride
     magnitude = select_maximum(select_maximum(maximum - mean, mean - minimum), _MIN_MAGNITUDE)
     max_code, word_count = _get_max_code(element_type), count_words(row_count, ElementType.INT8)
+    if HAS_INT16_SUMS and not is_left:
+        max_code = (MAX_CODE + 1) // 2
     factor, means, state = max_code / magnitude, (mean, mean, mean, mean), (mean, broadcast_scalar(0.0))
     address, target = source.address, panel + WORDS_OFFSET
     run_count = (
