@@ -1,4 +1,4 @@
-"""Run benchmarks/full_training.py with a Muon step that needs half of the operations (journal/0450).
+"""Run benchmarks/full_training.py with a Muon step that needs a third less time (journal/0450).
 
     python -m experiments.gram_newton_schulz ARGUMENTS_OF_FULL_TRAINING
 

@@ -25,6 +25,7 @@ from splittune.engine.tiles import build_tiles
 from splittune.engine.weight_store import WeightStore
 from splittune.engine.workers import WorkerPool
 from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
+from splittune.job.training_settings import Schedule
 from splittune.model.weight_arrays import WeightArrays, WeightSource
 from splittune.protocol.messages import StepPayload, WeightKind
 
@@ -53,6 +54,8 @@ class Engine:
             settings.start_token_id,
         )
         self.store = WeightStore(self.tiles, packed_weights, weights, self.workers)
+        if settings.training.schedule is not Schedule.LINEAR:
+            self.store.touch_average_pages()
         self._scheduler = RoundScheduler(settings, packed_weights, self.store, self.tiles)
         self._calibrate_kernels(packed_weights, calibration.result())
 

@@ -35,7 +35,7 @@ _MAX_DOMINANT_RATE_FACTOR = 0.6
 _BLOCK_ROUND_TOKENS = 4096  # The round size for which muon_block_rows holds (journal/0262).
 # From this size, the exchange and the log limit a pool, so the momentum gets fewer bits (journal/0260).
 _LARGE_ROUND_TOKENS = 4096
-_LARGE_BACK_ROUND_TOKENS = 768  # Replaces it for a large back, whose updates take gigabytes (journal/0451).
+_LARGE_BACK_ROUND_TOKENS = 768  # Replaces it for a large back, whose updates take gigabytes (journal/0450).
 _WORKSPACE = ThreadArena()
 
 

@@ -96,6 +96,11 @@ class WeightStore:
     def has_deferred_versions(self) -> bool:
         return self._stored_version != self.version
 
+    def touch_average_pages(self) -> None:
+        """Fault the average's pages in on all threads, instead of during a replay (journal/0450)."""
+        assert not self._has_any_average
+        self._workers.run_tasks(lambda matrix: matrix.fill(0), self._average.matrices.values())
+
     def hold_version(self) -> HeldVersion:
         """Return the committed version. The caller closes it soon."""
 

@@ -10,6 +10,7 @@ import numpy.typing as npt
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
+from splittune.job.bundle import decode_embedding
 from splittune.model.weight_arrays import WeightSource
 
 Array = npt.NDArray[np.floating[Any]]
@@ -60,6 +61,8 @@ class NumpyOperations:
     def embed_tokens(self, token_ids: npt.ArrayLike) -> Array:
         """Return the input of block 0 for token_ids [token_count]."""
         embeddings: Array = self._get_weight("embedding.weight")[np.asarray(token_ids)]
+        if embeddings.itemsize == 2:  # See `map_base_arrays`.
+            embeddings = decode_embedding(embeddings)
         if self.architecture.has_learned_positions:
             embeddings += self._get_weight("position_embedding.weight")[self.positions]
         return embeddings

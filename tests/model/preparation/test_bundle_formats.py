@@ -10,11 +10,12 @@ from safetensors.torch import load_file
 
 from splittune.device import FrontRuntime
 from splittune.device.replay.front import replay_front
+from splittune.engine.gradient_limits import build_calibration_steps
 from splittune.model.generation import sample_notes
 from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.model.preparation.source_model import load_tokenizer, update_json_file
-from splittune.model.weight_arrays import load_base_arrays
+from splittune.model.weight_arrays import load_base_arrays, map_base_arrays
 from splittune.protocol.access import AccessRules
 from tests.support.models import END_OF_TEXT, VOCABULARY_SIZE, build_model, save_model, save_model_with_bos
 
@@ -83,6 +84,21 @@ def test_bfloat16_embedding_takes_half_the_bytes_and_changes_no_value(tmp_path):
     assert [read_manifest(each)["format_version"] for each in (job, float32_job)] == [2, 1]
     assert load_base_arrays(job)["embedding.weight"].tobytes() == embeddings[1].tobytes()
     assert compute_activations(job.bundle_directory) == compute_activations(float32_job.bundle_directory)
+
+
+@pytest.mark.parametrize(("family", "dtype"), [("llama", torch.bfloat16), ("opt", torch.float16)])
+def test_mapped_16_bit_embedding_gives_the_same_calibration(tmp_path, family, dtype):
+    model = build_model(family)
+    model.get_input_embeddings().weight[5, 0] = 1e-10  # Prevents a conversion of bfloat16 to float16.
+    job = prepare_job(
+        PrepareOptions(model=save_model(model.to(dtype), tmp_path / "source")), tmp_path / "job"
+    )
+    settings, mapped_weights = job.load_settings(), map_base_arrays(job)
+
+    steps = build_calibration_steps(settings.architecture, settings.cut_layer, mapped_weights)
+
+    assert mapped_weights["embedding.weight"].itemsize == 2
+    assert steps == build_calibration_steps(settings.architecture, settings.cut_layer, load_base_arrays(job))
 
 
 def test_successor_keeps_format_1_if_only_its_size_would_gain(tmp_path):

@@ -33,7 +33,7 @@ _RETRY_SECONDS = {
 # They grow, because the smallest drains no backlog at half of the capacity (journal/0372).
 _SHORT_ROUND_FRACTIONS = 0.35, 0.55, 0.75
 # Of the first steps that a process takes. After a restart, a full round would delay the first ack by most of
-# target_round_seconds (journal/0451).
+# target_round_seconds (journal/0450).
 _FIRST_ROUND_FRACTION = 0.1
 # After a stall, a first-in, first-out queue makes every step late until the backlog has drained. So steps
 # that would be late anyway get only the spare capacity, for a limited time (journal/0206). These durations
