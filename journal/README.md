@@ -176,6 +176,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0361 Memory, stalls and restarts with Pythia-1.4b, again](0361-memory-stalls-and-restarts-at-real-size.md)
 - [0362 More steps through the same links](0362-more-steps-through-the-same-links.md)
 - [0363 A stronger reference for Pythia-1.4b](0363-a-stronger-reference-at-real-size.md)
+- [0450 One server with Pythia-1.4b, and a tuned reference](0450-one-server-at-real-size.md)
 
 ## Network, front end and access
 

@@ -1,0 +1,54 @@
+# One server with Pythia-1.4b, and a tuned reference
+
+**Problem.** 0361 missed three limits narrowly: 24.3 GiB against 24, a stall of 0.26 s against 0.2, and 60.1 s from `kill -9` to an ack against 60. The log reached 50.5 GB
+where `prepare` stated 37.9 (0360), and the reference of 0363 was not tuned.
+
+## Changes whose trials were lost
+
+These were written up from their commits, so the gain of each alone is unknown. Run A below has all of them.
+
+| Commit | Change |
+|---|---|
+| 52d8caa | A log may exceed its bound only while it and a copy of the state fit in 4 GB. A large model's log therefore keeps its stated size on any disk. |
+| 417dccc | The 32 concurrent reads of a replay each decoded a file's index; now one does. Staging yields to the event loop every 8 tiles instead of 64, since regaining the GIL can take 3 ms a tile. |
+| ce6bf8f | The memory estimate counts the floating-point copies of packed weights, each thread's scratch memory and narrow tiles. A worst case is stated beside it, and tests compare each term with the engine's allocations. |
+| 6979e63 | A large back has the narrow momentum from 768 tokens a round instead of 2,048, which saves 0.3 GiB for each round in memory. |
+| 1172500 | A process's first round takes a tenth of its budget if a backlog waits. That needs the warm-up's measurement, so it applies on etcd only. |
+| 01132bc, cf89628, 87a74ca | `large_pool.py` includes the front end and the log, and kills the server when the log is longest. `service_training.py` is new, and `full_training.py` can use several threads in one batch. |
+
+## Runs
+
+`large_pool.py --devices 300 --rate 12`, with the real weights, default settings and a SQLite store. The server, its front end and the load generator shared 8 of 32 virtual
+Zen 5 cores. Other work kept all 32 busy, and the server computed about 250 tokens/s.
+
+| Run | Load average | Peak | After the restart | Longest stall | `kill -9` to an ack | Log | Bundle |
+|---|---|---|---|---|---|---|---|
+| A: 7367586 | 67 to 112 | 24.57 GiB | 23.57 GiB | 0.14 s | 65.0 s | 31.3 GB | 65 MB/s |
+
+## Memory
+
+A was at 22.6 GiB in steady state and 23.7 GiB during the backup. It reached 24.5 GiB while a commit waited for a snapshot, with three open rounds that each held gradients (0.43 GiB) and
+updates (0.73 GiB).
+
+| Option | Saves | Verdict |
+|---|---|---|
+| 4.5 GiB of activations instead of 5.5 | 1.1 GiB | Rejected: links set the period of 24 servers, so their capacity would fall from about 210 to 170 steps/s. |
+| Apply a deferred update as soon as the backup has written its tile | About 0.8 GiB | Not built; a held version would need a state for each tile. |
+| Two open rounds instead of three for a large back (chosen) | 1.2 GiB | The third hides a commit's latency, and here a commit takes a fraction of the next round's computation. |
+
+120 simulated fault schedules passed with the limit forced to two.
+
+## Restart
+
+A took 14 s to load, 25 s to replay 11 rounds, and 26 s for the first round, of which the optimizer took 14 s. In a profile of the first two phases, **48% of the CPU time cleared new pages**,
+at about 0.2 GB/s a core: this virtual machine's host must fault them in too. The table has one run each on a copy of A's log, in this order.
+
+| Code | Load | Replay | System CPU time |
+|---|---|---|---|
+| A | 19.4 s | 14.8 s | 51 s |
+| The front and the embedding mapped instead of copied; the average's pages touched while the calibration runs on one thread (chosen) | 14.0 s | 13.7 s | 17 s |
+| Also the replay's checksums on a thread | 11.9 s | 19.2 s | 24 s |
+
+The later runs may have reused pages that the host had already mapped, so the gain is an upper bound.
+
+**Wrong guess.** The event loop spent half of the replay in the checksum function, but only 1 s of that was hashing. The rest was waiting for the GIL, and a further thread made it worse.
