@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from splittune.common.concurrency import cancel_tasks, run_all, run_until_first
+from splittune.common.concurrency import cancel_tasks, run_all, run_to_completion, run_until_first
 from splittune.common.errors import SplittuneError
 
 
@@ -43,3 +43,28 @@ def test_cancelling_a_task_reveals_a_defect_in_its_subtask():
 
     with pytest.raises(AssertionError):
         asyncio.run(cancel_parent())
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_type"),
+    [(None, asyncio.CancelledError), (OSError(), asyncio.CancelledError), (KeyError(), KeyError)],
+)
+def test_cancellations_wait_for_a_coroutine_that_must_complete(error, expected_type):
+    async def cancel_twice():
+        can_end = asyncio.Event()
+
+        async def write_state():
+            await can_end.wait()
+            if error:
+                raise error
+
+        task = asyncio.create_task(run_to_completion(write_state()))
+        for _ in range(2):
+            await asyncio.sleep(0.01)
+            task.cancel()
+        assert not (await asyncio.wait([task], timeout=0.01))[0]
+        can_end.set()
+        with pytest.raises(expected_type):
+            await task
+
+    asyncio.run(cancel_twice())

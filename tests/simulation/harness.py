@@ -152,6 +152,8 @@ class Process:
     async def _run_member(self):
         try:
             await self.member.run()
+            if self.is_alive and self.replica_version is not None:  # What a last read or snapshot would get.
+                self.simulation.checkpoints.append((self.replica_version, list(self.trainer.weights)))
         except Exception as error:
             if self.is_alive:
                 self.simulation.errors.append(error)

@@ -8,8 +8,9 @@ import pytest
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetPaused, SetRevoked, SetTokenBudget
 from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.member import Member
 from tests.simulation.harness import Simulation
-from tests.simulation.ports import CRASH_POINTS
+from tests.simulation.ports import CRASH_POINTS, TILE_COUNT, SimulatedTrainer
 
 
 def run_after_warm_up(simulation):
@@ -280,3 +281,39 @@ def test_log_stays_bounded():
 
     # The interval's 4 rounds and 3 more until the watermark moves, 2 snapshots, and 3 other files.
     assert max(len(disk.files) for disk in simulation.disks.values()) <= 12
+
+
+@pytest.mark.parametrize("is_catching_up", [False, True])
+def test_exit_during_a_write_of_the_weights_leaves_each_tile_at_its_stated_version(
+    monkeypatch, is_catching_up
+):
+    simulation, exit_event = Simulation(90, server_count=4), asyncio.Event()
+    add_updates = SimulatedTrainer._add_updates
+
+    async def wait_for_exit(member):
+        await (exit_event if member is simulation.processes["s0"].member else asyncio.Event()).wait()
+
+    async def exit_during_write(trainer, updates):
+        if updates and trainer.process.name == "s0":
+            exit_event.set()
+        await add_updates(trainer, updates)
+
+    async def exit_member():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        if is_catching_up:
+            simulation.cut_links.update(product(simulation.names, ["s0"]))
+            await simulation.wait_until(lambda: "s0" not in get_member_ids(simulation))
+            await simulation.wait_for_acks(1)
+            simulation.cut_links.clear()
+        process = simulation.processes["s0"]
+        monkeypatch.setattr(SimulatedTrainer, "_add_updates", exit_during_write)
+        await simulation.wait_until(lambda: not process.is_alive)
+        await simulation.check_promises()
+        records = await simulation.processes["s1"].member.history.read_steps(1, simulation.record.step_count)
+        expected_weights = simulation._replay_records(records, simulation.record.version)
+        versions = process.member._context.replica.part_versions
+        assert process.trainer.weights == [expected_weights[versions[i]][i] for i in range(TILE_COUNT)]
+
+    monkeypatch.setattr(Member, "_hand_over_copies", wait_for_exit)
+    simulation.run(exit_member)

@@ -55,6 +55,19 @@ async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
                 raise error
 
 
+async def run_to_completion(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Run coroutine, and delay any cancellation of the caller until it has ended."""
+    task = asyncio.create_task(coroutine)
+    try:
+        await asyncio.shield(task)
+    except asyncio.CancelledError:
+        while not task.done():
+            with suppress(asyncio.CancelledError):
+                await asyncio.wait([task])
+        await cancel_tasks([task])  # Raises a defect.
+        raise
+
+
 async def run_all(awaitables: Iterable[Awaitable[_Result]]) -> list[_Result]:
     """Run awaitables concurrently. The first exception cancels the others, and one is raised unwrapped."""
     tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]

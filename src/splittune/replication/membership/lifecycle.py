@@ -101,7 +101,7 @@ class Lifecycle:
             if context.info not in context.view.record.members:
                 _logger.info("epoch %d does not include this member", context.view.record.epoch)
                 self._record_eviction()
-            async with context.replica.lock:  # Cancelling a write would leave the weights torn.
+            async with context.replica.lock:  # The runner must also close a round that it has applied.
                 if task.done():
                     task.result()
                 await cancel_tasks([task])

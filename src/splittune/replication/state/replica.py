@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import ChangeSignal
+from splittune.common.concurrency import ChangeSignal, run_to_completion
 from splittune.engine.interface import TileDelta, Trainer
 from splittune.protocol.step_records import StepRecords
 from splittune.replication.formats.peer_messages import PartDelta
@@ -24,7 +24,11 @@ def is_replay_cheaper(held_version: int, version: int) -> bool:
 
 
 class Replica:
-    """Writers hold `lock` and are not cancelled while they do. Readers of the weights hold it too."""
+    """Writers and readers of the weights hold `lock`.
+
+    A write that has begun completes even if its caller is cancelled, as when the member exits. Otherwise
+    `part_versions` would not describe the state that the next reader, or the last snapshot, gets.
+    """
 
     def __init__(self, trainer: Trainer, ledger: Ledger, signal: ChangeSignal) -> None:
         self.trainer = trainer
@@ -89,21 +93,24 @@ class Replica:
             resolve_step_outcomes(self.ledger.apply_update(updates[LEDGER_PART]))
             self._applying_version = version
             self._signal.notify()
-            try:
-                await self.trainer.commit_version(version)
-            finally:
-                self._applying_version = None
-            self._set_version(version)
-            self._recent_updates[version] = updates
-            max_count = max(1, _MAX_RECENT_BYTES // max(1, sum(map(len, updates.values()))))
-            self._recent_updates = {
-                key: value
-                for key, value in self._recent_updates.items()
-                if key > version - max_count and is_replay_cheaper(key - 1, version)
-            }
+            await run_to_completion(self._commit_tiles(version, updates))
             self._signal.notify()
             # By then the acks are sent, and the caller has started the next round.
             asyncio.get_running_loop().call_soon(self.ledger.update_statistics)
+
+    async def _commit_tiles(self, version: int, updates: Mapping[int, Buffer]) -> None:
+        try:
+            await self.trainer.commit_version(version)
+        finally:
+            self._applying_version = None
+        self._set_version(version)
+        self._recent_updates[version] = updates
+        max_count = max(1, _MAX_RECENT_BYTES // max(1, sum(map(len, updates.values()))))
+        self._recent_updates = {
+            key: value
+            for key, value in self._recent_updates.items()
+            if key > version - max_count and is_replay_cheaper(key - 1, version)
+        }
 
     async def discard_staged(self) -> None:
         """Drop the staged updates of an aborted round. No computation may be running."""
@@ -131,7 +138,7 @@ class Replica:
             async with self.lock:
                 if part in self._pending_deltas:
                     deltas, self._pending_deltas = self._pending_deltas, {}
-                    await self._apply_deltas(deltas)
+                    await run_to_completion(self._apply_deltas(deltas))
         finally:
             self._pending_deltas.pop(part, None)
 
