@@ -53,10 +53,43 @@ Every variant gave the same final random state, virtual time, pool record and ac
 
 In a second comparison, replacing the loop's `get_debug`, `create_future` and `create_task` with C callables gained 0.4%. The harness is unchanged.
 
+## A torn read during an exit
+
+Seed 7784 failed with `P4: torn checkpoint`. Both servers of a pool were stopping. One reached its deadline while it applied version 234, and its exit
+cancelled that write. The replica still stated version 233, and a read that had waited for the lock got one tile of 234.
+
+A change of epoch had always taken the lock before it cancelled the rounds, but an exit had not. The real trainer completes a cancelled call, and a
+read takes its version from the ledger, so by our reading this seed's case would not tear a real checkpoint. Two related cases apply to real servers:
+
+- An exit while a member catches up could leave some tiles ahead of their stated version, for a read that was waiting.
+- The stale version made the server skip its last snapshot from memory, even if the disks lacked copies.
+
+`Replica` now completes a write before it passes on a cancellation (`run_to_completion`). Taking the lock at the planned exit alone would have missed
+the exits through an exception. `test_exit_during_a_write_of_the_weights_leaves_each_tile_at_its_stated_version` covers a commit and catching up,
+and both cases fail without the fix. Every simulation now also checks the weights of each member that exits, whether or not a read is waiting.
+
+### A test that passed by its seed
+
+The fix adds a task to each round, which changes every seed's interleaving. `test_pool_in_which_every_member_is_slow_demotes_none` then failed. It
+asserts for one seed what never held for all. With 0.15 s of delay on every message and a target round of 0.2 s, an idle member proposes one round trip
+after the round opens. Its step count then arrives within 10 ms of the deadline, and two omissions in close succession demote it.
+
+| Code | Seeds with a demotion |
+|---|---|
+| Before the fix | 7 of 348 |
+| After the fix | 8 of 348 |
+| After the fix, with 8 tiles instead of 4 | 3 of 350 |
+| A grace period that does not grow with the round, the fault that the test guards against | 40 of 40 |
+| The same, with 8 tiles | 1 of 40 |
+
+More tiles would have hidden the fault. The new test keeps the scenario, runs seeds 0 to 39, and allows 3 demoted members in total; they have 2.
+A system that demotes in 10% or 20% of the seeds passed the old test with a probability of 90% or 80%, and passes the new one with at most 42% or 3%.
+The policy is unchanged: the demotion costs only time, and needs a network delay close to the length of a round.
+
 ## Schedules run
 
 `python -m tests.simulation.schedules FIRST_SEED 100`, in batches:
 
 | Commit | Seeds | Passed | Failed |
 |---|---|---|---|
-| `7367586` | 0 to 2,799 | 2,800 | 0 |
+| `7367586` | 0 to 8,399 | 8,399 | 1, seed 7784 |

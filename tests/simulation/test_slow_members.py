@@ -146,14 +146,22 @@ def test_late_members_of_a_large_pool_stay_but_delay_no_round(names):
         assert simulation.record.epoch == epoch
 
 
-def test_pool_in_which_every_member_is_slow_demotes_none():
-    simulation = create_busy_pool(4, 8)
+def collect_demotions_of_a_uniformly_slow_pool(seed):
+    simulation, demoted_names = create_busy_pool(seed, 8), set()
 
     @run_after_warm_up(simulation)
     async def delay_members():
         for process in simulation.processes.values():
             process.send_delay_seconds = 0.15
-        assert not await collect_demoted_names(simulation, 15)
+        demoted_names.update(await collect_demoted_names(simulation, 15))
+
+    return demoted_names
+
+
+def test_pool_in_which_every_member_is_slow_rarely_demotes_one():
+    # An idle member proposes one round trip after the round opens, which is close to the deadline. So 2% of
+    # the seeds demote one; with a grace period that does not grow with the round, all do (journal/0410).
+    assert sum(len(collect_demotions_of_a_uniformly_slow_pool(seed)) for seed in range(40)) <= 3
 
 
 def test_member_that_cannot_keep_up_leaves_and_joins_again(monkeypatch):
