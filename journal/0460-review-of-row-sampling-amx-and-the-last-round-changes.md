@@ -56,3 +56,18 @@ depends on its step alone. `amx-bf16` is part of the recorded arithmetic, and th
 | `dc1c41d`: a score may lack `linearized_scalar` | As strict for P2. The exception needs `"auto"` and a position after 2,048 tokens, and every other field must still be equal. |
 | `6979e63`: the narrow momentum from 768 tokens | As strict: it tests both sides of the new threshold. |
 | `52d8caa`, `ce8fa41`, `bed7672` | They add cases. Seeds with `seed % 19 < 6` now have little free space, so those seeds are other schedules than before. |
+
+## Later changes
+
+Every change to `src/` and to existing tests from `7367586` to `dee8ce4` was read too. The fault schedules, not this review, found the torn read
+that `1dd8240` fixes ([0410](0410-the-final-round-logic.md)).
+
+| Change | Verdict |
+|---|---|
+| `fe07830`: two open rounds with a large back | Correct. The fault schedules' model is never large, so seeds 0 to 2,999 ran with `LARGE_BACK_WEIGHT_COUNT = 0` at `ae6fd64`. All passed. |
+| `1dd8240`: a write of the weights completes during an exit | Correct. Such a write waits only for a held version, which ends by itself, and it cancels computations that it would wait for. Both new cases fail without the fix. |
+| `6afaeba`: full-range codes without VNNI | Correct. Rounding can raise a pair's sum from 127 to 128, and 254 x 128 still fits an int16. The tests' bounds are slightly lower with VNNI, and 29% lower without. |
+| `735c5ce`: a mapped front, and an average that is touched at the start | No result changes. |
+| `dee8ce4`: at most 3 demotions in 40 uniformly slow pools, instead of none in one | Accepted. It admits what the old test admitted by its choice of seed, and detects a higher rate more often. A fixed grace period gives 106. |
+
+Without the deadline (`_COMPUTE_ROUNDS = 100`), all 8 cases of `2a79b9f`'s test fail.

@@ -16,3 +16,9 @@ each round of 4,096 tokens, and plants a lost and a doubled gradient in each bat
 |---|---|---|
 | `7367586` | 41 | **Stopped after 6 minutes.** It had 4 cores for three pools, instead of 14, and the start of `reference` exceeded its 120 s. The scenarios that `slow` and `handover` reached had passed. |
 | `7367586` | 42 | A draft of `large-rounds`, alone on 4 cores: exit code 0. Deep verification repeated 2,404 steps. Its bursts took 99 s, so its two new scenarios now have 240 s instead of 120. |
+
+## The manual's commands
+
+At `ae6fd64`, the README's section "Your own notes" ran as written, except for `make install`. Held-out accuracy rose from 6.1% to 76.7%, and the completion was the stated one.
+On the same pool, `status`, `limit-site`, `revoke` (also with a misspelt site and id), `pin`, `backup`, `issue-balancer-certificate`, `rotate-certificate`, `export --pinned` and
+`prepare --previous-job-directory` gave the results that `docs/operations.md` states. The pool resumed after a stop. The steps that need SSH and systemd were only read.
