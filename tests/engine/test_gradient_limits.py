@@ -12,6 +12,7 @@ import torch
 from experiments.promise_audit.transformer import apply_attention
 from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
+from splittune.engine.kernels.precision import select_product_types
 from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
 from splittune.protocol.messages import Encoding, StepPayload
@@ -82,6 +83,26 @@ def test_no_upload_outweighs_an_honest_step(family, precision, token_count):
         honest_norm = compute_norm(compute_round(engine, [honest_step])[1])
         for name, step in build_degenerate_steps(honest_step).items():
             assert compute_norm(compute_round(engine, [step])[1]) < 3 * honest_norm, name
+
+
+@pytest.mark.parametrize("family", ["llama", "neox"])
+@pytest.mark.parametrize("token_count", [16, 128])
+def test_no_sampled_upload_outweighs_an_honest_step(family, token_count):
+    """The leading steps exceed `row_sampling.EXACT_TOKEN_COUNT`."""
+    settings, weights = build_deep_model(family, precision="float32")
+    vars(settings)["product_types"] = dataclasses.replace(
+        settings.product_types, relative_row_threshold=select_product_types("auto").relative_row_threshold
+    )
+    honest_step = build_honest_step(settings, weights, seed=1, token_count=token_count)
+    leading_steps = [build_honest_step(settings, weights, seed=2)] * 20
+    with closing(Engine(settings, weights)) as engine:
+        honest_norm = compute_norm(compute_round(engine, [honest_step])[1])
+        leading_gradients = compute_round(engine, leading_steps)[1]
+        for name, step in build_degenerate_steps(honest_step).items():
+            scores, gradients = compute_round(engine, [*leading_steps, step])
+            step_gradients = {key: gradient - leading_gradients[key] for key, gradient in gradients.items()}
+            assert scores[-1].linearized_scalar is None
+            assert compute_norm(step_gradients) < 3 * honest_norm, name
 
 
 @pytest.mark.parametrize("family", ["llama", "neox"])
