@@ -70,7 +70,7 @@ TILE_DTYPE = np.dtype(
     [(name, np.int64) for name in ("index", "first_stage")]  # first_stage is the first that reads the tile.
     + [(name, np.int64) for name in ("last_stage", "is_vector", "row", "column")]
     + [(name, np.int64) for name in ("left_offset", "right_offset", "right_stride", "element_type")]
-    + [("pack_index", np.int64)]  # Of the instruction that packs left. Unused if left is SPARSE.
+    + [("pack_index", np.int64)]  # Of the instruction that packs right. Unused if left is SPARSE.
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
 

@@ -31,7 +31,7 @@ class GradientOperands:
     output_gradients: Operand
     inputs: Operand
     stage_index: int
-    pack_index: int  # Of the instruction that writes output_gradients.
+    pack_index: int  # Of the instruction that writes inputs.
 
 
 class _Value:
@@ -77,6 +77,7 @@ class Trace:
         self._stages: list[list[Instruction]] = [[]]
         self._stage_weight_count = 0
         self._backward_steps: list[Callable[[], None]] = []
+        self._reusable_results: dict[tuple[object, ...], Operand] = {}  # See `_emit_once`.
 
         hidden = _Value(*(Operand(self.architecture.hidden_size) for _ in range(2 - uses_midpoint_gradient)))
         hidden.is_at_cut = True
@@ -139,12 +140,19 @@ class Trace:
         if centers is not ABSENT:
             operands = inputs.plus, centers, start_direction, factors[0], Operand(1)
             coefficients = self._emit_instruction(Opcode.ROUND_START, *operands)
+        pack_index = 0
+
+        def emit_input_packing(source: Operand) -> None:
+            nonlocal pack_index
+            pack_index = sum(map(len, self._stages))
+            self._emit_instruction(Opcode.PACK_INPUTS, source, saved_inputs)
+
         if is_sparse := weights.types.has_sparse_gradients(weight_name):
             saved_inputs = self._emit_rounding(inputs.plus, ABSENT, sparse_gradients.DENSE_TYPE)
         else:
             saved_inputs = Operand(input_width, packed_type)
             if precedes_softmax:
-                self._emit_instruction(Opcode.PACK_INPUTS, inputs.plus, saved_inputs)
+                emit_input_packing(inputs.plus)
         outputs, bias = _Value(*(Operand(output_width) for _ in factors)), weights.get_vector(f"{name}.bias")
         passes = zip(factors, (ABSENT, outputs.plus), outputs.passes, strict=False)
         product_operands = [matrix, bias, *itertools.chain(*passes), ABSENT, ABSENT, ABSENT][:8]
@@ -155,26 +163,27 @@ class Trace:
         if has_gated_mlp and name.endswith("mlp_output"):
             input_norms = self._emit_instruction(Opcode.ROW_NORMS, inputs.plus, Operand(1))
 
-        def emit_sparse_products(matrix: Operand) -> tuple[Operand, int]:
+        def emit_sparse_products(matrix: Operand) -> Operand:
             inputs.gradients = Operand(input_width)
             sample = Operand(sparse_gradients.CAPACITY, ElementType.SPARSE)
             self._emit_instruction(Opcode.SPARSIFY, outputs.gradients, sample)
             self._emit_instruction(Opcode.MULTIPLY_SPARSE, sample, matrix, inputs.gradients)
             self.is_clip_propagated.append(False)
-            return self._emit_instruction(Opcode.CLIP, outputs.gradients, ABSENT, sample), 0
+            return self._emit_instruction(Opcode.CLIP, outputs.gradients, ABSENT, sample)
 
-        def emit_dense_products(matrix: Operand) -> tuple[Operand, int]:
+        def emit_dense_products(matrix: Operand) -> Operand:
             gradients, row_weights = outputs.gradients, input_norms
             if not precedes_softmax:
                 gradients = gradients if gradients.selection else self._emit_sampling(gradients)
                 assert gradients.selection and inputs.restore_rows
-                self._emit_instruction(
-                    Opcode.PACK_INPUTS, inputs.restore_rows(gradients.selection), saved_inputs
-                )
+                emit_input_packing(inputs.restore_rows(gradients.selection))
                 if input_norms is not ABSENT:
                     row_weights = self._emit_gathering(input_norms, gradients.selection)
             with self._mark_gradient_of(inputs):
-                factor = self._emit_rounding(gradients, ABSENT, matrix.element_type)
+                factor = gradients
+                if matrix.element_type != gradients.element_type:
+                    factor = Operand(output_width, matrix.element_type, selection=gradients.selection)
+                    factor = self._emit_once(Opcode.ROUND, gradients, ABSENT, factor)
             term = inputs.gradients = Operand(input_width, selection=gradients.selection)
 
             def emit_product() -> None:
@@ -186,19 +195,16 @@ class Trace:
                 emit_product()
             if precedes_softmax or (has_gated_mlp and ".mlp_" in name):
                 gradients = self._emit_clipping(gradients, row_weights, is_propagated=False)
-            packed, bias_gradient = (
-                Operand(output_width, packed_type),
-                weights.get_vector(f"{name}.bias", is_gradient=True),
+            packed = self._emit_packing(
+                gradients, packed_type, weights.get_vector(f"{name}.bias", is_gradient=True)
             )
-            pack_index = sum(map(len, self._stages))
-            self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
             if not is_product_first:
                 emit_product()
-            return packed, pack_index
+            return packed
 
         def emit_backward() -> None:
             matrix = weights.get_matrix(weight_name, Product.INPUT_GRADIENT)
-            saved_gradients, pack_index = (emit_sparse_products if is_sparse else emit_dense_products)(matrix)
+            saved_gradients = (emit_sparse_products if is_sparse else emit_dense_products)(matrix)
             self.gradient_operands[weight_name] = GradientOperands(
                 saved_gradients, saved_inputs, len(self._stages) - 1, pack_index
             )
@@ -348,12 +354,32 @@ class Trace:
     def _limit_stage(self, max_weight_count: int) -> None:
         if self._stage_weight_count >= max_weight_count:
             self._stages.append([])
+            self._reusable_results.clear()
             self._stage_weight_count = 0
 
     def _emit_instruction(self, opcode: Opcode, *operands: Operand) -> Operand:
         """Append an instruction and return its last operand."""
         self._stages[-1].append(Instruction(opcode, list(operands)))
         return operands[-1]
+
+    def _emit_once(self, opcode: Opcode, *operands: Operand) -> Operand:
+        """Like `_emit_instruction`, but reuse an equal result of this stage from after the last clipping.
+
+        Both branches of a parallel block have the same gradients. Elsewhere, a clipping follows each change.
+        """
+        key = opcode, *operands[:-1], operands[-1].element_type
+        if key not in self._reusable_results:
+            self._reusable_results[key] = self._emit_instruction(opcode, *operands)
+        return self._reusable_results[key]
+
+    def _emit_packing(self, gradients: Operand, element_type: ElementType, bias_gradient: Operand) -> Operand:
+        packed = Operand(gradients.width, element_type)
+        key = Opcode.PACK_GRADIENTS, gradients, element_type
+        if self._reusable_results.setdefault(key, packed) is packed:
+            self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
+        elif bias_gradient is not ABSENT:
+            self._emit_instruction(Opcode.ADD, gradients, bias_gradient)
+        return self._reusable_results[key]
 
     def _emit_rounding(self, source: Operand, centers: Operand, element_type: ElementType) -> Operand:
         if centers is ABSENT and element_type == source.element_type:
@@ -362,11 +388,14 @@ class Trace:
         return self._emit_instruction(Opcode.ROUND, source, centers, rounded)
 
     def _emit_sampling(self, gradients: Operand) -> Operand:
-        selection = self._emit_instruction(Opcode.SELECT, gradients, Operand(row_sampling.SELECTION_WIDTH))
-        return self._emit_gathering(gradients, selection, Opcode.GATHER_GRADIENTS)
+        selection = self._emit_once(Opcode.SELECT, gradients, Operand(row_sampling.SELECTION_WIDTH))
+        sampled = Operand(gradients.width, selection=selection)
+        return self._emit_once(Opcode.GATHER_GRADIENTS, gradients, selection, sampled)
 
-    def _emit_gathering(self, source: Operand, selection: Operand, opcode: Opcode = Opcode.GATHER) -> Operand:
-        return self._emit_instruction(opcode, source, selection, Operand(source.width, selection=selection))
+    def _emit_gathering(self, source: Operand, selection: Operand) -> Operand:
+        return self._emit_instruction(
+            Opcode.GATHER, source, selection, Operand(source.width, selection=selection)
+        )
 
     def _emit_scattering(self, source: Operand) -> Operand:
         if source.selection is None:
@@ -378,6 +407,7 @@ class Trace:
     ) -> Operand:
         """Clip in place."""
         self.is_clip_propagated.append(is_propagated)
+        self._reusable_results.clear()
         return self._emit_instruction(Opcode.CLIP, gradients, row_weights, gradients)
 
     def _add_gradient(self, value: _Value, term: Operand) -> None:
