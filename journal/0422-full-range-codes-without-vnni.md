@@ -4,7 +4,7 @@
 ([0350](0350-precise-queries-keys-and-start-token.md)). `vpmaddubsw` adds two products in an int16, so both operands' codes were limited to 90 instead of 127.
 
 **Change.** A left code plus its offset is never negative. So the sum cannot saturate if the two right codes, and also their sum, are within 128.
-Weights are now scaled so that the largest such sum is 127, and left rows use all of their range. After the rotation, the largest sum is about 1.3 times the
+Weights are now scaled so that the largest such sum is 127, and left rows use all of their range. For normally distributed values, the largest sum is about 1.3 times the
 largest value, so the weights keep about the precision that they had. The inner loop is unchanged. A weight gradient's operands have 127 and 64 instead
 of 90 and 90; Zen 5 uses 63 for both. Results with VNNI keep their bits.
 

@@ -97,7 +97,10 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0351 7-bit codes for the minus pass's differences](0351-seven-bit-differences.md)
 - [0352 Sampling the logits' gradients](0352-sampled-head-gradients.md)
 - [0353 The engine against 0.2.0](0353-the-engine-against-0.2.0.md)
+- [0420 Sampling the tokens of the backward pass](0420-sampling-the-tokens-of-the-backward-pass.md)
+- [0421 The last bit-identical changes](0421-the-last-bit-identical-changes.md)
 - [0422 Full-range codes without VNNI](0422-full-range-codes-without-vnni.md)
+- [0430 Products on Intel's AMX](0430-amx-products.md)
 
 ## The optimizer and its encodings
 

@@ -23,7 +23,7 @@ _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
 _GATED_FLOAT_PRODUCTS = frozenset([("mlp_output", Product.FORWARD)])
 # A saturated softmax amplifies the errors of the queries' and keys' differences (journal/0351).
 _SENSITIVE_PRODUCTS = frozenset([("attention_input", Product.FORWARD)])
-_RELATIVE_ROW_THRESHOLD = 0.75  # A larger one is faster, and costs accuracy (journal/0420).
+_RELATIVE_ROW_THRESHOLD = 0.75  # A larger one adds more variance than it saves time (journal/0420).
 
 
 @dataclass(frozen=True)

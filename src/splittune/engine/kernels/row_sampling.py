@@ -27,8 +27,8 @@ from splittune.engine.kernels.matrices import (
 from splittune.engine.kernels.vectors import WIDE_LANE_COUNT, broadcast_wide, multiply_add, reduce_sum
 
 SELECTION_WIDTH = 2
-# A microbatch that starts within a server's first tokens of a round is not sampled. Small rounds are the
-# most sensitive to variance, and a server with so few tokens has spare CPU time.
+# A microbatch that starts within a server's first tokens of a round is not sampled. Only those give
+# gradients to the norms of the upload. 512 is 2% faster, but its accuracy is unmeasured (journal/0420).
 EXACT_TOKEN_COUNT = 2048
 _SELECTION_STRIDE = get_row_stride(SELECTION_WIDTH, ElementType.FLOAT32)
 
