@@ -15,3 +15,11 @@ Each of its 24 members computes about 12,700 tokens in one call, as a server doe
 | smollm2 | maintnorm | 100,527 | 53.86 (2.500) | 54.31 (2.460) | 0.45 | 1.5 | 97 | 0 |  |
 | four-turns | maintnorm | 401,948 | 47.47 (3.116) | 48.20 (2.980) | 0.73 | 2 | 547 | 110,949 |  |
 | four-turns | banking77 | 401,948 | 47.27 (2.369) | 48.30 (2.360) | 1.03 | 2 | 547 | 110,949 |  |
+| first-site-stops | maintnorm | 401,943 | 46.13 (3.301) | 48.20 (2.980) | 2.07 | 4 | 527 | 80,737 |  |
+| first-site-stops | banking77 | 401,943 | 47.87 (2.333) | 48.30 (2.360) | 0.43 | 2 | 527 | 80,737 |  |
+| late-maintnorm | banking77 | 402,190 | 45.86 (2.589) | 48.52 (2.320) | 2.66 | 4 | 506 | 39,977 |  |
+| late-maintnorm | maintnorm | 402,190 | 45.94 (3.143) | 46.84 (3.193) | 0.90 | 2 | 506 | 39,977 |  |
+| many-small-devices | maintnorm | 300,754 | 49.70 (3.108) | 50.00 (3.330) | 0.30 | 1.5 | 345 | 0 |  |
+| late-banking77 | maintnorm | 401,883 | 47.31 (3.392) | 48.93 (3.145) | 1.62 | 4 | 508 | 40,562 |  |
+| late-banking77 | banking77 | 401,883 | 43.67 (2.748) | 43.72 (3.056) | 0.05 | 2 | 508 | 40,562 |  |
+| wrong-labels | banking77 | 153,268 | 47.88 (2.274) | 47.82 (2.270) | -0.07 | 0.5 | 143 | 0 | outlying_device, banking77-0 |
