@@ -93,3 +93,4 @@ The policy is unchanged: the demotion costs only time, and needs a network delay
 | Commit | Seeds | Passed | Failed |
 |---|---|---|---|
 | `7367586` | 0 to 8,399 | 8,399 | 1, seed 7784 |
+| `dee8ce4`, with that fix | 0 to 5,599 | 5,600 | 0 |
