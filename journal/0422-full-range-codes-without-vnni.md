@@ -17,6 +17,8 @@ of 90 and 90; Zen 5 uses 63 for both. Results with VNNI keep their bits.
 | The same, windows below 0.98 | | 1 | 2 | 1 |
 | The defaults of `generate-notes` | 1,987 | 0.9962 | 0.9952 | **0.9966** |
 
+With AVX2, new samples of 400 steps give 0.996 on GCIDE and 0.997 on Banking77, where 0350 had 0.994. SmolLM2, at 0.987 there, was not repeated.
+
 The RMS error of `test_swapping_plus_and_minus_negates_int8_scalars_within_their_noise` fell from 0.036 to 0.024, so all instruction levels now have VNNI's
 bounds. The gradients' relative errors are within 3% of the earlier ones, except the head's, which rose from 1.5 to 2.0%.
 

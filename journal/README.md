@@ -100,6 +100,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0420 Sampling the tokens of the backward pass](0420-sampling-the-tokens-of-the-backward-pass.md)
 - [0421 The last bit-identical changes](0421-the-last-bit-identical-changes.md)
 - [0422 Full-range codes without VNNI](0422-full-range-codes-without-vnni.md)
+- [0423 The final engine against 0.2.0](0423-the-final-engine-against-0.2.0.md)
 - [0430 Products on Intel's AMX](0430-amx-products.md)
 
 ## The optimizer and its encodings
