@@ -18,12 +18,20 @@ These were written up from their commits, so the gain of each alone is unknown. 
 
 ## Runs
 
-`large_pool.py --devices 300 --rate 12`, with the real weights, default settings and a SQLite store. The server, its front end and the load generator shared 8 of 32 virtual
-Zen 5 cores. Other work kept all 32 busy, and the server computed about 250 tokens/s.
+`large_pool.py --devices 300 --rate 12`, with the real weights and default settings. A used SQLite, and B etcd. The server, its front end and the load generator shared 8 of 32 virtual
+Zen 5 cores. Other work kept all 32 busy, and the server computed about 250 tokens/s in A and 300 in B. A also shared its cores with a reference run at a low priority.
 
 | Run | Load average | Peak | After the restart | Longest stall | `kill -9` to an ack | Log | Bundle |
 |---|---|---|---|---|---|---|---|
 | A: 7367586 | 67 to 112 | 24.57 GiB | 23.57 GiB | 0.14 s | 65.0 s | 31.3 GB | 65 MB/s |
+| B: dee8ce4, with the changes below | 52 to 60 | 22.87 GiB | 22.63 GiB | 0.11 s | 52.7 s | 32.2 GB | 46 MB/s |
+
+Each is one run of 26 to 28 rounds, with an export's download, a backup's state, and 11 rounds to replay. The stated log is 37.8 GB. The runs differ in load and store, so the times do not show what
+a change gained. In B the backup was written before the snapshot began, while in A they overlapped. The bundle's client competed with the overloaded server for its cores.
+
+**The log's bound has a price.** A round waits if a snapshot takes more than four rounds. While the optimizer runs, each of a snapshot's switches between threads waits for the GIL, and it advanced
+at about 100 MB/s on a disk that wrote 490. The longest gaps between commits were 53 s in A and 37 s in B, and after the restart, with a nearly full log, 73 s and 47 s. A round took about 17 s. One of
+24 servers writes a sixth of that snapshot. Untried: larger batches of tiles, and a bound in bytes, which would allow 19 narrow rounds instead of 14.
 
 ## Memory
 
@@ -36,7 +44,7 @@ updates (0.73 GiB).
 | Apply a deferred update as soon as the backup has written its tile | About 0.8 GiB | Not built; a held version would need a state for each tile. |
 | Two open rounds instead of three for a large back (chosen) | 1.2 GiB | The third hides a commit's latency, and here a commit takes a fraction of the next round's computation. |
 
-120 simulated fault schedules passed with the limit forced to two.
+120 simulated fault schedules passed with the limit forced to two. No pool of several real servers has run with it.
 
 ## Restart
 
@@ -49,6 +57,6 @@ at about 0.2 GB/s a core: this virtual machine's host must fault them in too. Th
 | The front and the embedding mapped instead of copied; the average's pages touched while the calibration runs on one thread (chosen) | 14.0 s | 13.7 s | 17 s |
 | Also the replay's checksums on a thread | 11.9 s | 19.2 s | 24 s |
 
-The later runs may have reused pages that the host had already mapped, so the gain is an upper bound.
+The later runs may have reused pages that the host had already mapped, so the gain is an upper bound. B took about 18 s to load and warm up, 19 s to replay, and 16 s for a first round of 4 steps.
 
 **Wrong guess.** The event loop spent half of the replay in the checksum function, but only 1 s of that was hashing. The rest was waiting for the GIL, and a further thread made it worse.
