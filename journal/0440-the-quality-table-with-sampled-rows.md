@@ -23,3 +23,22 @@ Each of its 24 members computes about 12,700 tokens in one call, as a server doe
 | late-banking77 | maintnorm | 401,883 | 47.31 (3.392) | 48.93 (3.145) | 1.62 | 4 | 508 | 40,562 |  |
 | late-banking77 | banking77 | 401,883 | 43.67 (2.748) | 43.72 (3.056) | 0.05 | 2 | 508 | 40,562 |  |
 | wrong-labels | banking77 | 153,268 | 47.88 (2.274) | 47.82 (2.270) | -0.07 | 0.5 | 143 | 0 | outlying_device, banking77-0 |
+| large-rounds | generated | 60,194,582 | 70.57 (1.017) | 70.98 (0.993) | 0.41 | 1 | 198 | 0 |  |
+
+## Large rounds
+
+9,500 steps a round, and 7 of 24 members stale. The run had 9 cores and these additional readings, and took 51 minutes.
+
+| | 13M tokens | 20M | 33M | 47M | 60M |
+|---|---|---|---|---|---|
+| The defaults, with sampling | 68.61 (1.117) | 69.10 (1.087) | 69.77 (1.051) | 70.20 (1.029) | 70.57 (1.017) |
+| The tuning run of 0390, without | 68.58 (1.120) | 69.04 (1.090) | 69.69 (1.056) | 70.14 (1.035) | 70.49 (1.023) |
+
+The two differ in more than the sampling, so its own cost was measured on GCIDE, where it adds the most variance: one member, frozen fronts, 13,000 tokens a round, one seed and the same notes.
+
+| | 1M tokens | 2M | 4M |
+|---|---|---|---|
+| With sampling | 40.03 (3.089) | 42.04 (2.942) | 44.02 (2.807) |
+| Without | 40.17 (3.086) | 42.24 (2.936) | 44.05 (2.803) |
+
+It costs 0.003 to 0.006 of loss there, and 0.03 to 0.2 points.
