@@ -17,7 +17,7 @@ No wrong result, lost acked step, race or hang was found.
 | Finding | Evidence | Outcome |
 |---|---|---|
 | Writing the last copy of a version (`ce8fa41`) can fill every survivor's disk, and the pool then waits for space. The simulated disks only report little space, and their writes succeed. | A simulation whose writes fail at a capacity, with 2 seeds. 4 of 8 disks were lost at once. With 11 free bytes a weight, the pool continued before that commit and now waits. It waits with either rule at 8, 9.5 and 13, and continues at 20. With 4 of 12 disks lost, or 5 s without any network, it continues at all five sizes. | Left: the write protects acked steps. Reported for the manual. |
-| A sampled microbatch adds nothing to the gradients of the norms that read the upload. | Their slope in the experiment below is 0. They have 2,048 of the reference model's 14.7M weights. | Intended, and stated in `Trace`. Reported for the manual. |
+| A sampled microbatch adds nothing to the gradients of the norms that read the upload. | Their slope in the experiment below is 0. They have 2,048 of the reference model's 14.7M weights. | Intended. `docs/guarantees.md` now states it. |
 
 ## Row sampling
 
@@ -59,7 +59,7 @@ depends on its step alone. `amx-bf16` is part of the recorded arithmetic, and th
 
 ## Later changes
 
-Every change to `src/` and to existing tests from `7367586` to `dee8ce4` was read too. The fault schedules, not this review, found the torn read
+Every change to `src/` and to existing tests from `7367586` to `78d5c87` was read too. The fault schedules, not this review, found the torn read
 that `1dd8240` fixes ([0410](0410-the-final-round-logic.md)).
 
 | Change | Verdict |
@@ -67,7 +67,9 @@ that `1dd8240` fixes ([0410](0410-the-final-round-logic.md)).
 | `fe07830`: two open rounds with a large back | Correct. The fault schedules' model is never large, so seeds 0 to 2,999 ran with `LARGE_BACK_WEIGHT_COUNT = 0` at `ae6fd64`. All passed. |
 | `1dd8240`: a write of the weights completes during an exit | Correct. Such a write waits only for a held version, which ends by itself, and it cancels computations that it would wait for. Both new cases fail without the fix. |
 | `6afaeba`: full-range codes without VNNI | Correct. Rounding can raise a pair's sum from 127 to 128, and 254 x 128 still fits an int16. The tests' bounds are slightly lower with VNNI, and 29% lower without. |
-| `735c5ce`: a mapped front, and an average that is touched at the start | No result changes. |
+| `735c5ce`, `78d5c87`: mapped base weights, and an average that is touched at the start | No result changes. |
+| `c3eea88`: a parallel block's gradients are sampled once | Correct. Every change of a shared gradient is followed by a clip, which ends the reuse. |
+| `8394e02`: tests of sampled rows | They only add cases. |
 | `dee8ce4`: at most 3 demotions in 40 uniformly slow pools, instead of none in one | Accepted. It admits what the old test admitted by its choice of seed, and detects a higher rate more often. A fixed grace period gives 106. |
 
 Without the deadline (`_COMPUTE_ROUNDS = 100`), all 8 cases of `2a79b9f`'s test fail.

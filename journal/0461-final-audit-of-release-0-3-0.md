@@ -16,6 +16,7 @@ each round of 4,096 tokens, and plants a lost and a doubled gradient in each bat
 |---|---|---|
 | `7367586` | 41 | **Stopped after 6 minutes.** It had 4 cores for three pools, instead of 14, and the start of `reference` exceeded its 120 s. The scenarios that `slow` and `handover` reached had passed. |
 | `7367586` | 42 | A draft of `large-rounds`, alone on 4 cores: exit code 0. Deep verification repeated 2,404 steps. Its bursts took 99 s, so its two new scenarios now have 240 s instead of 120. |
+| `ae6fd64` | 43 | The 11 earlier suites, one at a time on 4 cores: exit code 0 for each, with 102,241 requests and 39,520 steps. |
 
 ## The manual's commands
 
