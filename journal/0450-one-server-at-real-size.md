@@ -60,3 +60,16 @@ at about 0.2 GB/s a core: this virtual machine's host must fault them in too. Th
 The later runs may have reused pages that the host had already mapped, so the gain is an upper bound. B took about 18 s to load and warm up, 19 s to replay, and 16 s for a first round of 4 steps.
 
 **Wrong guess.** The event loop spent half of the replay in the checksum function, but only 1 s of that was hashing. The rest was waiting for the GIL, and a further thread made it worse.
+
+## Accuracy
+
+Each row is one seed on 100,000 tokens of MaintNorm, scored on 24,602 held-out tokens.
+
+| Training | Accuracy | Loss |
+|---|---|---|
+| Full training, `muon:0.00035:2048` (0363) | 52.54% | 2.686 |
+| Full training, `muon:0.0007:2048` | 52.13% | 2.707 |
+
+Newton-Schulz iterations take 58 of a reference step's 70 TFLOP, and a core that shares the machine computes 0.18 TFLOP/s in bfloat16. The new reference runs therefore use
+`experiments/gram_newton_schulz.py`, which iterates on the Gram matrix and skips half of each symmetric product. A matrix of 2,048 by 8,192 takes 3.0 s instead of 4.4. On two synthetic gradients its update differed from
+float32 by 4.6% and 6.0%, against 1.4% and 4.6% for the usual bfloat16 iteration. A step took about 35 s on 8 cores with `OMP_PROC_BIND=true`, and 140 s with unbound threads that slept at each barrier.
