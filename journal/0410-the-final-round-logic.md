@@ -93,4 +93,9 @@ The policy is unchanged: the demotion costs only time, and needs a network delay
 | Commit | Seeds | Passed | Failed |
 |---|---|---|---|
 | `7367586` | 0 to 8,399 | 8,399 | 1, seed 7784 |
-| `dee8ce4`, with that fix | 0 to 5,599 | 5,600 | 0 |
+| `dee8ce4`, with that fix | 0 to 19,999 | 20,000 | 0 |
+| `dee8ce4`, on a cluster | 20,000 to 49,999 | 30,000 | 0 |
+
+Seeds 0 to 19,599 ran on the fix before its rebase. Of the modules that the schedules import, it differs from `dee8ce4` in one comment.
+The schedules keep three rounds open. With the two open rounds of a large back, seeds 0 to 2,999 passed at `ae6fd64`.
+A second, model-labelled review accepted the fix and the new test.
