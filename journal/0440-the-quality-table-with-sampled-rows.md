@@ -7,6 +7,7 @@ The case `large-rounds` had no result since 0262.
 Each of its 24 members computes about 12,700 tokens in one call, as a server does, so 84% of the tokens are candidates for sampling.
 
 **Method.** `benchmarks.training_quality` from a copy of commit e13f2d9, with seed 0, on a loaded machine with AMD Zen 5 cores. Cells are accuracy (loss), and the references are those of 0273.
+`one-large-device` and `gcide` ran on 022d971. Both commits give equal weights and scores, bit for bit, after three rounds of 650 to 6,400 tokens on Pythia-70m and on SmolLM2.
 
 | Case | Notes | Tokens | Service | Reference | Gap | Limit | Rounds | Generated | Warnings |
 |---|---|---|---|---|---|---|---|---|---|
@@ -24,6 +25,10 @@ Each of its 24 members computes about 12,700 tokens in one call, as a server doe
 | late-banking77 | banking77 | 401,883 | 43.67 (2.748) | 43.72 (3.056) | 0.05 | 2 | 508 | 40,562 |  |
 | wrong-labels | banking77 | 153,268 | 47.88 (2.274) | 47.82 (2.270) | -0.07 | 0.5 | 143 | 0 | outlying_device, banking77-0 |
 | large-rounds | generated | 60,194,582 | 70.57 (1.017) | 70.98 (0.993) | 0.41 | 1 | 198 | 0 |  |
+| one-large-device | maintnorm | 300,001 | 49.22 (3.048) | 50.00 (3.330) | 0.78 | 1.5 | 8,067 | 0 |  |
+| gcide | gcide | 35,511 | 30.27 (3.876) | 30.10 (4.120) | -0.17 | 1 | 26 | 0 |  |
+| gcide | gcide | 305,882 | 36.99 (3.336) | 37.20 (3.360) | 0.21 | 1 | 161 | 0 |  |
+| gcide | gcide | 8,005,696 | 45.58 (2.700) | 46.50 (2.660) | 0.92 | 1 | 4,035 | 0 |  |
 
 ## Large rounds
 
@@ -42,3 +47,19 @@ The two differ in more than the sampling, so its own cost was measured on GCIDE,
 | Without | 40.17 (3.086) | 42.24 (2.936) | 44.05 (2.803) |
 
 It costs 0.003 to 0.006 of loss there, and 0.03 to 0.2 points.
+
+## GCIDE at 8M tokens
+
+This row is the closest to its limit, so other settings were tried in advance: one member, the midpoint pass, frozen fronts and one seed.
+
+| Change | 1M tokens | 2M | 8M |
+|---|---|---|---|
+| None, with 1,550 tokens a round | 40.42 (3.064) | 42.48 (2.923) | 46.01 (2.691) |
+| Rates times 0.6 | 40.43 (3.068) | 42.22 (2.936) | |
+| Rates times 1.6 | 40.50 (3.083) | 42.38 (2.936) | |
+| Momentum 0.95, and 0.96 for the head | 40.04 (3.104) | | |
+| Momentum 0.7, and 0.8 for the head | 40.41 (3.081) | | |
+| 6,200 tokens a round | 40.18 (3.074) | 42.31 (2.932) | |
+
+The defaults have the lowest loss, so they stay. **Wrong guess:** small rounds were expected to need more momentum.
+The first row is 0.49 behind full training. The pool's remaining gap may come from its devices' own fronts, which the back adapts to while the table scores the base front; that was not isolated.
