@@ -95,7 +95,9 @@ The policy is unchanged: the demotion costs only time, and needs a network delay
 | `7367586` | 0 to 8,399 | 8,399 | 1, seed 7784 |
 | `dee8ce4`, with that fix | 0 to 19,999 | 20,000 | 0 |
 | `dee8ce4`, on a cluster | 20,000 to 49,999 | 30,000 | 0 |
+| `dee8ce4` | 50,000 to 60,999 | 11,000 | 0 |
+| `f07ae29`, on a cluster | 70,000 to 99,999 | 30,000 | 0 |
 
 Seeds 0 to 19,599 ran on the fix before its rebase. Of the modules that the schedules import, it differs from `dee8ce4` in one comment.
-The schedules keep three rounds open. With the two open rounds of a large back, seeds 0 to 2,999 passed at `ae6fd64`.
+The schedules keep three rounds open. With the two open rounds of a large back, seeds 0 to 2,999 passed at `ae6fd64`, before the fix.
 A second, model-labelled review accepted the fix and the new test.
