@@ -69,6 +69,12 @@ Each row is one seed on 100,000 tokens of MaintNorm, scored on 24,602 held-out t
 |---|---|---|
 | Full training, `muon:0.00035:2048` (0363) | 52.54% | 2.686 |
 | Full training, `muon:0.0007:2048` | 52.13% | 2.707 |
+| Full training, `adamw:0.00006:512` (0291) | 52.12% | 2.708 |
+| The service's average at dee8ce4: `service_training.py`, 97 rounds of 32 steps | 51.61% | 2.782 |
+| The same in 0291, with gradients of 6 levels and the wide momentum | 51.54% | 2.823 |
+
+The service's rounds had about 1,040 tokens, so they used gradients of 4 levels and the narrow momentum, but **did not reach the sampling of rows**, which starts after 2,048. 0440 measures that on the reference model.
+The run kept all 32 fronts in memory instead of replaying them, and took 43 minutes.
 
 Newton-Schulz iterations take 58 of a reference step's 70 TFLOP, and a core that shares the machine computes 0.18 TFLOP/s in bfloat16. The new reference runs therefore use
 `experiments/gram_newton_schulz.py`, which iterates on the Gram matrix and skips half of each symmetric product. A matrix of 2,048 by 8,192 takes 3.0 s instead of 4.4. On two synthetic gradients its update differed from
