@@ -100,7 +100,7 @@ _SUITES = {
         faults.kill_all_and_delete_two_disks,
         operations.overload_pool,
     ],
-    "large-rounds": [large_rounds.submit_large_batches],
+    "large-rounds": [large_rounds.submit_large_batches, large_rounds.wait_for_recomputed_rehearsal],
 }
 _ROLLBACKS = {"operations": operations.restore_backup, "float32": operations.roll_back_all_disks}
 # With 7 servers, one zone has enough servers to form a pool by itself.
@@ -133,7 +133,7 @@ async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) 
 
 async def record_suite(suite: str, directory: Path, seed: int) -> None:
     is_reference = suite in ("reference", "large-rounds")
-    sample_interval = 12 if is_reference else 1
+    sample_interval = {"reference": 12, "large-rounds": 4}.get(suite, 1)
     deployment = Deployment(
         directory, _SERVER_COUNTS.get(suite, 5), 2 if is_reference else 1, sample_interval
     )

@@ -1,12 +1,13 @@
 """Rounds in which a server samples the tokens of its backward pass, and their deep verification."""
 
 import asyncio
+from collections import Counter
 
 import msgspec
 import numpy as np
 
 from experiments.promise_audit import faults
-from experiments.promise_audit.front import STEP_DTYPE, generate_note
+from experiments.promise_audit.front import STEP_DTYPE, generate_note, is_generated
 from experiments.promise_audit.sampling import LARGE_ROUND_TOKEN_COUNT
 from experiments.promise_audit.workload import Workload
 
@@ -23,12 +24,22 @@ def _build_burst(workload: Workload) -> list[dict]:
     return payloads
 
 
-async def _count_large_batches(workload: Workload) -> int:
-    """Return how often one member's steps of a round had at least LARGE_ROUND_TOKEN_COUNT tokens."""
+async def _list_large_batches(workload: Workload) -> list[tuple[int, int]]:
+    """Return each (produced version, member rank) with at least LARGE_ROUND_TOKEN_COUNT tokens."""
     steps = np.frombuffer(await workload.read_step_records(), STEP_DTYPE)
-    keys = np.column_stack([steps["scored_version"] + steps["version_lag"], steps["member_rank"]])
-    indexes = np.unique(keys, axis=0, return_inverse=True)[1].ravel()
-    return int((np.bincount(indexes, steps["token_count"]) >= LARGE_ROUND_TOKEN_COUNT).sum())
+    token_counts = Counter()
+    for step in steps:
+        version = int(step["scored_version"]) + int(step["version_lag"]) + 1
+        token_counts[version, int(step["member_rank"])] += int(step["token_count"])
+    return [key for key, token_count in token_counts.items() if token_count >= LARGE_ROUND_TOKEN_COUNT]
+
+
+def _has_overlapped(workload: Workload, version: int, rank: int) -> bool:
+    """Return whether the member began its batch of the committed attempt before it applied the parent."""
+    directory = workload.deployment.observed_directory / str(version)
+    epoch = max(int(path.name.partition("-")[0]) for path in directory.glob("*.result"))
+    result = msgspec.msgpack.decode((directory / f"{epoch}-{rank}.result").read_bytes())
+    return "that overlapped their parent" in result["features"]
 
 
 async def submit_large_batches(workload: Workload) -> None:
@@ -46,9 +57,24 @@ async def submit_large_batches(workload: Workload) -> None:
     url = workload.deployment.urls[coordinator_index - 1]
     await asyncio.gather(submit_burst(url, payloads), faults.kill_coordinator(workload, delay_seconds=2.0))
     await workload.wait_for_all_servers()
-    while await _count_large_batches(workload) < _MIN_LARGE_BATCH_COUNT:
+    (trigger_path := workload.deployment.observed_directory / "delay-commits").touch()
+    while True:
+        batches = await _list_large_batches(workload)
+        if len(batches) >= _MIN_LARGE_BATCH_COUNT and any(_has_overlapped(workload, *key) for key in batches):
+            break
         payloads = await asyncio.to_thread(_build_burst, workload)
         await submit_burst(workload.rng.choice(workload.deployment.urls), payloads)
+    trigger_path.unlink()
+
+
+async def wait_for_recomputed_rehearsal(workload: Workload) -> None:
+    """Return once a round that the checker recomputes has a generated step."""
+    while True:
+        steps = np.frombuffer(await workload.read_step_records(), STEP_DTYPE)
+        versions = (steps["scored_version"] + steps["version_lag"] + 1)[is_generated(steps)]
+        if (versions % workload.recorder.record.sample_interval == 0).any():
+            return
+        await asyncio.sleep(1)
 
 
 async def verify_deeply(workload: Workload) -> None:

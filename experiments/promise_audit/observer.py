@@ -15,6 +15,7 @@ Each is written before its content leaves the process. The server's behavior is 
 segments of the step history are small, and that its requests for ranges of steps wait while
 OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow. While
 OUTPUT_DIRECTORY/backlog exists, its queue counts as a backlog, which a tiny model's clients cannot cause.
+While OUTPUT_DIRECTORY/delay-commits exists, each commit takes 2 s longer, so that even long rounds overlap.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ from splittune.engine.trainer import EngineTrainer
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.peer_messages import FetchHistory
 from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.coordinator import RoundCoordinator
 from splittune.replication.rounds.stragglers import Demotion
 from splittune.server.admission.scheduler import StepScheduler
@@ -111,9 +113,22 @@ def install_history_delay(trigger_path: Path) -> None:
     Peers.send_request = send_delayed_request
 
 
+def install_commit_delay(trigger_path: Path) -> None:
+    collect_votes = RoundCommit._collect_votes
+
+    async def collect_votes_slowly(commit, manifest_hash):
+        snapshot_version = await collect_votes(commit, manifest_hash)
+        if trigger_path.exists():
+            await asyncio.sleep(2)
+        return snapshot_version
+
+    RoundCommit._collect_votes = collect_votes_slowly
+
+
 if __name__ == "__main__":
     output_directory = Path(sys.argv.pop(1))
     install_observer(output_directory, int(sys.argv.pop(1)))
     install_history_delay(output_directory / "delay-history")
     install_backlog(output_directory / "backlog")
+    install_commit_delay(output_directory / "delay-commits")
     sys.exit(run_splittune())
