@@ -17,6 +17,11 @@ each round of 4,096 tokens, and plants a lost and a doubled gradient in each bat
 | `7367586` | 41 | **Stopped after 6 minutes.** It had 4 cores for three pools, instead of 14, and the start of `reference` exceeded its 120 s. The scenarios that `slow` and `handover` reached had passed. |
 | `7367586` | 42 | A draft of `large-rounds`, alone on 4 cores: exit code 0. Deep verification repeated 2,404 steps. Its bursts took 99 s, so its two new scenarios now have 240 s instead of 120. |
 | `ae6fd64` | 43 | The 11 earlier suites, one at a time on 4 cores: exit code 0 for each, with 102,241 requests and 39,520 steps. |
+| `48733e2` | 44 | **Exit code 1.** Every check of a promise passed in all 12 suites. `large-rounds` lacked one required kind of coverage: no recomputed round had overlapped its parent. |
+
+That failure was a defect of the new suite. Its rounds start 1.5 s apart, so they overlap only by chance, as one had with seed 42. The requirement stays, and `2b53eed` makes the
+scenario meet it: commits are delayed by 2 s, and the bursts continue until a large batch has overlapped its parent. The suite also waits for a recomputed rehearsal step,
+which had depended on chance too, and recomputes every fourth round instead of every twelfth.
 
 ## The manual's commands
 
