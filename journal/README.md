@@ -13,6 +13,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0234 Runs with truncated rounds, demotion and the int8 front](0234-final-runs.md)
 - [0244 Runs of the planned rounds, and of a 1.4B model](0244-runs-of-the-planned-rounds.md)
 - [0341 Runs with the early take and a stale quarter](0341-runs-with-the-early-take.md)
+- [0470 Pool runs for release 0.3.0](0470-pool-runs-for-release-0-3-0.md)
 - [0245 One server and the demo, against release 0.2.0](0245-one-server-and-the-demo.md)
 - [Baseline](baseline.md)
 
