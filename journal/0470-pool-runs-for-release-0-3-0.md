@@ -82,4 +82,4 @@ It was not adopted without evidence, because it also delays a device that meets 
 
 - Fewer unsampled tokens gain 2% (0420). The large rounds are 0.4 points behind full training, of 1 allowed (0440), which leaves room for that or for a larger stale share.
 - A device's first server could be chosen by capacity, which would remove the late steps after a sudden start.
-- From 24 servers on, the reduction's latency limits the rate, and not the CPU. The minus pass in that gap was never built.
+- From 24 servers on, the idle cores suggest that the reduction's latency limits the rate. The minus pass in that gap was never built.
