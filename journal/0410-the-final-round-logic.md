@@ -88,16 +88,17 @@ The policy is unchanged: the demotion costs only time, and needs a network delay
 
 ## Schedules run
 
-`python -m tests.simulation.schedules FIRST_SEED 100`, in batches:
+`python -m tests.simulation.schedules FIRST_SEED COUNT`, in batches:
 
 | Commit | Seeds | Passed | Failed |
 |---|---|---|---|
 | `7367586` | 0 to 8,399 | 8,399 | 1, seed 7784 |
 | `dee8ce4`, with that fix | 0 to 19,999 | 20,000 | 0 |
 | `dee8ce4`, on a cluster | 20,000 to 49,999 | 30,000 | 0 |
-| `dee8ce4` | 50,000 to 60,999 | 11,000 | 0 |
+| `dee8ce4` | 50,000 to 69,999 | 20,000 | 0 |
 | `f07ae29`, on a cluster | 70,000 to 99,999 | 30,000 | 0 |
 
+All 100,000 schedules passed on the final round logic: the modules that they import are the same in `dee8ce4` and `f07ae29`.
 Seeds 0 to 19,599 ran on the fix before its rebase. Of the modules that the schedules import, it differs from `dee8ce4` in one comment.
 The schedules keep three rounds open. With the two open rounds of a large back, seeds 0 to 2,999 passed at `ae6fd64`, before the fix.
 A second, model-labelled review accepted the fix and the new test.
