@@ -85,10 +85,11 @@ def _check_heldout_loss(health: TrainingHealth) -> Iterator[PoolWarning]:
         _has_risen(last.loss, best.loss, _OVERFITTING_LIMIT) and loss < _MAX_MEMORIZED_LOSS_RATIO * best.loss
     )
     unseen_loss = health.first_pass.loss if health.first_pass else math.inf
-    if has_gap and unseen_loss < _MAX_MEMORIZED_LOSS_RATIO * best.loss:  # Memorization cannot explain it.
+    # The pool sees no text, so it cannot distinguish other notes from notes that several devices hold.
+    if has_gap and unseen_loss < _MAX_MEMORIZED_LOSS_RATIO * best.loss:
         message = (
-            f"{rise}, while the devices' unseen notes score {unseen_loss:.3f}; the held-out notes differ "
-            "from theirs, so check that --heldout is a sample of the devices' notes"
+            f"{rise}, while first-pass loss is {unseen_loss:.3f}; either --heldout is not a sample of the "
+            "devices' notes, or many devices hold the same notes and the model overfits them"
         )
         yield PoolWarning(WarningKind.REGRESSION, message)
     elif has_gap:
