@@ -24,8 +24,11 @@ from splittune.device.notes.reader import read_notes
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
 from splittune.protocol.status import PoolStatus
+from splittune.replication.state.outliers import WARNING_SCORE_THRESHOLD
 
 _OPTIONS = DeviceOptions(sync_writes=False, snapshot_interval_steps=None)
+# After this many outlying steps, the pool rate-limits a device, and its phase would take 10 minutes a step.
+_MAX_OUTLYING_STEP_COUNT = 2 * WARNING_SCORE_THRESHOLD
 
 
 class FaultyRuntime(FrontRuntime):
@@ -108,12 +111,13 @@ def run_phases(
         run_phase(
             pool,
             "One in 100 has random labels, and one has other text",
-            dict.fromkeys([*first, faulty[0]], step_count),
+            dict.fromkeys(first, step_count) | {faulty[0]: min(step_count, _MAX_OUTLYING_STEP_COUNT)},
         )
         run_phase(
             pool,
             "One has shuffled labels, and one has wrong scalars",
-            dict.fromkeys(first[:30], step_count) | dict.fromkeys(faulty[1:], 2 * step_count),
+            dict.fromkeys(first[:30], step_count)
+            | {faulty[1]: min(2 * step_count, _MAX_OUTLYING_STEP_COUNT), faulty[2]: 2 * step_count},
         )
         run_phase(pool, "The device with wrong scalars trains alone", {faulty[2]: 2 * step_count})
         second = [create_device(f"second-{index}", "second", other_notes[index::41]) for index in range(40)]
