@@ -50,7 +50,17 @@ It costs 0.003 to 0.006 of loss there, and 0.03 to 0.2 points.
 
 ## GCIDE at 8M tokens
 
-This row is the closest to its limit, so other settings were tried in advance: one member, the midpoint pass, frozen fronts and one seed.
+This row is the closest to its limit, so it ran with three seeds. Their number was fixed before the first one ended.
+
+| Seed | 30,000 tokens | 300,000 | 8M | Gap at 8M |
+|---|---|---|---|---|
+| 0 | 30.27 (3.876) | 36.99 (3.336) | 45.58 (2.700) | 0.92 |
+| 1 | 30.30 (3.875) | 36.96 (3.340) | 45.62 (2.698) | 0.88 |
+| 2 | 30.58 (3.874) | 37.16 (3.333) | 45.72 (2.696) | 0.78 |
+
+The reference at 8M, like that at 60M, is one run with one setting. A tuned one could take this row past its limit.
+
+Other settings of the service were tried in case of a miss: one member, the midpoint pass, frozen fronts and one seed.
 
 | Change | 1M tokens | 2M | 8M |
 |---|---|---|---|
@@ -63,3 +73,22 @@ This row is the closest to its limit, so other settings were tried in advance: o
 
 The defaults have the lowest loss, so they stay. **Wrong guess:** small rounds were expected to need more momentum.
 The first row is 0.49 behind full training. The pool's remaining gap may come from its devices' own fronts, which the back adapts to while the table scores the base front; that was not isolated.
+
+## The commands, as a user runs them
+
+A job without a budget, `up` with three servers, and 1,000 steps of 48 devices at two sites.
+
+| Check | Result |
+|---|---|
+| The pilot | 38.8 on MaintNorm and 39.3 on Banking77, after 16,000 tokens of each |
+| `status` and `/metrics` | First-pass loss and accuracy of the pool and each site, their ages and the learning rate |
+| SIGKILL of all servers, and a restart | The same figures, and an export with the same bytes. `export` and `pin` name their version. |
+| `compare --site-turns 2` without `--heldout`, 20,000 tokens | Progress, its own split and tokens by site. The first site was 3.2 points behind, with a lower loss; so short a run has no rehearsal. |
+| `benchmarks.quality_monitoring`, with Banking77 and with generated notes as the first site | No `noisy_scalars` or `divergence` in any phase. The device and the site with random labels are named. |
+| Shuffled labels | Named within 24 steps on generated notes. On Banking77, not named within 32 steps there, but named in `wrong-labels` changed to shuffle, with a gap of -0.04. |
+
+It found two faults.
+
+- 32 devices that held the same 100 notes got `regression`, whose message blamed the held-out file. A note that another device holds counts as unseen, and the
+  pool cannot distinguish the two causes, so the message now names both.
+- `quality_monitoring` waited 10 minutes a step once the pool had rate-limited its faulty device. That device now stops at 24 steps.
