@@ -100,5 +100,5 @@ The policy is unchanged: the demotion costs only time, and needs a network delay
 
 All 100,000 schedules passed on the final round logic: the modules that they import are the same in `dee8ce4` and `f07ae29`.
 Seeds 0 to 19,599 ran on the fix before its rebase. Of the modules that the schedules import, it differs from `dee8ce4` in one comment.
-The schedules keep three rounds open. With the two open rounds of a large back, seeds 0 to 2,999 passed at `ae6fd64`, before the fix.
+The schedules keep three rounds open. With the limit set to two, as for a large back, seeds 0 to 5,599 also passed on `dee8ce4`.
 A second, model-labelled review accepted the fix and the new test.
