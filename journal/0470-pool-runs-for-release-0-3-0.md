@@ -65,18 +65,7 @@ The machine time did not suffice for device processes, because a cluster of 36 m
 | 2 | Fell to about 2% during the warm-up and after 65 s, and never recovered | |
 
 **A whole machine collapses, so the cause is something that its 4,286 devices share:** its CPU or its network tunnel. The busiest had 0.7 idle cores. Its devices kept getting about 850 acks a second,
-with 0.41 timeouts for each. That ratio points to the client. Its inactivity limit grows by 1.25 with a timeout and shrinks by 0.9 with a success, so under
-lasting congestion it settles at ln(1 / 0.9) / ln(1.25) = 0.47 timeouts for each success, and each timeout costs a handshake and an upload.
-
-A site behind a saturated uplink might behave alike, so we tried that: 150 devices at 50 steps/s, one server, a token bucket 20% above the load, and a stall of 4 s.
-
-| Growth and decay | Queue of 300 kB: timeouts; seconds until 90% were on time | Queue of 3 MB |
-|---|---|---|
-| 1.25 and 0.9 (kept) | 367; about 25 | 248; about 15 |
-| 2 and 0.95 | 250; about 25 | 245; about 15 |
-
-**The collapse did not reproduce.** Runs with a limit on packets instead of bytes were disturbed by the machine's load. Faster growth is the first thing to try with more load machines.
-It was not adopted without evidence, because it also delays a device that meets two silent servers in a row.
+with 0.41 timeouts for each. That ratio led to a fault of the client, which [0471](0471-recovering-on-a-shared-link.md) reproduces and fixes. The run was not repeated.
 
 ## Untried
 

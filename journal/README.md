@@ -149,6 +149,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md)
 - [0161 Leaving a silent server](0161-leaving-a-silent-server.md)
 - [0313 Leaving a server that is cut off](0313-leaving-a-server-that-is-cut-off.md)
+- [0471 Recovering on a shared link](0471-recovering-on-a-shared-link.md)
 - [0162 CPU of a device's step](0162-device-cpu.md)
 - [0163 Pass counts after a handheld swap](0163-pass-counts-after-a-swap.md)
 - [0164 Restoring a long history](0164-long-histories.md)

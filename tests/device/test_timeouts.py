@@ -67,6 +67,20 @@ def test_slow_server_that_sends_heartbeats_gets_one_upload(pool, open_device):
     assert list_upload_urls(pool) == pool.urls[:1]
 
 
+def test_congested_link_costs_few_repeated_uploads(pool, open_device):
+    def answer_after_silence(execute):
+        time.sleep(1.2)  # About 7 times the initial inactivity timeout.
+        return execute()
+
+    pool.grant_fields["heartbeat_seconds"] = 0.1
+    pool.faults["submit"].extend([answer_after_silence] * 30)
+    with pool.run_server(), open_device(min_request_timeout_seconds=60) as device:
+        acks = [device.run_step(timeout_seconds=60).ack for _ in range(3)]
+
+    assert acks == pool.acks
+    assert len(list_upload_urls(pool)) <= len(acks) + 5
+
+
 def test_device_that_was_not_scheduled_in_time_reads_the_waiting_response(pool, open_device, monkeypatch):
     def time_out_once(tls_socket, *arguments):
         if not tls_socket.server_side and list_upload_urls(pool) and not timed_out_sockets:

@@ -54,7 +54,8 @@ _MAX_TIMEOUT_SECONDS = 86_400.0  # A socket needs a finite timeout.
 _HANDSHAKE_SECONDS = 0.3  # Allows one retransmission.
 _INACTIVITY_HEARTBEAT_RATIO = 1.75  # Allows one retransmission of a lost heartbeat.
 # Inactivity timeouts grow with each expiry and shrink with each success, to suit busy links and servers.
-_MULTIPLIER_GROWTH = 1.25
+# With a slower growth, the repeated uploads keep a shared link congested (journal/0471).
+_MULTIPLIER_GROWTH = 2.0
 _MULTIPLIER_DECAY = 0.9
 _MAX_MULTIPLIER = 16.0
 _REQUESTS_WITH_HEARTBEATS = ("begin", "submit", "job")
