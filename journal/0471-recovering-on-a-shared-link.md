@@ -15,11 +15,11 @@ on separate cores. Each cell is one run, with the timeouts, and the share of ste
 | 36 Mbit/s; 200 kB | 1,760; 12% | 415; 100% | 390; 100% | |
 | 33 Mbit/s; 1 MB | 413; 86% | 377; 97% | 375; 100% | |
 | 30 Mbit/s, which is below the load; 200 kB | 1,936; 3% | 698; 13% | | 1,179; 14% |
-| The same; 1 MB | 803; 4% | 425; 29% | | 515; 29% |
+| The same; 1 MB | 803; 3% | 425; 29% | | 515; 29% |
 | The same; 4 MB | 611; 26% | 429; 24% | | 559; 28% |
 
-In the first two rows, the link had carried every step on time before the stall. The old client then stayed near 43 steps/s, and the new one recovered in 25 s.
-A slower decay adds little, and would keep a long timeout for minutes after a device has been offline.
+In the first two rows, the link had carried nearly every step on time before the stall. The old client then stayed near 43 steps/s, and the new one recovered in 25 s.
+At 30 Mbit/s, the stall came several seconds earlier. A slower decay adds little, and would keep a long timeout for minutes after a device has been offline.
 
 **Wrong guess.** The first attempt limited bytes, and both clients recovered, so the collapse seemed to belong to the load generator. Handshakes and acknowledgments are
 small packets, which matter where a packet has a fixed cost, as in a tunnel or on a radio link.
