@@ -14,8 +14,9 @@ the checker the weights and optimizer state of every version, and it must reprod
 Each is written before its content leaves the process. The server's behavior is unchanged, except that its
 segments of the step history are small, and that its requests for ranges of steps wait while
 OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow. While
-OUTPUT_DIRECTORY/backlog exists, its queue counts as a backlog, which a tiny model's clients cannot cause.
-While OUTPUT_DIRECTORY/delay-commits exists, each commit takes 2 s longer, so that even long rounds overlap.
+OUTPUT_DIRECTORY/backlog exists, its queue counts as a backlog and its updates take 0.2 s longer, as steps of
+the previous version require. While OUTPUT_DIRECTORY/delay-commits exists, each commit takes 2 s longer, so
+that even long rounds overlap.
 """
 
 import asyncio
@@ -98,7 +99,14 @@ def install_observer(directory: Path, sample_interval: int) -> None:
 
 
 def install_backlog(trigger_path: Path) -> None:
-    has_backlog = StepScheduler.has_backlog
+    has_backlog, reduce_tile = StepScheduler.has_backlog, EngineTrainer.reduce_tile
+
+    async def reduce_tile_slowly(*arguments):
+        if trigger_path.exists():
+            await asyncio.sleep(0.2)
+        return await reduce_tile(*arguments)
+
+    EngineTrainer.reduce_tile = reduce_tile_slowly
     StepScheduler.has_backlog = lambda *arguments: trigger_path.exists() or has_backlog(*arguments)
 
 
