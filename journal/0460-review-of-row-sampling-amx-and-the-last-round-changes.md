@@ -59,7 +59,7 @@ depends on its step alone. `amx-bf16` is part of the recorded arithmetic, and th
 
 ## Later changes
 
-Every change to `src/` and to existing tests from `7367586` to `78d5c87` was read too. The fault schedules, not this review, found the torn read
+Every change to `src/` and to existing tests from `7367586` to `5d3ae5d` was read too. The fault schedules, not this review, found the torn read
 that `1dd8240` fixes ([0410](0410-the-final-round-logic.md)).
 
 | Change | Verdict |
@@ -69,6 +69,7 @@ that `1dd8240` fixes ([0410](0410-the-final-round-logic.md)).
 | `6afaeba`: full-range codes without VNNI | Correct. Rounding can raise a pair's sum from 127 to 128, and 254 x 128 still fits an int16. The tests' bounds are slightly lower with VNNI, and 29% lower without. |
 | `735c5ce`, `78d5c87`: mapped base weights, and an average that is touched at the start | No result changes. |
 | `c3eea88`: a parallel block's gradients are sampled once | Correct. Every change of a shared gradient is followed by a clip, which ends the reuse. |
+| `1376347`, `70c7d2f`: a device's timeout doubles after an expiry, and a warning's text | No promise depends on either. The timeout keeps its cap. |
 | `8394e02`: tests of sampled rows | They only add cases. |
 | `dee8ce4`: at most 3 demotions in 40 uniformly slow pools, instead of none in one | Accepted. It admits what the old test admitted by its choice of seed, and detects a higher rate more often. A fixed grace period gives 106. |
 
