@@ -19,13 +19,15 @@ each round of 4,096 tokens, and plants a lost and a doubled gradient in each bat
 | `ae6fd64` | 43 | The 11 earlier suites, one at a time on 4 cores: exit code 0 for each, with 102,241 requests and 39,520 steps. |
 | `48733e2` | 44 | **Exit code 1.** Every check of a promise passed in all 12 suites. `large-rounds` lacked one required kind of coverage: no recomputed round had overlapped its parent. |
 | `2b53eed` | 45 | **Exit code 1.** No check of a promise failed, and `large-rounds` passed. In `float32`, the scenario `submit_backlog` timed out, so its four later faults did not run. |
+| `5d3ae5d` | 46 | **Exit code 0** in all 12 suites, with 101,342 requests and 39,873 steps. |
+| `5d3ae5d` | 44, 45 | The two corrected suites, with the seeds that had failed: exit code 0. `large-rounds` had 1,537 steps, and `float32` 3,665. |
 
 Both failures were scenarios that reached their required state only by chance. Each requirement and timeout stays, and the scenario now causes that state.
 
 | Seed | Cause | Change |
 |---|---|---|
 | 44 | The new suite's rounds start 1.5 s apart, so they rarely overlap. One had with seed 42. | `2b53eed` delays its commits by 2 s, and repeats the bursts until a large batch has overlapped its parent. The suite also waits for a recomputed rehearsal step, and recomputes every fourth round instead of every twelfth. A model-labelled second check found it as strict. |
-| 45 | `submit_backlog` needs two rounds with steps of the previous version, and got one in 120 s, while the pool acked about 100 of its steps a second. With the same `src/`, seed 44 took 20 s. Such steps need an update that arrives after the next round has begun, which a tiny model's seldom does. | `5d3ae5d` delays the updates by 0.2 s during that scenario. It then took 12 s in a rehearsal with seed 1. |
+| 45 | `submit_backlog` needs two rounds with steps of the previous version, and got one in 120 s, while the pool acked about 100 of its steps a second. With the same `src/`, seed 44 took 20 s. Such steps need an update that arrives after the next round has begun, which a tiny model's seldom does. | `5d3ae5d` delays the updates by 0.2 s during that scenario. It then took 12 s in a rehearsal with seed 1. A model-labelled second check found it as strict. |
 
 ## The manual's commands
 
