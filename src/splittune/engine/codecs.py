@@ -11,6 +11,7 @@ An update of format version 3 also carries the tile's next optimizer state. Its 
 matrix's size in bytes (uint32), and the state follows the matrix. Without a matrix it changes only the state.
 """
 
+import functools
 import struct
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels import compression
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
-from splittune.engine.kernels.encodings import INT4_GROUP_SIZE
+from splittune.engine.kernels.encodings import INT4_GROUP_SIZE, find_max_bits
 from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, round_up
 from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
 from splittune.job.training_settings import TensorEncoding
@@ -99,22 +100,17 @@ def compute_max_magnitude(buffer: Buffer, shape: MatrixShape) -> float:
 
     The result is NaN if one of those is.
     """
-    maximum, offset = np.float32(0), 0
+    max_bits = offset = 0
     while offset < len(buffer):
         element_type = ELEMENT_TYPES[_HEADER.unpack_from(buffer, offset)[1]]
-        start, value_count = offset + _HEADER.size, shape[0] * shape[1]
-        if compression.is_compressed(element_type):
-            value_count = compression.get_prefix_size(*shape, element_type) // 2
-        if element_type == ElementType.BFLOAT16 or compression.is_compressed(element_type):
-            # Magnitudes order like their bits. Each pass over an array costs a transfer of the GIL.
-            bits = (np.frombuffer(buffer, "<u2", value_count, start) & 0x7FFF).max()
-            magnitude = np.uint32(int(bits) << 16).view(np.float32)
-        else:
-            value_count = value_count if element_type == ElementType.FLOAT32 else shape[0]
-            magnitude = np.abs(np.frombuffer(buffer, "<f4", value_count, start)).max()
-        maximum = np.maximum(maximum, magnitude)
-        offset += _get_layout(shape, element_type)[-1]
-    return float(maximum)
+        values_offset, row_stride, size_bytes = _get_layout(shape, element_type)
+        is_quantized = values_offset > _HEADER.size
+        checked_bytes = values_offset - _HEADER.size if is_quantized else shape[0] * row_stride
+        words = np.frombuffer(buffer, np.uint16, checked_bytes // 2, offset + _HEADER.size)
+        is_bfloat16 = element_type == ElementType.BFLOAT16 or compression.is_compressed(element_type)
+        max_bits = max(max_bits, find_max_bits(words, 1 if is_bfloat16 else 2))
+        offset += size_bytes
+    return float(np.uint32(max_bits).view(np.float32))
 
 
 class UpdateView(NamedTuple):
@@ -167,6 +163,7 @@ def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     return UpdateView(view, average_weight, decay_fraction, update, state)
 
 
+@functools.cache
 def _get_layout(shape: MatrixShape, element_type: ElementType) -> tuple[int, int, int]:
     """Return the offset of the values in one encoded matrix, their row stride, and its size in bytes."""
     prefix_bytes, row_stride = 0, shape[1] * get_element_size(element_type)

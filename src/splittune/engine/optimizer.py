@@ -6,6 +6,7 @@ Only a tile's owner runs it, so it need not be bit-exact across CPUs; `kernels.e
 import math
 from collections.abc import Sequence
 from enum import StrEnum
+from typing import cast
 
 import numpy as np
 
@@ -93,7 +94,7 @@ def compute_update(
         dominant_factor=_MAX_DOMINANT_RATE_FACTOR / max(rate_factor, _MAX_DOMINANT_RATE_FACTOR),
         block_row_count=block_row_count,
         coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
-        element_type=element_type,
+        element_type=int(element_type),
     )
 
     moment_count = int(momentum > 0) if uses_muon else 2
@@ -110,7 +111,7 @@ def compute_update(
         build_table([view_matrices(gradient, shape, 1)[0] for gradient in gradients]),
         build_table(view_matrices(state, shape, moment_count if len(state) else 0)),
         build_table(view_matrices(new_state, shape, moment_count)),
-        update_view,
+        update_view._replace(element_type=cast(ElementType, int(update_type))),
         hyperparameters,
         _WORKSPACE.reserve_bytes(
             tile_update.get_workspace_size(update_view, block_row_count if uses_muon else None)

@@ -52,11 +52,19 @@ HAS_AMX_BFLOAT16 = "+amx-bf16" in TARGET_FEATURES
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
 
 
-def compile_entry_point(function: Function) -> Function:
-    """Compile a function that Python calls. It releases the GIL."""
-    dispatcher = numba.njit(nogil=True, **_OPTIONS)(function)
+def compile_entry_point(function: Function, *, releases_gil: bool = True) -> Function:
+    """Compile a function that Python calls.
+
+    If an argument contains an enum, Numba infers its type in Python on each call (journal/0490).
+    """
+    dispatcher = numba.njit(nogil=releases_gil, **_OPTIONS)(function)
     attach_code_cache(dispatcher, TARGET_FEATURES)
     return cast(Function, dispatcher)
+
+
+def compile_short_entry_point(function: Function) -> Function:
+    """Compile a function of a few microseconds. It keeps the GIL, which can take milliseconds to regain."""
+    return compile_entry_point(function, releases_gil=False)
 
 
 def compile_kernel(function: Function) -> Function:

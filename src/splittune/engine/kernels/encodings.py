@@ -8,7 +8,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels import compression, memory
-from splittune.engine.kernels.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.compilation import compile_inline, compile_kernel, compile_short_entry_point
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.matrices import (
     Matrix,
@@ -41,6 +41,19 @@ _INT4_RADIX = 16.0
 _INT4_SCALE_PER_RMS = 2.7 / (_INT4_MAX + 0.5)
 _MIN_SCALE = 2.0**-100  # Keeps products normal, so that flush-to-zero modes do not change them.
 _PREFETCH_ROW_COUNT = 4
+
+
+@compile_short_entry_point
+def find_max_bits(words: npt.NDArray[np.uint16], words_per_value: int) -> int:
+    """Return the float32 bits of the largest magnitude of bfloat16 or float32 values. NaN is largest."""
+    maximum = 0
+    if words_per_value == 1:
+        for index in range(len(words)):
+            maximum = max(maximum, words[index] & 0x7FFF)
+        return maximum << 16
+    for index in range(len(words) // 2):
+        maximum = max(maximum, (words[2 * index + 1] & 0x7FFF) << 16 | words[2 * index])
+    return maximum
 
 
 @compile_inline

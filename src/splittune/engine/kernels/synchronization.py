@@ -9,7 +9,7 @@ import numpy.typing as npt
 from numba.core import cgutils
 from numba.core.types import boolean, int32, int64, void
 
-from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, define_intrinsic
+from splittune.engine.kernels.compilation import compile_inline, compile_short_entry_point, define_intrinsic
 from splittune.engine.kernels.vectors import INT32, emit_call
 
 MUTEX_BYTES = 64  # Holds a pthread_mutex_t or a pthread_cond_t on Linux and macOS.
@@ -112,13 +112,13 @@ def signal_event(events: int) -> None:
     _broadcast_condition(events + _CONDITION_OFFSET)
 
 
-@compile_entry_point
+@compile_short_entry_point
 def _initialize_events(events: int) -> None:
     initialize_mutex(events)
     _initialize_condition(events + _CONDITION_OFFSET)
 
 
-@compile_entry_point
+@compile_short_entry_point
 def _publish_value(events: int, address: int, value: int) -> None:
     store_atomic(address, value)
     signal_event(events)

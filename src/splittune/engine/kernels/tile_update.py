@@ -7,7 +7,7 @@ import numpy.typing as npt
 
 from splittune.engine.kernels import low_rank, newton_schulz
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, cast_element_type
 from splittune.engine.kernels.encodings import encode_rows, sum_encoded
 from splittune.engine.kernels.matrices import (
     Matrix,
@@ -42,7 +42,7 @@ class Hyperparameters(NamedTuple):
     dominant_factor: float  # Multiplies the update along the dominant input directions.
     block_row_count: int
     coefficients: npt.NDArray[np.float64]  # See `newton_schulz.orthogonalize_rows`.
-    element_type: ElementType  # Of the operands of Muon's products.
+    element_type: int  # The ElementType of the operands of Muon's products.
 
 
 @compile_inline
@@ -127,7 +127,7 @@ def _orthogonalize_direction(
         settings.block_row_count,
         settings.coefficients,
         settings.factor,
-        settings.element_type,
+        cast_element_type(settings.element_type),
         scratch.address,
     )
     if settings.min_direction_scale < 1:
@@ -146,7 +146,9 @@ def compute_tile_update(
     """Run Adam if new_moments has two rows, and otherwise Muon, with momentum if it has one.
 
     A row of the arrays holds the fields of an encoded Matrix. Missing rows of old_moments count as zeros.
+    The element_type of update is a plain integer; see `compile_entry_point`.
     """
+    update = Matrix(*update[:4], cast_element_type(update.element_type))
     factors_address = workspace
     workspace += low_rank.get_factors_size(update.row_count, update.column_count)
     direction, uses_adam = _get_temporary(workspace, _DIRECTION, update), len(new_moments) == 2
