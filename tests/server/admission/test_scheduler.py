@@ -49,6 +49,15 @@ def test_load_below_capacity_is_balanced_from_one_entry_url_and_never_refused(se
     assert (result.begin_count < 0.1 * len(result.latencies)) == uses_next_grant
 
 
+@pytest.mark.parametrize("commit_seconds", [0.2, 0.8])
+def test_capacity_does_not_depend_on_the_number_of_open_rounds(commit_seconds):
+    conditions = Conditions(commit_seconds=commit_seconds, max_open_round_count=3)
+    simulation = start_simulation(1.3, conditions)
+    assert simulation.run_for(30).steps_per_second >= 0.9 * CAPACITY
+    estimates = [server.scheduler.capacity.steps_per_second for server in simulation.servers.values()]
+    assert estimates == pytest.approx([speed * CAPACITY / sum(SPEEDS) for speed in SPEEDS], rel=0.15)
+
+
 def test_cold_pool_refuses_nothing():
     simulation = SchedulingSimulation(SPEEDS)
     simulation.add_devices(0.7 * CAPACITY * INTERVAL_SECONDS)

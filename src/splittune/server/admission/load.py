@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from splittune.job.server_cost import MAX_OPEN_ROUND_COUNT
 from splittune.replication.interface import RoundReport
 
 # Of target_round_seconds: how long a full round computes. A backlog extends it to the coordinator's deadline.
@@ -57,9 +58,7 @@ class CapacityEstimator:
         self._rounds: deque[_Round] = deque(maxlen=_CAPACITY_ROUND_COUNT)
         self._overhead_seconds = 0.0  # The part of round_ack_seconds in which this server does not compute.
         self._full_seconds = _COMPUTE_FRACTION * target_round_seconds  # Of computing round_token_budget.
-        self._taken_version = 0
-        self._take_time = 0.0
-        self._period_seconds = 0.0
+        self._take_times: dict[int, float] = {}  # Of the open rounds, by scored version.
         self._was_full = False
 
     def set_initial_speed(self, token_count: int, compute_seconds: float) -> None:
@@ -73,16 +72,19 @@ class CapacityEstimator:
 
     def record_take(self, scored_version: int, now: float, *, is_full: bool) -> None:
         self._was_full = is_full
-        self._period_seconds = now - self._take_time
-        self._taken_version, self._take_time = scored_version, now
+        self._take_times = {
+            version: take_time
+            for version, take_time in self._take_times.items()
+            if 0 < scored_version - version < MAX_OPEN_ROUND_COUNT  # Later versions were aborted.
+        } | {scored_version: now}
 
     def record_round(self, report: RoundReport) -> None:
         if report.local_step_count == 0:
             return
         ack_seconds = sum(report.phase_seconds.values())
         compute_seconds = max(report.compute_seconds, 1e-6)
-        if self._taken_version == report.version:  # The next round has started.
-            cycle_seconds = self._period_seconds
+        if self._take_times.keys() >= {report.version - 1, report.version}:  # The next round has started.
+            cycle_seconds = self._take_times[report.version] - self._take_times[report.version - 1]
         else:
             cycle_seconds = ack_seconds if self._was_full or report.is_size_limited else compute_seconds
         weight = min(1.0, report.local_step_count / _STEP_SIZE_SAMPLE_COUNT)
