@@ -1,9 +1,12 @@
 """Simulates 24 servers in each scenario, with each admission mechanism changed in turn (journal/0155).
 
-Run from the repository root: python -m experiments.scheduling_policies [SCENARIO_PATTERN [VARIANT_PATTERN]]
+Run from the repository root:
+
+    python -m experiments.scheduling_policies [SCENARIO_PATTERN [VARIANT_PATTERN [SEED...]]]
 """
 
 import itertools
+import os
 import re
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -36,14 +39,28 @@ PLANNED_ROUNDS = replace(
     LOSSY_LINKS, stall_seconds=0.08, commit_seconds=0.36, begin_cost_tokens=1.6, handshake_cost_tokens=6
 )
 PLANNED_CAPACITY = 5_000
+# These approximate the runs of journal/0470.
+RELEASE_POOL = replace(
+    PLANNED_ROUNDS,
+    round_trip_seconds=0.005,
+    device_seconds=(0.02, 0.15),
+    commit_seconds=0.55,
+    max_open_round_count=3,
+)
+RELEASE_SPEEDS = {
+    "linear": np.linspace(480, 1_240, 24).tolist(),
+    "skewed": [600, 640, 680, 740, 800, 860, 1_000, 1_560] * 3,
+    "equal": [860] * 24,
+}
 VARIANTS = {
     "default": nullcontext,
     "no routing": partial(patch.object, routing.UploadRouter, "select_peer", lambda *_, **__: None),
+    "two open rounds": partial(patch.object, load, "MAX_OPEN_ROUND_COUNT", 2),
     "no correction": partial(patch.object, controller, "_CORRECTION_ROUNDS", 1e9),
     "no suspensions": partial(patch.object, controller, "_MIN_STANDING_ROUNDS", 1e9),
     "all reserved": partial(patch.object, controller, "_RESERVED_FRACTION", 1.0),
     "no fixed cost": partial(patch.object, load, "_FIXED_COST_TOKENS", 0),
-    "no short rounds": partial(patch.object, scheduler, "_SHORT_ROUND_FRACTION", 1),
+    "no short rounds": partial(patch.object, scheduler, "_SHORT_ROUND_FRACTIONS", ()),
     "no pacing": partial(patch.object, pacing, "_PACED_ACK_ROUNDS", 0),
     "first in, first out": partial(patch.object, scheduler, "_MAX_POSTPONEMENT_ROUNDS", 0),
     **{f"speed rounds {x}": partial(patch.object, load, "_SPEED_ROUND_COUNT", x) for x in (3, 7)},
@@ -155,7 +172,41 @@ def run_planned_shift():
     return simulation.run_for(20)
 
 
+def run_sudden_start(speeds, rate=15_300, **options):
+    simulation = SchedulingSimulation(speeds, RELEASE_POOL)
+    simulation.warm_up_servers()
+    simulation.add_fleet(round(2.5 * rate), rate, **options)
+    return simulation.run_for(15)
+
+
+def run_slow_commits(rate):
+    return start_fleet(3 * rate, rate, replace(RELEASE_POOL, commit_seconds=0.9), PLANNED_SPEEDS).run_for(20)
+
+
+def run_release_shift():
+    conditions = replace(RELEASE_POOL, round_trip_seconds=0.04, device_seconds=(0.1, 0.9), commit_seconds=0.6)
+    simulation = SchedulingSimulation(RELEASE_SPEEDS["skewed"], conditions)
+    simulation.warm_up_servers()
+    for _ in range(2):
+        simulation.add_fleet(4_000, 1_500, start_seconds=10)
+        simulation.add_devices(4_000, start_seconds=10, is_in_phase=True, has_fixed_schedule=True)
+        simulation.run_for(10)
+    return simulation.run_for(20)
+
+
+def run_release_failure():
+    simulation = start_fleet(12_000, 4_000, RELEASE_POOL, PLANNED_SPEEDS)
+    simulation.remove_servers(["4"])
+    return simulation.run_for(20)
+
+
 SCENARIOS = {
+    **{f"release start {name}": partial(run_sudden_start, speeds) for name, speeds in RELEASE_SPEEDS.items()},
+    "release three URLs": partial(run_sudden_start, RELEASE_SPEEDS["skewed"], 3_000, urls=["0", "1", "2"]),
+    **{f"release commits {rate}": partial(run_slow_commits, rate) for rate in (4_500, 6_500)},
+    "release overload": lambda: start_fleet(22_500, 7_500, RELEASE_POOL, PLANNED_SPEEDS).run_for(20),
+    "release shift": run_release_shift,
+    "release failure": run_release_failure,
     **{f"planned load {x}": partial(run_planned_load, x) for x in (0.94, 0.98, 1.02, 1.1, 1.5)},
     **{f"planned pause {x}": partial(run_planned_load, 0.93, x) for x in (0.5, 1.5)},
     "planned slowdown": partial(run_planned_load, 0.93, speed_factor=0.67),
@@ -189,12 +240,13 @@ SCENARIOS = {
 
 
 def run_case(case):
-    scenario, variant = case
-    with VARIANTS[variant]():
+    scenario, variant, seed = case
+    seeded_simulation = partial(SchedulingSimulation, seed=seed)
+    with VARIANTS[variant](), patch.dict(globals(), SchedulingSimulation=seeded_simulation):
         result = SCENARIOS[scenario]()
     count = len(result.latencies)
     return (
-        f"{scenario:22} {variant:15} acked/s {result.steps_per_second:5.0f}  "
+        f"{scenario:22} {variant:15} seed {seed}  acked/s {result.steps_per_second:5.0f}  "
         f"on time {result.on_time_fraction:7.2%}  p50 {np.median(result.latencies):4.2f} s  "
         f"p99 {np.quantile(result.latencies, 0.99):5.2f} s  "
         f"upload p99 {np.quantile(result.upload_latencies, 0.99):4.2f} s  "
@@ -210,7 +262,8 @@ if __name__ == "__main__":
     cases = itertools.product(
         filter(partial(re.search, scenario_pattern), SCENARIOS),
         filter(partial(re.search, variant_pattern), VARIANTS),
+        [int(seed) for seed in sys.argv[3:]] or [0],
     )
-    with ProcessPoolExecutor(6) as executor:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         for line in executor.map(run_case, cases):
             print(line, flush=True)

@@ -165,6 +165,13 @@ class SchedulingSimulation:
             self._rng.random() * self._conditions.heartbeat_seconds, self._send_report, server
         )
 
+    def warm_up_servers(self):
+        """Give each server its first measurement, as `warm_up_trainer` does."""
+        for server in self.servers.values():
+            server.scheduler.capacity.set_initial_speed(
+                int(server.steps_per_second * MEAN_STEP_TOKENS / 2), 0.5
+            )
+
     def add_devices(
         self,
         count,
