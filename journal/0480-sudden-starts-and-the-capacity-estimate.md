@@ -70,7 +70,7 @@ Its own seed gives 98.9% with the patch. The test is unchanged.
 
 ## The second shift
 
-The model has no late step in the bursts until uploads take 0.1 to 0.9 s and commits 0.6 s, or a round's fixed cost is 1,500 tokens. With those durations, 24 servers ack 99.0 to 99.3% within 2 s, and 97.3 to 99.4% with division.
+The model has 100.0% within 2 s until uploads take 0.1 to 0.9 s and commits 0.6 s, or a round's fixed cost is 1,500 tokens. With those durations, 24 servers ack 99.0 to 99.3% within 2 s, and 97.3 to 99.4% with division.
 On 8 servers and 4 seeds, none of these differed from the noise: a start in proportion to the true speeds, no pacing, a first-in, first-out queue, and, with the large fixed cost, a speed from 15 rounds.
 So the model gives no evidence that admission or routing causes these late steps. Both real runs were overloaded by contention for the host.
 
