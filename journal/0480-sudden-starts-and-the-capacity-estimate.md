@@ -22,7 +22,15 @@ It now keeps the take time of each open round. The variant `two open rounds` is 
 | 8; 6,500 | 3,790 to 4,132 steps/s; 312 to 506 refused uploads; 6 to 7% within 2 s | 4,696 to 4,876 steps/s; no refused upload; 2 to 3% |
 | 1; 200, from 20 s after a stall of 1.5 s | 44 to 94% within 2 s | 85 to 96% |
 
-Three real pairs do not confirm the gain. Old and new servers ran at once, with 0.45 s added to each commit, and stolen CPU time made 250 steps/s a fivefold overload.
+An old and a new real server of 3 threads ran at once, swapping cores between pairs. Each had 0.4 s added to its commits, and was offered 200 steps/s for 30 s. No request timed out.
+
+| Pair | Acked steps, before; after | Within 2 s |
+|---|---|---|
+| 1 | 2,458; 3,090 | 3.4%; 3.3% |
+| 2 | 2,675; 3,536 | 8.7%; 8.7% |
+| 3 | 3,120; 3,818 | 13.4%; 11.9% |
+
+Three earlier real pairs showed no gain. They had 0.45 s added to each commit, and stolen CPU time made 250 steps/s a fivefold overload.
 The old one acked 1,374, 1,401 and 1,558 steps, and the new one 1,362, 1,693 and 1,519. Timeouts rose from 0, 0 and 37 to 231, 208 and 41, probably because the queue limit follows the estimate.
 
 This does not explain the run of 0382, because a low estimate causes hundreds of refusals, and that run had 18. Contention is more likely: under stolen CPU time,
