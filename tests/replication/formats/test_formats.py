@@ -1,8 +1,10 @@
 """One contract suite for the real and the simulated disk, and the formats stored on them."""
 
 import asyncio
+import os
 import random
 import threading
+from contextlib import closing
 from types import SimpleNamespace
 
 import numpy as np
@@ -59,6 +61,23 @@ def test_disk_contract(disk):
         assert await disk.read("file", 0, 100) == b""
 
     asyncio.run(check_disk())
+
+
+@pytest.mark.parametrize("max_write_bytes", [1, 7, 1 << 20])
+def test_write_of_thousands_of_buffers_continues_after_short_writes(tmp_path, monkeypatch, max_write_bytes):
+    rng, write_vector = random.Random(0), os.pwritev
+    buffers = [rng.randbytes(rng.randrange(5)) for _ in range(3000)]
+
+    def write_prefix(descriptor, views, offset):
+        if sum(map(len, views)) > max_write_bytes:
+            views = [b"".join(views)[:max_write_bytes]]
+        return write_vector(descriptor, views, offset)
+
+    monkeypatch.setattr(os, "pwritev", write_prefix)
+    with closing(DirectoryDisk(tmp_path)) as disk:
+        asyncio.run(disk.write("file", 3, buffers))
+
+    assert (tmp_path / "file").read_bytes() == bytes(3) + b"".join(buffers)
 
 
 def test_directory_has_one_user(tmp_path):

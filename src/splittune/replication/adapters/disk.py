@@ -5,10 +5,11 @@ import fcntl
 import os
 import shutil
 import zlib
+from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import starmap
+from itertools import islice, starmap
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,6 +19,19 @@ from splittune.common.errors import InvalidInputError
 
 _Result = TypeVar("_Result")
 _THREAD_COUNT = 4
+_MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
+
+
+def _write_buffers(descriptor: int, offset: int, buffers: Sequence[Buffer]) -> None:
+    """Write in few system calls, because each must regain the GIL (journal/0490)."""
+    views = deque(memoryview(buffer).cast("B") for buffer in buffers if len(buffer))
+    while views:
+        written_bytes = os.pwritev(descriptor, list(islice(views, _MAX_BUFFER_COUNT)), offset)
+        offset += written_bytes
+        while views and written_bytes >= len(views[0]):
+            written_bytes -= len(views.popleft())
+        if written_bytes:
+            views[0] = views[0][written_bytes:]
 
 
 class DirectoryDisk:
@@ -43,9 +57,11 @@ class DirectoryDisk:
 
     async def write(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
         def write_file() -> None:
-            with open(os.open(self._path / name, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                file.seek(offset)
-                file.writelines(buffers)
+            descriptor = os.open(self._path / name, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                _write_buffers(descriptor, offset, buffers)
+            finally:
+                os.close(descriptor)
 
         await self._run_ordered(name, write_file)
 
