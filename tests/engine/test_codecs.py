@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from splittune.common.errors import InvalidInputError
+from splittune.engine.codecs import compute_max_magnitude
 from splittune.engine.kernels.elements import ElementType
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from tests.support.engines import decode_values, encode_values, open_engine
@@ -28,6 +29,19 @@ def test_round_trip_error_is_bounded_per_row(encoding, seed):
     matrix = generate_matrix(seed)
     errors = decode_values(encode_values(matrix, encoding), matrix.shape) - matrix
     assert (abs(errors).max(1) <= MAX_RELATIVE_ERRORS[encoding] * abs(matrix).max(1)).all()
+
+
+@pytest.mark.parametrize("encoding", [TensorEncoding.BFLOAT16, TensorEncoding.FLOAT32])
+@pytest.mark.parametrize("value", [-123456.789, -np.inf, np.nan])
+@pytest.mark.parametrize("index", [0, 70, -1])
+def test_max_magnitude_covers_every_value_of_every_matrix(encoding, value, index):
+    first, second = generate_matrix(0, (19, 7)), generate_matrix(1, (19, 7))
+    second.flat[index] = value
+    buffers = [encode_values(matrix, encoding) for matrix in (first, second)]
+
+    magnitude = compute_max_magnitude(bytearray().join(buffers), second.shape)
+
+    np.testing.assert_equal(magnitude, abs(decode_values(buffers[1], second.shape)).max())
 
 
 @pytest.mark.parametrize("column_count", [481, 496, 497, 511, 512])

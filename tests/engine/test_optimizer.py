@@ -213,6 +213,16 @@ def test_update_with_a_flipped_exponent_bit_is_not_returned(monkeypatch, encodin
         compute_update(TileKind.MATRIX, shape, generate_inputs(shape)[0], b"", PROGRESS, settings)
 
 
+def test_numba_infers_no_argument_type_in_python_after_the_first_call(monkeypatch):
+    arguments = TileKind.MATRIX, (19, 7), generate_inputs((19, 7))[0], b"", PROGRESS, SETTINGS
+    expected = compute_update(*arguments)
+    monkeypatch.setattr(
+        tile_update.compute_tile_update, "typeof_pyval", lambda value: pytest.fail(repr(value))
+    )
+
+    assert compute_update(*arguments) == expected
+
+
 def test_non_finite_state_that_would_freeze_a_tile_is_not_returned():
     shape = (1, 64)
     gradient = encode_values(np.full(shape, np.nan, np.float32), FLOAT32)

@@ -1,8 +1,10 @@
 """Rounds on staged versions must give the bits of consecutive rounds, in any order of events."""
 
 import asyncio
+import ctypes
 import random
 import time
+from collections import Counter
 from contextlib import closing
 from dataclasses import dataclass
 
@@ -13,6 +15,7 @@ import pytest
 from splittune.engine.engine import Engine
 from splittune.engine.interface import ComputeReport, NonFiniteStepsError
 from splittune.engine.kernels import tracing
+from splittune.engine.kernels.synchronization import MUTEX_BYTES
 from splittune.engine.kernels.task_graph import GRADIENTS, STAGES
 from splittune.engine.optimizer import TileKind
 from splittune.engine.schedule import compute_decay_fraction
@@ -100,6 +103,21 @@ def test_overlapping_rounds_equal_consecutive_rounds(trainer, rounds, seed):
         assert await current == rounds[-1].result
 
     run_scenario(run_rounds())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_only_the_last_staged_tile_of_each_matrix_wakes_the_threads(trainer, seed):
+    tiles = trainer.engine.tiles
+    event_count = ctypes.c_int64.from_address(trainer.engine.store.events.address + 2 * MUTEX_BYTES)
+    missing_counts = Counter(tile.matrix_name for tile in tiles)
+    assert max(missing_counts.values()) > 1
+
+    for index in random.Random(seed).sample(range(len(tiles)), len(tiles)):
+        previous_count = event_count.value
+        trainer.stage_update(1, index, b"")
+        missing_counts[tiles[index].matrix_name] -= 1
+
+        assert event_count.value - previous_count == (missing_counts[tiles[index].matrix_name] == 0)
 
 
 @pytest.mark.parametrize("max_activation_bytes", [1 << 20, 1 << 24, 1 << 26, 1 << 32])

@@ -1,6 +1,5 @@
 """A committed version that stays readable while later versions commit."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Protocol
 
@@ -19,6 +18,9 @@ Array = npt.NDArray[np.float32]
 class TileSource(Protocol):
     @property
     def tiles(self) -> Sequence[Tile]: ...
+
+    @property
+    def matrix_tile_indexes(self) -> Mapping[str, set[int]]: ...
 
     def read_tile(self, version: int, tile_index: int) -> Sequence[Array]:
         """Return the tile's weights, followed by their average if it has one."""
@@ -89,7 +91,6 @@ class _LazyWeights(Mapping[str, Array]):
         self._shapes = shapes
         self._version = version
         self._kind = kind
-        self._tile_indexes: dict[str, list[int]] = defaultdict(list)  # By matrix name; filled on first use.
         self._vectors: WeightArrays = {}
 
     def __len__(self) -> int:
@@ -113,12 +114,10 @@ class _LazyWeights(Mapping[str, Array]):
 
     def _assemble_matrix(self, name: str) -> Array:
         source = self._get_source()
-        if not self._tile_indexes:
-            for index, tile in enumerate(source.tiles):
-                self._tile_indexes[tile.matrix_name].append(index)
-        last_tile = source.tiles[self._tile_indexes[name][-1]]
+        tile_indexes = source.matrix_tile_indexes[name]
+        last_tile = source.tiles[max(tile_indexes)]
         matrix = np.empty((last_tile.rows.stop, last_tile.columns.stop), np.float32)
-        for index in self._tile_indexes[name]:
+        for index in tile_indexes:
             tile, matrices = source.tiles[index], source.read_tile(self._version, index)
             matrix[tile.rows, tile.columns] = matrices[0 if self._kind is WeightKind.LIVE else -1]
         return matrix

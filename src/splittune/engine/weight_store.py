@@ -54,6 +54,9 @@ class WeightStore:
         self.version = 0  # The committed one.
         self.events = EventCount()  # Wakes the compute threads.
         self.tiles = tiles
+        self.matrix_tile_indexes: dict[str, set[int]] = {}
+        for index, tile in enumerate(tiles):
+            self.matrix_tile_indexes.setdefault(tile.matrix_name, set()).add(index)
         self._packed_weights, self._workers = packed_weights, workers
         self._stored_version = 0  # That of the arrays. Later committed versions are deferred.
         self._hold_count = 0
@@ -140,12 +143,16 @@ class WeightStore:
         if not self.version < version <= self.version + MAX_STAGED_VERSION_COUNT:
             raise AssertionError(f"cannot stage {version=} after committed version={self.version}")
         view = view_update(update, self.tiles[tile_index].shape)
-        if self._staged_updates.setdefault(version, {}).setdefault(tile_index, view) is not view:
+        updates = self._staged_updates.setdefault(version, {})
+        if updates.setdefault(tile_index, view) is not view:
             raise AssertionError(f"{tile_index=} of {version=} is already staged")
         row = weight_tiles.get_staging_row(self.table, version, tile_index)
         self.table.staged_updates[row] = view.matrix
         self.table.staged_decay_fractions[row] = view.decay_fraction
-        self.events.publish_value(get_element_address(self.table.staged_versions, row), version)
+        # No stage can start on a part of a matrix, and a woken thread scans all tasks (journal/0490).
+        is_matrix_staged = updates.keys() >= self.matrix_tile_indexes[self.tiles[tile_index].matrix_name]
+        address = get_element_address(self.table.staged_versions, row)
+        self.events.publish_value(address, version, wakes_threads=is_matrix_staged)
 
     def get_last_update(self, version: int, tile_index: int) -> Buffer:
         """Return the update that defines the tile's optimizer state at a committed or staged version.

@@ -9,7 +9,12 @@ import numpy.typing as npt
 from numba.core import cgutils
 from numba.core.types import boolean, int32, int64, void
 
-from splittune.engine.kernels.compilation import compile_inline, compile_short_entry_point, define_intrinsic
+from splittune.engine.kernels.compilation import (
+    compile_entry_point,
+    compile_inline,
+    compile_short_entry_point,
+    define_intrinsic,
+)
 from splittune.engine.kernels.vectors import INT32, emit_call
 
 MUTEX_BYTES = 64  # Holds a pthread_mutex_t or a pthread_cond_t on Linux and macOS.
@@ -119,8 +124,12 @@ def _initialize_events(events: int) -> None:
 
 
 @compile_short_entry_point
-def _publish_value(events: int, address: int, value: int) -> None:
+def _store_value(address: int, value: int) -> None:
     store_atomic(address, value)
+
+
+@compile_entry_point
+def _wake_threads(events: int) -> None:
     signal_event(events)
 
 
@@ -132,6 +141,8 @@ class EventCount:
         self.address = self._memory.ctypes.data
         _initialize_events(self.address)
 
-    def publish_value(self, address: int, value: int) -> None:
-        """Store an int64 after all earlier writes of this thread, and wake all waiting threads."""
-        _publish_value(self.address, address, value)
+    def publish_value(self, address: int, value: int, *, wakes_threads: bool = True) -> None:
+        """Store an int64 after all earlier writes of this thread, before any waiting thread wakes."""
+        _store_value(address, value)
+        if wakes_threads:
+            _wake_threads(self.address)

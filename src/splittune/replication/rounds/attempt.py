@@ -35,7 +35,7 @@ from splittune.replication.rounds.plan import Verdict, build_ledger_update, enco
 from splittune.replication.rounds.stragglers import find_late_ranks
 
 _CONCURRENT_REDUCTION_COUNT = 32
-_TILES_PER_YIELD = 8  # Staging a tile releases the GIL, and regaining it can take 3 ms (journal/0450).
+_TILES_PER_YIELD = 8  # Staging a tile can lose the GIL, and regaining it can take 3 ms (journal/0450).
 # Queue lengths, in full rounds. From the first, a member takes its steps while it still computes the parent's
 # gradients. From the second, they would not all fit between the parent's updates and the deadline.
 _EARLY_TAKE_ROUNDS = 0.9
