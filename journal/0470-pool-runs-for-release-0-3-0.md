@@ -70,5 +70,5 @@ with 0.41 timeouts for each. That ratio led to a fault of the client, which [047
 ## Untried
 
 - Fewer unsampled tokens gain 2% (0420). The large rounds are 0.4 points behind full training, of 1 allowed (0440), which leaves room for that or for a larger stale share.
-- A device's first server could be chosen by capacity, which would remove the late steps after a sudden start.
+- A device's first server could be chosen by capacity, which would remove the late steps after a sudden start. [0480](0480-sudden-starts-and-the-capacity-estimate.md) has since tried it.
 - From 24 servers on, the idle cores suggest that the reduction's latency limits the rate. The minus pass in that gap was never built.

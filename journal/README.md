@@ -75,6 +75,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0155 Round size and routing for overlapped rounds](0155-round-size-and-routing.md)
 - [0156 Reservations under overload](0156-reservations.md)
 - [0382 Suspending a few devices under overload](0382-suspending-devices.md)
+- [0480 Sudden starts and the capacity estimate](0480-sudden-starts-and-the-capacity-estimate.md)
 - [0157 When a light round starts](0157-light-rounds.md)
 - [0207 Pacing at middling load](0207-pacing-middling-load.md)
 - [0227 Background work at the peak rate](0227-background-work-at-the-peak-rate.md)
@@ -183,6 +184,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0362 More steps through the same links](0362-more-steps-through-the-same-links.md)
 - [0363 A stronger reference for Pythia-1.4b](0363-a-stronger-reference-at-real-size.md)
 - [0450 One server with Pythia-1.4b, and a tuned reference](0450-one-server-at-real-size.md)
+- [0490 GIL transfers and wake-ups for each tile, and three servers of a large back](0490-gil-transfers-for-each-tile.md)
 
 ## Network, front end and access
 
