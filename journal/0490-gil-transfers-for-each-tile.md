@@ -19,7 +19,7 @@ The optimizer's threads had 65% of the samples that held the GIL. A round of Pyt
 | The log wrote each update with at least one system call. | `pwritev` writes 1,024 at a time. |
 
 Our explanation of the stalls is that every transfer must wake another virtual core, which a busy host delays. A process that only slept on the same cores woke at most 38 ms late, in 15 s in which the loop stalled for over 100 ms.
-None of the changes affects a bit of any result.
+None of the changes affects a bit of any result, and a model-labelled review found no defect in them.
 
 ## Gains
 
@@ -29,6 +29,14 @@ The first two changes alone, on 8 threads of the contended machine. Old and new 
 |---|---|
 | Before | 30, 18, 13; 23, 33, 17 |
 | After | 11, 10, 8; 6, 9, 14 |
+
+**On a quiet host, no gain is established.** The table has periods of `round_overlap.py` on 8 cores with AVX2, alternating between f3b5c29 and 6eb8099. It covers the first three changes. The last two were not measured alone.
+
+| Model; members; steps a round | Before, s | After, s |
+|---|---|---|
+| Pythia-1.4b; 3; 4 | 6.56, 6.28, 5.30 | 5.61, 4.97, 5.39 |
+| Pythia-1.4b; 24; 4 | 4.06, 4.15, 4.07 | 4.03, 4.12, 4.50 |
+| The reference model; 8; 100 | 0.500, 0.500, 0.488 | 0.487, 0.457, 0.490 |
 
 `large_pool.py` ran once before and once after those two changes, on SQLite. The stolen time was not recorded for the first run, so the rows are not comparable.
 
@@ -53,6 +61,8 @@ For 1,000 s, 300 devices of the load generator offered 4 steps/s beside 6 device
 | Another server and its disk are lost | The next commit followed after 57 s. Its replacement joined after 81 s. |
 | Each join | No commit for about 50 s |
 | Throughout | No healthy server was expelled, and one was demoted. At most 13.2 GiB; the longest stall was 0.40 s. |
+
+An error in our script then killed all servers and etcd. After their restart, `verify` passed P1 to P5 for the device processes, and all but P3, which it cannot show, for the load generator.
 
 A round took about 17 s, so **acks resumed after about three rounds, not two.** The likely cause is that a new epoch's first commit waits for a snapshot, which is the whole state in a pool of three, and a sixth of it in one of 24.
 
