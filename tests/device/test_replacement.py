@@ -26,6 +26,9 @@ def count_passes(payloads):
 def test_replacement_continues_the_passes(pool, open_device, step_count):
     with open_device(notes=OLD_NOTES) as device:
         device.train(step_count)
+    # A marker omits the later notes of a step that spans two passes. The steps' sizes are random.
+    spans_two_passes = count_passes(pool.payloads[:-1]).total() < len(OLD_NOTES)
+    omitted_count = count_passes(pool.payloads)[2] if spans_two_passes else 0
     with open_device("replacement", OLD_NOTES) as device:
         device.train(3)
     with open_device("replacement", OLD_NOTES) as device:
@@ -34,8 +37,7 @@ def test_replacement_continues_the_passes(pool, open_device, step_count):
 
     note_counts = count_passes(pool.payloads)
     assert note_counts[PASS_COUNT] + note_counts[PASS_COUNT + 1] == len(OLD_NOTES)
-    # A marker omits the later notes of a step that spans two passes.
-    assert note_counts[PASS_COUNT + 1] <= (0 if step_count in (2, 1000) else 3)
+    assert note_counts[PASS_COUNT + 1] == omitted_count
 
 
 def test_notes_that_were_appended_before_and_after_the_swap_get_all_their_passes(pool, open_device):
