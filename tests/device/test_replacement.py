@@ -11,33 +11,42 @@ NEW_NOTES = [f"label {index} torn" for index in range(20)]
 PASS_COUNT = 2
 
 
-def count_passes(payloads):
-    """Return how many of the uploaded notes have each pass count."""
+def count_uploads(payloads):
     notes = Counter()
     for payload in payloads:
         labels = memoryview(payload.labels).cast("i").tolist()
         for length in memoryview(payload.note_lengths).cast("H"):
             notes[tuple(labels[:length])] += 1
             labels = labels[length:]
-    return Counter(notes.values())
+    return notes
+
+
+def count_passes(payloads):
+    """Return how many of the uploaded notes have each pass count."""
+    return Counter(count_uploads(payloads).values())
+
+
+def find_omitted_notes(payloads):
+    """Return the notes that the last marker omits: the later ones of a step that spans two passes."""
+    earlier_notes = set(count_uploads(payloads[:-1]))
+    return earlier_notes & set(count_uploads(payloads[-1:])) if len(earlier_notes) < len(OLD_NOTES) else set()
 
 
 @pytest.mark.parametrize("step_count", [2, 9, 14, 1000])
 def test_replacement_continues_the_passes(pool, open_device, step_count):
     with open_device(notes=OLD_NOTES) as device:
         device.train(step_count)
-    # A marker omits the later notes of a step that spans two passes. The steps' sizes are random.
-    spans_two_passes = count_passes(pool.payloads[:-1]).total() < len(OLD_NOTES)
-    omitted_count = count_passes(pool.payloads)[2] if spans_two_passes else 0
+    downloaded_notes, omitted_notes = set(count_uploads(pool.payloads)), find_omitted_notes(pool.payloads)
     with open_device("replacement", OLD_NOTES) as device:
         device.train(3)
+    omitted_notes |= find_omitted_notes(pool.payloads) & downloaded_notes  # Its ack log counts the others.
     with open_device("replacement", OLD_NOTES) as device:
         device.train(1000)
         assert device.run_step().status is StepStatus.IDLE
 
     note_counts = count_passes(pool.payloads)
     assert note_counts[PASS_COUNT] + note_counts[PASS_COUNT + 1] == len(OLD_NOTES)
-    assert note_counts[PASS_COUNT + 1] == omitted_count
+    assert note_counts[PASS_COUNT + 1] == len(omitted_notes)
 
 
 def test_notes_that_were_appended_before_and_after_the_swap_get_all_their_passes(pool, open_device):
