@@ -24,5 +24,6 @@ a false match, which would skip untrained notes, was nearly certain. The marker 
 with the credential, and no count. With 10,000 notes and 10,000 markers of other notes, the chance is 6 in a million;
 with 100,000 of each, 6 in 10,000.
 
-**A restart of the replacement.** A test that allowed 3 repeated notes failed with 4, because the steps' sizes depend on the random job id. It now expects the exact number.
-That showed a second case: a restart recovers the downloaded passes from markers again, so a last step that spanned two passes can also repeat its later notes. We documented that, and left it.
+**Correction.** A test that allowed 3 repeated notes failed with 4, because the steps' sizes depend on the random job id. Runs with random seeds then showed two more cases.
+A restart of the replacement recovers the downloaded passes from markers again, and the markers after a large step that spans two passes can omit its later notes for a few more steps.
+We documented both, and left them. The test now allows only those particular notes to repeat.

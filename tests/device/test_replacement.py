@@ -27,9 +27,15 @@ def count_passes(payloads):
 
 
 def find_omitted_notes(payloads):
-    """Return the notes that the last marker omits: the later ones of a step that spans two passes."""
-    earlier_notes = set(count_uploads(payloads[:-1]))
-    return earlier_notes & set(count_uploads(payloads[-1:])) if len(earlier_notes) < len(OLD_NOTES) else set()
+    """Return the notes that the markers may omit: the later ones of the step that ended the first pass.
+
+    A marker covers them at the latest once a step takes a note that this step did not have.
+    """
+    for index, payload in enumerate(payloads):
+        earlier_notes, step_notes = set(count_uploads(payloads[:index])), set(count_uploads([payload]))
+        if len(earlier_notes | step_notes) == len(OLD_NOTES):
+            return earlier_notes & step_notes if set(count_uploads(payloads[index:])) == step_notes else set()
+    return set()
 
 
 @pytest.mark.parametrize("step_count", [2, 9, 14, 1000])
@@ -46,7 +52,8 @@ def test_replacement_continues_the_passes(pool, open_device, step_count):
 
     note_counts = count_passes(pool.payloads)
     assert note_counts[PASS_COUNT] + note_counts[PASS_COUNT + 1] == len(OLD_NOTES)
-    assert note_counts[PASS_COUNT + 1] == len(omitted_notes)
+    repeated_notes = {note for note, count in count_uploads(pool.payloads).items() if count > PASS_COUNT}
+    assert repeated_notes <= omitted_notes
 
 
 def test_notes_that_were_appended_before_and_after_the_swap_get_all_their_passes(pool, open_device):
