@@ -26,4 +26,4 @@ with 100,000 of each, 6 in 10,000.
 
 **Correction.** A test that allowed 3 repeated notes failed with 4, because the steps' sizes depend on the random job id. Runs with random seeds then showed two more cases.
 A restart of the replacement recovers the downloaded passes from markers again, and the markers after a large step that spans two passes can omit its later notes for a few more steps.
-We documented both, and left them. The test now allows only those particular notes to repeat.
+We documented both, and left them. The test now allows only those particular notes to repeat. A model-labelled second check found it stricter about which notes repeat, but not about their number.

@@ -45,7 +45,16 @@ The first two changes alone, on 8 threads of the contended machine. Old and new 
 | Before | 100 to 240 | 11 s | 0.22 s | 93 s | 56 s | 23.0 GiB | 84 MB/s |
 | After | 90 to 170 | 7 s | 0.21 s | 95 s | 70 s | 20.9 GiB, with smaller rounds | 80 MB/s |
 
-**Wrong guess.** The second run also kept the GIL while it woke the compute threads. Those wake-ups then had 12% of the GIL's samples, which led to the third change.
+To rule out a regression, an old and a new server of Pythia-1b then ran at the same time, each overloaded for 200 s on 8 cores, which they swapped between pairs.
+The new one had all four changes, and that of [0480](0480-sudden-starts-and-the-capacity-estimate.md). The host stole about 30% of the busy time. A round has about 70 steps, so the gain is one or two rounds.
+
+| Pair | Acked steps, before; after | Longest stall, s |
+|---|---|---|
+| 1 | 564; 609 | 0.57; 0.18 |
+| 2 | 675; 748 | 0.30; 0.29 |
+| 3 | 539; 670 | 0.28; 0.12 |
+
+**Wrong guess.** The second run of `large_pool.py` also kept the GIL while it woke the compute threads. Those wake-ups then had 12% of the GIL's samples, which led to the third change.
 
 An idle server sends a file of the bundle's size at 133 to 147 MB/s over loopback. Over half of that CPU time is the kernel's, so we changed nothing there.
 

@@ -6,6 +6,7 @@ import pytest
 
 from splittune.device import StepStatus
 
+# No two of them share a rounded marker threshold, which could repeat a further note.
 OLD_NOTES = [f"pallet {index} short" for index in range(40)]
 NEW_NOTES = [f"label {index} torn" for index in range(20)]
 PASS_COUNT = 2
@@ -53,7 +54,7 @@ def test_replacement_continues_the_passes(pool, open_device, step_count):
     note_counts = count_passes(pool.payloads)
     assert note_counts[PASS_COUNT] + note_counts[PASS_COUNT + 1] == len(OLD_NOTES)
     repeated_notes = {note for note, count in count_uploads(pool.payloads).items() if count > PASS_COUNT}
-    assert repeated_notes <= omitted_notes
+    assert repeated_notes <= (set() if step_count == 1000 else omitted_notes)
 
 
 def test_notes_that_were_appended_before_and_after_the_swap_get_all_their_passes(pool, open_device):
