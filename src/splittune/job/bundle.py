@@ -31,6 +31,8 @@ The only output is `activations`, float32 `[2, token_count, hidden_size]`: the f
 `weights + epsilon * direction`, then at `weights - epsilon * direction`.
 """
 
+import hashlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -69,6 +71,12 @@ def list_file_names(bundle_directory: Path) -> list[str]:
     """Return the names of the required files, and of the optional file if bundle_directory has it."""
     has_int8_graph = (bundle_directory / INT8_GRAPH_FILE_NAME).exists()
     return [name for name in BUNDLE_FILE_NAMES if has_int8_graph or name != INT8_GRAPH_FILE_NAME]
+
+
+def compute_base_digest(get_sha256: Callable[[str], str]) -> str:
+    """Return `BundleManifest.base_digest`. get_sha256 gives the hexadecimal SHA-256 of a file, by name."""
+    hashes = "".join(map(get_sha256, (WEIGHTS_FILE_NAME, EMBEDDING_FILE_NAME, TOKENIZER_FILE_NAME)))
+    return hashlib.sha256(bytes.fromhex(hashes)).hexdigest()[:32]
 
 
 def decode_embedding(rows: npt.NDArray[Any]) -> npt.NDArray[np.float32]:

@@ -1,6 +1,5 @@
 """Creation of a job directory from a Hugging Face model."""
 
-import hashlib
 import shutil
 import uuid
 from collections.abc import Mapping, Sequence
@@ -12,6 +11,7 @@ import msgspec
 import torch
 from transformers.utils import GENERATION_CONFIG_NAME
 
+from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory, create_secrets
 from splittune.common.staging import check_directory_is_empty, stage_directory
@@ -113,7 +113,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             export_int8_graph(architecture, cut_layer, weights, path)
         settings = JobSettings(
             job_id=uuid.uuid4().hex,
-            base_digest=_compute_base_digest(staged.bundle_directory),
+            base_digest=bundle.compute_base_digest(lambda name: hash_file(staged.bundle_directory / name)),
             cut_layer=cut_layer,
             bundle_format_version=2 if start_id != end_id or embedding_dtype == torch.bfloat16 else 1,
             start_of_text_id=msgspec.UNSET if start_id == end_id else start_id,
@@ -163,11 +163,3 @@ def _get_default_sections(
     if size_ratio > _LARGE_SIZE_RATIO:
         pool = msgspec.structs.replace(pool, snapshot_interval_versions=_LARGE_SNAPSHOT_INTERVAL_VERSIONS)
     return TunableSettings(pool=pool)
-
-
-def _compute_base_digest(bundle_directory: Path) -> str:
-    digest = hashlib.sha256()
-    for name in (bundle.WEIGHTS_FILE_NAME, bundle.EMBEDDING_FILE_NAME, bundle.TOKENIZER_FILE_NAME):
-        with (bundle_directory / name).open("rb") as file:
-            digest.update(hashlib.file_digest(file, "sha256").digest())
-    return digest.hexdigest()[:32]
