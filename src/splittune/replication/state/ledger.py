@@ -35,6 +35,7 @@ class LedgerUpdate(msgspec.Struct, frozen=True):
     commands: list[Command]
     observations: list[bytes] = []  # Results of `encode_observations`, in the order of sessions.
     arithmetics: list[Arithmetic] = []  # See `collapse_arithmetics`. Empty if they have not changed.
+    generated_token_count: int = 0  # Of the round's steps from rehearsal. Absent before release 0.3.1.
 
 
 class _Summary(msgspec.Struct, kw_only=True):
@@ -45,6 +46,7 @@ class _Summary(msgspec.Struct, kw_only=True):
     encoded_control: bytes
     budget_changes: list[tuple[int, int]]
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
+    generated_token_count: int = 0
 
 
 class _State(msgspec.Struct, array_like=True):
@@ -83,6 +85,11 @@ class Ledger:
     @property
     def token_count(self) -> int:
         return self._summary.token_count
+
+    @property
+    def generated_token_count(self) -> int:
+        """The part of token_count that is from rehearsal."""
+        return self._summary.generated_token_count
 
     @property
     def update_count(self) -> int:
@@ -152,6 +159,7 @@ class Ledger:
             self._unobserved_rounds.append((records, update.observations))
             summary.step_count += len(records)
             summary.token_count += int(records["token_count"].sum())
+            summary.generated_token_count += update.generated_token_count
             summary.update_count += 1
         if update.commands:
             control = self._stored_control
