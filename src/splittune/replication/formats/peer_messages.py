@@ -1,5 +1,6 @@
 """Headers of the messages between members. Tensors and other large values travel as the body."""
 
+import math
 from enum import IntEnum
 
 import msgspec
@@ -28,6 +29,10 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     must_copy_history: bool = False  # See `HistoryRepair.must_copy`.
     has_pinned_checkpoint: bool = False
     log_coverage: LogCoverage = LogCoverage()
+    has_intact_log: bool = False
+    peer_timeout_seconds: float = math.inf  # The sender's. Its peers send heartbeats often enough for it.
+    unconfirmed_link_ids: frozenset[str] = frozenset()  # Peers that have not answered its `LinkProbe`s.
+    awaited_member_ids: frozenset[str] = frozenset()  # Those whose messages its oldest open round needs next.
 
 
 class Topic(IntEnum):
@@ -70,6 +75,7 @@ class RoundPlan(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     is_size_limited: bool
     late_ranks: list[int]
     arithmetics: tuple[Arithmetic, ...]  # By rank. Only an epoch's first plan has them.
+    hold_round_count: int = 64  # The coordinator's; see `DemotionPolicy`.
 
     def list_computing_ranks(self) -> list[int]:
         return [rank for rank, step_count in self.step_counts.items() if step_count]
@@ -143,7 +149,20 @@ class Reply(msgspec.Struct, frozen=True, array_like=True, tag=3):
     is_found: bool
 
 
-PeerMessage = Heartbeat | RoundMessage | Request | Reply
+class LinkProbe(msgspec.Struct, frozen=True, array_like=True, tag=4):
+    """Has a body as large as a tile's, so that it takes the same connection."""
+
+    sender: MemberInfo
+    is_reply: bool
+
+
+class Replacement(msgspec.Struct, frozen=True, array_like=True, tag=5):
+    """Tells a process that the metadata store has another process's registration for its member id."""
+
+    successor: MemberInfo
+
+
+PeerMessage = Heartbeat | RoundMessage | Request | Reply | LinkProbe | Replacement
 
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True):

@@ -2,7 +2,6 @@
 
 import hashlib
 from collections.abc import Sequence
-from typing import Literal
 
 import msgspec
 
@@ -59,6 +58,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     holder_count: int | msgspec.UnsetType = msgspec.UNSET
     # Each (epoch, its last version) before epoch whose entries are still needed. They had the same holders.
     earlier_epochs: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
+    is_empty: bool | msgspec.UnsetType = msgspec.UNSET  # The round changes only the version number.
 
     def compute_hash(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
@@ -89,7 +89,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     # UNSET is not encoded, so a compare-and-swap matches a record of release 0.1.0.
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
     # Set if version was committed although a holder may not have it. The next commit restores the copies.
-    lacks_copies: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    lacks_copies: bool | msgspec.UnsetType = msgspec.UNSET
     # A server whose log proves that this record is outdated. No server uses the record any longer.
     fenced_by: str | msgspec.UnsetType = msgspec.UNSET
     holder_count: int | msgspec.UnsetType = msgspec.UNSET  # See `Manifest` for these two.
@@ -98,6 +98,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     durable_snapshot_version: int | msgspec.UnsetType = msgspec.UNSET
     # A prefix of the manifest hash of each round up to version. A log with holes cannot follow the chain.
     round_checksums: bytes | msgspec.UnsetType = msgspec.UNSET
+    last_change_hash: bytes | msgspec.UnsetType = msgspec.UNSET  # See `get_content_id`.
 
     @property
     def position(self) -> tuple[int, int]:
@@ -121,6 +122,10 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     def list_logged_epochs(self) -> tuple[tuple[int, int], ...]:
         """Return each (epoch, its last committed version) whose entries may be needed."""
         return (*(self.earlier_epochs or ()), (self.commit_epoch, self.version))
+
+    def get_content_id(self) -> bytes:
+        """Return the manifest hash of the last round that changed more than the version number."""
+        return self.last_change_hash or self.manifest_hash
 
     def get_next_watermark(self) -> int:
         return self.durable_snapshot_version or self.snapshot_version
@@ -158,6 +163,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         manifest_hash = manifest.compute_hash()
         checksums = (self.round_checksums or b"") + manifest_hash[:_ROUND_CHECKSUM_BYTES]
         round_count = manifest.version - manifest.snapshot_version + 1
+        has_same_content = manifest.is_empty and manifest.parent_hash == self.manifest_hash
         return msgspec.structs.replace(
             self,
             format_version=FORMAT_VERSION,
@@ -173,6 +179,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             earlier_epochs=manifest.earlier_epochs,
             durable_snapshot_version=max(self.get_next_watermark(), manifest.snapshot_version),
             round_checksums=checksums[-round_count * _ROUND_CHECKSUM_BYTES :],
+            last_change_hash=self.get_content_id() if has_same_content else msgspec.UNSET,
         )
 
     def add_snapshot(self, version: int) -> "PoolRecord":
