@@ -27,6 +27,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     secrets = SecretsDirectory(job.secrets_directory)
     metadata = build_metadata_settings(arguments, job.load_settings().job_id)
     checks: dict[str, Callable[[], preflight.Finding]] = {"job": partial(preflight.check_job, job)}
+    checks["addresses"] = lambda: (preflight.Severity.OK, serve.validate_addresses(arguments))
     if not arguments.skip_ports:
         checks["device port"] = partial(preflight.check_listen_address, arguments.listen)
         checks["peer port"] = partial(preflight.check_listen_address, arguments.peer_listen)

@@ -2,6 +2,7 @@
 
 import argparse
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._server_arguments import (
@@ -10,6 +11,7 @@ from splittune.cli._server_arguments import (
     build_metadata_settings,
 )
 from splittune.cli._values import parse_count
+from splittune.common.errors import InvalidInputError
 from splittune.common.machine import count_usable_cores
 
 
@@ -44,16 +46,40 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_notes_arguments(parser)
 
 
+def validate_addresses(arguments: argparse.Namespace) -> str:
+    """Return a description of the advertised addresses. Raises InvalidInputError."""
+    from splittune.protocol.server_list import normalize_url
+    from splittune.replication.adapters.transport.sockets import get_advertised_address, parse_address
+
+    def get_default_address(listen_address: str, option: str) -> str:
+        address = get_advertised_address(listen_address, parse_address(listen_address)[1])
+        try:
+            parse_address(address)
+        except InvalidInputError:
+            raise InvalidInputError(
+                f"this machine's host name in {address!r} is not a valid DNS name; set {option}"
+            ) from None
+        return address
+
+    parse_address(arguments.listen)
+    parse_address(arguments.peer_listen)
+    url = arguments.advertise_url or f"https://{get_default_address(arguments.listen, '--advertise-url')}"
+    if arguments.advertise_url:
+        parts = urlsplit(normalize_url(url))
+        parse_address(parts.netloc if parts.port else f"{parts.netloc}:443")
+    peer_address = arguments.advertise_peer or get_default_address(arguments.peer_listen, "--advertise-peer")
+    parse_address(peer_address)
+    return f"devices use {url}, and other servers {peer_address}"
+
+
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.secrets import validate_name
     from splittune.job.settings import JobDirectory
     from splittune.operations.preflight import require_server_resources
-    from splittune.replication.adapters.transport.sockets import parse_address
     from splittune.server.config import ServerConfig
 
     validate_name("member_id", arguments.member_id)
-    for address in filter(None, (arguments.listen, arguments.peer_listen, arguments.advertise_peer)):
-        parse_address(address)
+    validate_addresses(arguments)
     job = JobDirectory(arguments.job_directory)
     metadata = build_metadata_settings(arguments, job.load_settings().job_id)
     require_server_resources(

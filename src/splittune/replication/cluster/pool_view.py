@@ -40,6 +40,14 @@ class Registration(msgspec.Struct, frozen=True):
     heartbeat_count: int
 
 
+def decode_registration(value: bytes | None) -> Registration | None:
+    """Return None if value is absent or malformed. A running server then writes its registration again."""
+    try:
+        return msgspec.json.decode(value or b"", type=Registration)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
 @dataclass(frozen=True, kw_only=True)
 class Connectivity:
     reachable_member_ids: frozenset[str]
@@ -207,8 +215,7 @@ class PoolView:
         if self._poll_count - self._connected_at_poll_count == _SETTLED_POLL_COUNT:
             self._signal.notify()
         previous_registry, self._registry = self._registry, {}
-        for _, value in sorted(values.items()):
-            registration = msgspec.json.decode(value, type=Registration)
+        for registration in filter(None, (decode_registration(values[key]) for key in sorted(values))):
             key = registration.info.member_id
             entry = previous_registry.get(key) or _RegistryEntry(registration, self._poll_count)
             if entry.registration != registration:
@@ -224,7 +231,7 @@ class PoolView:
         value = msgspec.json.encode(Registration(info, self._poll_count))
         while not await self._metadata.compare_and_swap(key, expected, value):
             expected = await self._metadata.get(key)
-            owner = info if expected is None else msgspec.json.decode(expected, type=Registration).info
+            owner = registration.info if (registration := decode_registration(expected)) else info
             is_predecessor = owner == self.predecessor or owner.peer_address == info.peer_address
             if owner != info and not (is_predecessor and self._registration is None):
                 raise PoolMismatchError(

@@ -18,8 +18,9 @@ class LogCoverage(msgspec.Struct, frozen=True, array_like=True):
         A snapshot also stands for the rounds that it contains.
         """
         snapshot_version = self.snapshot_version if is_holder else self.full_snapshot_version
+        snapshot_version = min(snapshot_version, version + 1)  # A peer's value must not size an integer.
         pieces = get_all_pieces(watermark, snapshot_version - 1) if snapshot_version >= watermark else 0
-        if is_holder:
+        if is_holder and self.first_version <= version:
             rounds, offset = int.from_bytes(self.round_bits, "little"), self.first_version - watermark
             pieces |= (rounds << offset if offset >= 0 else rounds >> -offset) << 1
         return pieces & get_all_pieces(watermark, version)

@@ -275,6 +275,34 @@ def test_unreachable_addresses_are_forgotten(secrets):
     asyncio.run(run_scenario())
 
 
+@pytest.mark.parametrize("address", ["", "no-port", "a" * 64 + ":8444", "server-4..example:8444", "[::1:1"])
+def test_message_to_an_invalid_address_is_dropped_with_one_warning(secrets, address, caplog):
+    async def run_scenario():
+        async with RecordingNetwork(secrets) as source:
+            source.send(address, b"first")
+            source.send(address, b"second")
+            assert source.dropped_message_count == 2
+
+    asyncio.run(run_scenario())
+    assert caplog.text.count("must have the form HOST:PORT") == 1
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="this machine has no IPv6")
+def test_ipv6_wildcard_address_accepts_ipv4(secrets):
+    async def run_scenario():
+        headers = []
+        async with (
+            RecordingNetwork(secrets) as source,
+            TcpNetwork(listen_address="[::]:0", secrets=secrets, job_id="job") as target,
+        ):
+            socket.create_connection(("127.0.0.1", target.port)).close()
+            target.set_receiver(lambda header, body: headers.append(header))
+            source.send(f"127.0.0.1:{target.port}", b"header")
+            await wait_until(lambda: headers == [b"header"])
+
+    asyncio.run(run_scenario())
+
+
 def test_key_rotation_loses_no_message(secrets, monkeypatch):
     keys = []
     create_writer = sender.FrameWriter

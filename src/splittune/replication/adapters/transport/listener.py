@@ -37,7 +37,10 @@ class Listener:
         host, port = parse_address(address)
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            self._socket = socket.create_server((host, port), family=family, backlog=1024)
+            is_dual_stack = family == socket.AF_INET6 and socket.has_dualstack_ipv6()
+            self._socket = socket.create_server(
+                (host, port), family=family, backlog=1024, dualstack_ipv6=is_dual_stack
+            )
         except OSError as error:
             raise InvalidInputError(f"cannot listen for peers on {address}: {error}") from error
         self._socket.setblocking(False)

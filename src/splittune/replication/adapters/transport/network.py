@@ -8,6 +8,7 @@ records at a time; only handshakes use threads (journal/0006, journal/0151).
 
 import asyncio
 import contextlib
+import logging
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
@@ -15,6 +16,7 @@ from functools import partial
 from typing import NamedTuple, Self
 
 from splittune.common.buffers import Buffer
+from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.replication.adapters.transport.frames import MAX_BODY_SIZE_BYTES, MAX_HEADER_SIZE_BYTES
 from splittune.replication.adapters.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Authenticator
@@ -27,6 +29,7 @@ __all__ = ["TcpNetwork", "parse_address"]
 
 _FLUSH_TIMEOUT_SECONDS = 0.1
 _MIN_BULK_BODY_BYTES = 1 << 16
+_logger = logging.getLogger(__name__)
 
 
 class _PeerSenders(NamedTuple):
@@ -56,6 +59,7 @@ class TcpNetwork:
         self._link_timeout_seconds = link_timeout_seconds
         self._stall_timeout_seconds = stall_timeout_seconds
         self._peers: dict[str, _PeerSenders] = {}  # Those with a connection or a queued message.
+        self._invalid_addresses: set[str] = set()  # Each is logged once.
         self._uplink = Uplink()
         self._counters = SenderCounters()
         self._listener: Listener | None = None
@@ -151,7 +155,14 @@ class TcpNetwork:
         if self._is_closed:
             return
         if address not in self._peers:
-            self._peers[address] = self._create_senders(address)
+            try:
+                self._peers[address] = self._create_senders(address)
+            except InvalidInputError as error:  # The address comes from another server.
+                if address not in self._invalid_addresses:
+                    _logger.warning("cannot connect to a peer: %s", error)
+                self._invalid_addresses.add(address)
+                self._counters.dropped_message_count += 1
+                return
         senders = self._peers[address]
         sender = senders.bulk if len(body) >= _MIN_BULK_BODY_BYTES else senders.control
         sender.queue_message(header, body, priority)

@@ -26,7 +26,10 @@ def parse_address(address: str) -> tuple[str, int]:
             return parts.hostname.encode("idna").decode(), parts.port
     except ValueError:
         pass
-    raise InvalidInputError(f"{address=} must have the form HOST:PORT, with a port from 0 to 65535")
+    raise InvalidInputError(
+        f"{address=} must have the form HOST:PORT, with an IP address or a valid DNS name, and a port from 0 "
+        "to 65535"
+    )
 
 
 def get_advertised_address(listen_address: str, bound_port: int) -> str:
