@@ -68,6 +68,9 @@ class StepQueue:
         self.steps[:0] = steps
         self.has_steps.set()
 
+    def record_abort(self):
+        pass
+
     def record_round(self, report):
         self.last_report = report
 

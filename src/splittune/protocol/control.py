@@ -13,6 +13,9 @@ from msgspec.structs import replace
 from splittune.common.names import normalize_name
 from splittune.protocol.messages import WeightKind
 
+# Every member applies a command on its event loop, so a longer list of device ids takes several rounds.
+REVOCATION_BATCH_SIZE = 10_000
+
 
 class _Command(msgspec.Struct, frozen=True, kw_only=True):
     # A version that the client read before its first attempt. The operator API requires it. None, as in the

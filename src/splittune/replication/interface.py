@@ -85,6 +85,7 @@ class RoundReport:
     # overlap, so the sum can exceed their period.
     phase_seconds: dict[str, float]
     is_demoted: bool = False  # This member delays the pool, so its devices must use other members.
+    is_truncated: bool = False  # This member returned admitted steps at the coordinator's deadline.
 
 
 class StepSource(Protocol):
@@ -107,6 +108,9 @@ class StepSource(Protocol):
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
         """Put steps of an aborted, full or truncated round back at the head of the queue."""
+
+    def record_abort(self) -> None:
+        """Observe that all open rounds were discarded. The next one may reuse steps without `take_steps`."""
 
     def record_round(self, report: RoundReport) -> None:
         """Observe a committed round after it is applied."""

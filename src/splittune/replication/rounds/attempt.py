@@ -142,6 +142,8 @@ class RoundAttempt:
         if self.verdicts:
             message, _ = await channel.receive_message(Topic.VERDICTS)
             self.verdicts = dict(zip(self.verdicts, message.value, strict=True))
+            # Until the commit, admission would not count them, and the next rounds would take newer steps.
+            self.return_steps(step for step, verdict in self.verdicts.items() if verdict == Verdict.DEFERRED)
         self.phase_end_times["propose"] = get_time()
         step_count = await self._compute_steps(state.settings.max_stale_fraction if has_backlog else 0.0)
         if identities:

@@ -12,7 +12,7 @@ from typing import NoReturn
 
 from splittune.common.concurrency import cancel_tasks, get_time, run_until_first
 from splittune.job.server_cost import get_max_open_round_count
-from splittune.protocol.control import Command
+from splittune.protocol.control import REVOCATION_BATCH_SIZE, Command, SetRevoked
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
 from splittune.protocol.step_records import StepRecords
 from splittune.replication.cluster.context import MemberContext
@@ -29,6 +29,7 @@ from splittune.replication.rounds.plan import Verdict
 from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy
 
 _MAX_OMISSION_COUNT = 2  # After this many consecutive plans without this member, its clients try another.
+_MAX_PROPOSED_COMMAND_COUNT = 128  # Every member applies a round's commands on its event loop.
 _PHASES = "propose", "compute", "reduce", "persist", "commit", "apply"
 _VERDICT_OUTCOMES: dict[int | None, RefusalCause | Rejection] = {
     Verdict.PAUSED: RefusalCause.PAUSED,
@@ -153,6 +154,7 @@ class EpochRunner:
             self._computation = computation
         kept_steps = set(self._computation.steps if self._computation else ())
         self.aborted_round_count += 1
+        self._context.step_source.record_abort()
         while self._rounds:
             attempt = self._rounds.pop().attempt
             attempt.return_steps(step for step in attempt.verdicts if step not in kept_steps)
@@ -308,17 +310,22 @@ class EpochRunner:
             is_size_limited=attempt.plan.is_size_limited and not self._context.replica.ledger.is_finished,
             compute_seconds=computation.report.busy_seconds if computation else 0.0,
             phase_seconds=phase_seconds,
+            is_truncated=bool(computation and computation.report.dropped_step_count),
             is_demoted=bool(
                 self.policy and attempt.channel.rank in self.policy.get_ranks_with(Demotion.NO_STEPS)
             ),
         )
 
     def _take_commands(self, version: int) -> list[Command]:
-        commands = []
+        commands: list[Command] = []
+        id_count = 0
         for future, pending in self._commands.items():
+            if len(commands) >= _MAX_PROPOSED_COMMAND_COUNT or id_count >= REVOCATION_BATCH_SIZE:
+                break
             if pending.version is None and not future.done():
                 pending.version = version
                 commands += pending.commands
+                id_count += sum(len(c.device_ids) for c in pending.commands if isinstance(c, SetRevoked))
         return commands
 
     def _withdraw_commands(self, version: int) -> None:

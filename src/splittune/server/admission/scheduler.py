@@ -198,6 +198,9 @@ class StepScheduler:
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
         self.queue.prepend_steps(steps)
 
+    def record_abort(self) -> None:
+        self._min_ticket_version = 0
+
     def record_round(self, report: RoundReport) -> None:
         self.is_demoted = report.is_demoted
         self.capacity.record_round(report)
