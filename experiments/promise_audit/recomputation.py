@@ -192,13 +192,15 @@ class RoundChecker:
             return 1
         exponent, window = self._settings["average_power"] + 1, self._settings["average_window_tokens"]
         start_count, stop_count = (
-            math.floor(
-                1024
-                * (exponent * math.log(min(count, exponent * window)) + max(count / window - exponent, 0))
+            1024
+            * (
+                exponent * math.log(min(count, exponent * window))
+                + max(count - exponent * window, 0) / window
             )
             for count in (start_token_count, stop_token_count)
         )
-        return 1 - math.exp((start_count - stop_count) / 1024)
+        is_interval_complete = int(stop_count) > int(start_count)
+        return -math.expm1(-max(stop_count - start_count, is_interval_complete) / 1024)
 
     def _apply_updates(self, tiles: list[dict], token_count: int) -> None:
         horizon = self._settings["horizon_tokens"]

@@ -66,3 +66,29 @@ def test_rounds_of_one_step_are_not_lost_to_rounding():
 
     expected_change = distance * -np.expm1(-token_count / settings.average_window_tokens)
     np.testing.assert_allclose(average - base, expected_change, rtol=0.3)
+
+
+@pytest.mark.parametrize("age_tokens", [3 * 10**6, 10**8, AGE_TOKENS, 10**13])
+@pytest.mark.parametrize("round_token_count", [1, 32, 4000, 7000])
+def test_every_round_gets_at_least_the_weight_of_its_tokens(age_tokens, round_token_count):
+    for token_count in range(age_tokens, age_tokens + 20 * round_token_count, round_token_count):
+        progress = RoundProgress(
+            round_token_count=round_token_count,
+            trained_token_count=token_count,
+            token_budget=1,
+            update_count=1,
+        )
+        window_tokens = min((token_count + round_token_count) / 8, 5_000_000)
+        expected = -np.expm1(-round_token_count / window_tokens)
+        assert compute_average_weight(progress, TrainingSettings()) >= 0.99 * expected
+
+
+def test_every_round_of_one_step_changes_the_average():
+    payloads, heads = generate_payloads(ARCHITECTURES["neox"], 1), set()
+    with open_engine() as engine:
+        engine.train_round(payloads, next(iterate_progress(100_000, 100_000)))
+        for progress in iterate_progress(32, 320):
+            engine.train_round(payloads, progress)
+            heads.add(engine.copy_weights(is_averaged=True)["head.weight"].tobytes())
+
+    assert len(heads) == 10

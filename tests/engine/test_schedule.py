@@ -101,8 +101,13 @@ def test_average_window_stops_growing(age_tokens, round_token_count):
         for token_count in range(round_token_count, 2_000_001, round_token_count)
     ]
 
-    assert math.prod(1 - fraction for fraction in fractions) == pytest.approx(math.exp(-2), rel=1 / 1024)
-    assert min(filter(None, fractions)) > 9e-4
+    # Rounding can lose the smaller moves, so the others alone must give the time constant.
+    large_fractions = [fraction for fraction in fractions if fraction > 9e-4]
+    assert math.prod(1 - fraction for fraction in large_fractions) == pytest.approx(
+        math.exp(-2), rel=1 / 1024
+    )
+    small_fractions = [fraction for fraction in fractions if fraction <= 9e-4]
+    assert small_fractions == pytest.approx([round_token_count / 10**6] * len(small_fractions), rel=1e-3)
 
 
 @pytest.mark.parametrize("round_token_count", [10, 1280, 102_400])

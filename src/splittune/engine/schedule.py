@@ -34,10 +34,10 @@ def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSett
 
 
 def compute_average_weight(progress: RoundProgress, settings: TrainingSettings) -> float:
-    """Return the fraction in [0, 1] by which the average moves toward the weights that the round produces.
+    """Return the fraction in (0, 1] by which the average moves toward the weights that the round produces.
 
-    It depends on tokens alone, so the average does not depend on how they are divided into rounds. It
-    moves at intervals, because a small round's share would be lost in float32 rounding (journal/0271).
+    Every round gets at least the share of its tokens. Float32 rounding can lose a small round's share, so
+    such a round gets that of a whole interval if it completes one (journal/0271, 0653).
     """
     if settings.schedule is Schedule.LINEAR or not progress.trained_token_count:
         return 1.0
@@ -45,17 +45,23 @@ def compute_average_weight(progress: RoundProgress, settings: TrainingSettings) 
         _count_average_intervals(progress.trained_token_count + token_count, settings)
         for token_count in (0, progress.round_token_count)
     )
-    return -math.expm1((start_count - stop_count) / _AVERAGE_INTERVALS_PER_WINDOW)
+    interval_count = max(stop_count - start_count, math.floor(stop_count) > math.floor(start_count))
+    return -math.expm1(-interval_count / _AVERAGE_INTERVALS_PER_WINDOW)
 
 
-def _count_average_intervals(token_count: int, settings: TrainingSettings) -> int:
-    """The window, or time constant, is min(token_count / (average_power + 1), average_window_tokens)."""
+def get_average_window_tokens(token_count: int, settings: TrainingSettings) -> float:
+    """Return the average's window, or time constant, after token_count tokens."""
+    return min(token_count / (settings.average_power + 1), settings.average_window_tokens)
+
+
+def _count_average_intervals(token_count: int, settings: TrainingSettings) -> float:
+    """Integrates the reciprocal of `get_average_window_tokens`."""
     exponent, max_window_tokens = settings.average_power + 1, settings.average_window_tokens
     growing_token_count = min(token_count, exponent * max_window_tokens)
     window_count = (
         exponent * math.log(growing_token_count) + (token_count - growing_token_count) / max_window_tokens
     )
-    return math.floor(window_count * _AVERAGE_INTERVALS_PER_WINDOW)
+    return window_count * _AVERAGE_INTERVALS_PER_WINDOW
 
 
 def compute_decay_fraction(progress: RoundProgress, settings: TrainingSettings) -> float:
