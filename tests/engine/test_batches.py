@@ -52,3 +52,12 @@ def test_notes_of_a_segment_share_equal_start_tokens():
     assert tokens.step_stops.tolist() == [73, 146]
     assert tokens.segment_lengths.tolist() == ([68] * 68 + [5] * 5) * 2
     assert tokens.label_order[: tokens.label_starts[1]].tolist() == [0, starts[1], starts[5]]
+
+
+@pytest.mark.parametrize("max_chunk_token_count", [1, 10**9])
+def test_no_microbatch_overflows_the_int32_sum_of_its_gradient(max_chunk_token_count):
+    note_lengths = np.array([*[60] * 100, 2**16 - 1, 2**16 - 1, *[1] * 5000, 2**16 - 1], np.uint16)
+
+    partition = partition_notes(note_lengths, note_lengths.repeat(note_lengths), max_chunk_token_count)
+
+    assert 255 * 128 * np.diff(partition.token_starts).max() < 2**31

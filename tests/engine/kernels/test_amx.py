@@ -17,7 +17,9 @@ from splittune.engine.kernels.compilation import HAS_AMX_BFLOAT16, HAS_AMX_INT8
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from tests.support.engines import ARCHITECTURES, PROGRESS, build_settings, generate_payloads, generate_weights
 
-pytestmark = pytest.mark.skipif(not (HAS_AMX_INT8 and HAS_AMX_BFLOAT16), reason="this process has no AMX")
+pytestmark = pytest.mark.skipif(
+    not (HAS_AMX_INT8 and HAS_AMX_BFLOAT16), reason="needs a CPU with AMX, and SPLITTUNE_AMX=1"
+)
 
 _WIDE_ARCHITECTURE = replace(ARCHITECTURES["neox"], hidden_size=576, mlp_size=1100, max_position_count=1024)
 # Linux refuses AMX to a process with an alternate signal stack that is smaller than the registers' 8 kB.

@@ -1,6 +1,9 @@
 import errno
 import fcntl
+import importlib
+import re
 import tempfile
+from pathlib import Path
 
 import numba
 import pytest
@@ -80,3 +83,9 @@ def test_failed_compilation_releases_the_file_lock(cache_path):
     with path.open("rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Raises BlockingIOError if the lock is held.
     assert function(1.5) == 3
+
+
+def test_checksum_covers_every_module_that_a_kernel_imports():
+    sources = "".join(path.read_text() for path in Path(code_cache.__file__).parent.glob("*.py"))
+    for name in set(re.findall(r"^from (splittune\S+) import", sources, re.MULTILINE)):
+        assert Path(importlib.import_module(name).__file__).read_bytes() in code_cache._SOURCES, name

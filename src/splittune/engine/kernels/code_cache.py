@@ -19,7 +19,14 @@ import numba
 from numba.core import caching, serialize
 from numba.core.compiler_lock import global_compiler_lock
 
-_SOURCES = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+_PACKAGE_DIRECTORY = Path(__file__).parents[2]
+# Compiled code embeds the constants that kernels import.
+_IMPORTED_MODULES = ("job/architecture", "model/definition", "model/numpy_operations", "protocol/activations")
+_SOURCES = b"".join(
+    path.read_bytes()
+    for pattern in ("engine/kernels/*", *_IMPORTED_MODULES)
+    for path in sorted(_PACKAGE_DIRECTORY.glob(f"{pattern}.py"))
+)
 
 _logger = logging.getLogger(__name__)
 _storage_errors: list[str] = []

@@ -2,6 +2,7 @@
 """Decorators that compile kernels with Numba, and the features of the CPU that they target."""
 
 import ctypes
+import os
 import sys
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
@@ -32,7 +33,10 @@ def _select_target_features() -> list[str]:
     """NUMBA_CPU_NAME and NUMBA_CPU_FEATURES select a lower instruction level than the host's."""
     text = codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
     features: list[str] = text.split(",")
-    if "+amx-" in text and "+avx512bf16" in features and _request_amx_permission():
+    # AMX speeds up the products on Intel CPUs that have it (journal/0430). It is off because the current
+    # kernels have not run on one. Set SPLITTUNE_AMX=1 where tests/engine passes with it (journal/0659).
+    is_amx_requested = os.environ.get("SPLITTUNE_AMX") == "1" or config.CPU_FEATURES is not None
+    if is_amx_requested and "+amx-" in text and "+avx512bf16" in features and _request_amx_permission():
         return features
     return [feature for feature in features if not feature.startswith("+amx-")]
 
