@@ -283,12 +283,26 @@ def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision
         for step_count in (2, 7, 60):
             indexes = rng.integers(len(payloads), size=step_count)
             scores = engine.compute_steps([payloads[index] for index in indexes], lambda *_: None)
-            token_stops = np.cumsum([payloads[index].token_count for index in indexes])
-            for index, score, token_stop in zip(indexes, scores, token_stops, strict=True):
-                if precision == "auto" and token_stop > EXACT_TOKEN_COUNT and score.linearized_scalar is None:
-                    assert score == msgspec.structs.replace(expected[index], linearized_scalar=None)
-                else:
-                    assert score == expected[index]
+            assert scores == [expected[index] for index in indexes]
+
+
+@pytest.mark.parametrize("family", ["neox", "llama"])
+def test_last_step_of_a_large_round_contributes_to_every_gradient_by_default(family):
+    payloads = generate_payloads(ARCHITECTURES[family], 200)
+    assert sum(step.token_count for step in payloads) > 2 * EXACT_TOKEN_COUNT
+    training = TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)
+    with open_engine(family, training=training) as engine:
+        whole, first, last = (
+            compute_round(engine, steps)[1] for steps in (payloads, payloads[:150], payloads[150:])
+        )
+    for name, expected in last.items():
+        assert (whole[name] - first[name] - expected).norm() <= 0.1 * expected.norm(), name
+
+
+def test_one_token_contributes_to_every_row_of_the_head_by_default():
+    [payload] = generate_payloads(ARCHITECTURES["neox"], 1, max_note_length=1)
+    with open_engine(training=TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)) as engine:
+        assert compute_round(engine, [payload])[1]["head.weight"].any(dim=1).all()
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)

@@ -91,7 +91,10 @@ def test_no_sampled_upload_outweighs_an_honest_step(family, token_count):
     """The leading steps exceed `row_sampling.EXACT_TOKEN_COUNT`."""
     settings, weights = build_deep_model(family, precision="float32")
     vars(settings)["product_types"] = dataclasses.replace(
-        settings.product_types, relative_row_threshold=select_product_types("auto").relative_row_threshold
+        settings.product_types,
+        relative_row_threshold=select_product_types(
+            "auto", uses_sampled_gradients=True
+        ).relative_row_threshold,
     )
     honest_step = build_honest_step(settings, weights, seed=1, token_count=token_count)
     leading_steps = [build_honest_step(settings, weights, seed=2)] * 20

@@ -24,10 +24,11 @@ def compute_steps(engine, payloads, **options):
     return scores, {index: bytes(gradient) for index, gradient in gradients.items()}
 
 
-def open_engine(precision="float32", thread_count=3):
+def open_engine(precision="float32", thread_count=3, **overrides):
     """Return an engine that has computed at version 0, and has version 1 staged."""
     engine = Engine(
-        build_settings(thread_count=thread_count, precision=precision), generate_weights(ARCHITECTURE)
+        build_settings(thread_count=thread_count, precision=precision, **overrides),
+        generate_weights(ARCHITECTURE),
     )
     for index, gradient in compute_steps(engine, PAYLOADS[:20])[1].items():
         engine.store.stage_update(1, index, engine.reduce_tile(0, index, [gradient], PROGRESS))
@@ -71,11 +72,11 @@ def test_truncated_round_keeps_three_times_its_stale_tokens_and_is_repeatable():
 def test_truncated_round_with_sampled_stale_steps_is_repeatable_on_any_number_of_threads(monkeypatch):
     # Random weights give all tokens similar norms, so the default threshold would keep nearly all.
     monkeypatch.setattr(precision_module, "_RELATIVE_ROW_THRESHOLD", 1.5)
-    with open_engine("auto", thread_count=8) as engine:
+    with open_engine("auto", thread_count=8, uses_sampled_gradients=True) as engine:
         flag = np.ones(1, np.int64)
         result = compute_steps(engine, PAYLOADS, version=1, max_stale_step_count=45, truncation_flag=flag)
     payloads, count = PAYLOADS[: len(result[0])], sum(score.version_lag for score in result[0])
-    with open_engine("auto", thread_count=1) as engine:
+    with open_engine("auto", thread_count=1, uses_sampled_gradients=True) as engine:
         assert result == compute_steps(engine, payloads, version=1, max_stale_step_count=count)
 
     assert 0 < count < len(payloads) < len(PAYLOADS)

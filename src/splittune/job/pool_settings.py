@@ -44,6 +44,10 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # minus pass: about 1.3x the steps per second. Off because P2 specifies a loss difference, and because
     # scalar agreement is then not monitored. Turn it on if the pool is compute-bound (journal/0013).
     uses_midpoint_gradient: bool = False
+    # With precision="auto", the backward pass uses unbiased samples of the logits and of a large round's
+    # tokens: about 1.1x the steps per second. Off because a token then no longer contributes to every
+    # weight's gradient. Turn it on if the pool is compute-bound (journal/0352, 0420, 0652).
+    uses_sampled_gradients: bool = False
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
@@ -53,6 +57,8 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             )
             if is_checked and (name, value) != ("automatic_pin_seconds", 0) and not 0 < value < math.inf:
                 raise InvalidInputError(f"pool.{name}={value} must be positive and finite")
+            if is_checked and value and not 1e-100 < value < 1e100:  # The derived values would overflow.
+                raise InvalidInputError(f"pool.{name}={value} must be between 1e-100 and 1e100")
         if not 0 <= self.get_max_staleness_versions() <= _MAX_STALENESS_VERSIONS:
             raise InvalidInputError(
                 f"pool.max_staleness_versions={self.get_max_staleness_versions()} must be between 0 and "

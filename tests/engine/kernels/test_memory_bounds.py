@@ -65,9 +65,16 @@ def generate_architecture(rng, has_head_norm):
 
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize(
-    ("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.1), ("int8", 0.2), ("auto", 0.2)]
+    ("precision", "is_sampled", "tolerance"),
+    [
+        ("float32", False, 1e-4),
+        ("bfloat16", False, 0.1),
+        ("int8", False, 0.2),
+        ("auto", False, 0.2),
+        ("auto", True, 0.2),
+    ],
 )
-def test_random_architecture_stays_within_its_memory(seed, precision, tolerance, monkeypatch):
+def test_random_architecture_stays_within_its_memory(seed, precision, is_sampled, tolerance, monkeypatch):
     monkeypatch.setattr(Arena, "reserve_bytes", reserve_guarded_bytes)
     shared_arena = Arena()
     monkeypatch.setattr(
@@ -77,7 +84,10 @@ def test_random_architecture_stays_within_its_memory(seed, precision, tolerance,
     architecture = generate_architecture(rng, has_head_norm=seed % 3 == 0)
     # With 1 byte, each microbatch is a chunk, and its saved activations end at the inaccessible page.
     settings = build_settings(
-        architecture=architecture, precision=precision, max_activation_bytes=1 if seed % 2 else 1 << 30
+        architecture=architecture,
+        precision=precision,
+        uses_sampled_gradients=is_sampled,
+        max_activation_bytes=1 if seed % 2 else 1 << 30,
     )
     weights = generate_weights(architecture, seed)
     # The default encoding compresses wide matrices, with a larger error than that of the products.

@@ -60,7 +60,7 @@ def test_sampling_changes_no_score_and_no_small_round_and_preserves_the_mean_gra
     assert sum(payload.token_count for payload in small_payloads) < EXACT_TOKEN_COUNT
     for relative_threshold in (0.0, 1.5):  # Random weights give all tokens similar norms.
         monkeypatch.setattr(precision, "_RELATIVE_ROW_THRESHOLD", relative_threshold)
-        with open_engine(family) as engine:
+        with open_engine(family, uses_sampled_gradients=True) as engine:
             results.append((compute_round(engine, small_payloads)[1], *compute_round(engine, large_payloads)))
     (expected_small, expected_scores, expected_large), (small, scores, large) = results
 

@@ -63,7 +63,9 @@ class ProductTypes:
         return ElementType.INT7 if is_int7 and element_type == ElementType.INT8 else element_type
 
 
-def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -> ProductTypes:
+def select_product_types(
+    precision: Precision, *, has_gated_mlp: bool = False, uses_sampled_gradients: bool = False
+) -> ProductTypes:
     """Resolve precision for the CPU that the kernels target; "auto" selects the fastest accurate types."""
     if precision in ("float32", "bfloat16"):
         return ProductTypes(ElementType.FLOAT32 if precision == "float32" else ElementType.BFLOAT16)
@@ -80,6 +82,6 @@ def select_product_types(precision: Precision, *, has_gated_mlp: bool = False) -
         int8_products,
         int7_products,
         has_float_scores=True,
-        has_sparse_head=True,
-        relative_row_threshold=_RELATIVE_ROW_THRESHOLD,
+        has_sparse_head=uses_sampled_gradients,
+        relative_row_threshold=_RELATIVE_ROW_THRESHOLD if uses_sampled_gradients else 0.0,
     )
