@@ -6,10 +6,11 @@ import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
-from tokenizers import normalizers
+from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers, processors
 
 from splittune.common.errors import InvalidInputError
 from splittune.model.preparation import source_model
+from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from tests.support.models import END_OF_TEXT, build_config, build_model, build_tokenizer, save_model
 
@@ -81,3 +82,47 @@ def test_name_of_a_model_without_safetensors_reaches_no_conversion_service(tmp_p
         source_model.load_weights("example/private-model", original_ids=None)
 
     convert.assert_not_called()
+
+
+def export_tokenizer(job, directory):
+    write_model(job, load_file(job.back_weights_path), directory)
+    return transformers.AutoTokenizer.from_pretrained(directory)
+
+
+def test_trimming_keeps_special_tokens_without_a_role(tmp_path):
+    model = save_model(build_model("qwen3", vocab_size=322), tmp_path / "source")
+    tokenizer = transformers.AutoTokenizer.from_pretrained(model)
+    tokenizer.add_special_tokens({"additional_special_tokens": ["<|im_start|>", "<|site|>"]})
+    tokenizer.save_pretrained(model)
+
+    job = prepare_job(PrepareOptions(model=model, vocabulary_size=300), tmp_path / "job")
+
+    exported = export_tokenizer(job, tmp_path / "export")
+    assert exported.encode("<|im_start|><|site|>", add_special_tokens=False) == [298, 299]
+    assert set(exported.all_special_tokens) == set(tokenizer.all_special_tokens)
+
+
+@pytest.mark.parametrize("vocabulary_size", [None, 260])
+def test_normalized_bos_starts_notes_and_exported_texts(tmp_path, vocabulary_size):
+    tokens = ["<unk>", "<s>", "</s>", *(f"<0x{value:02X}>" for value in range(256)), "▁", "a"]
+    vocabulary = {token: token_id for token_id, token in enumerate(tokens)}
+    tokenizer = Tokenizer(models.BPE(vocabulary, [], unk_token="<unk>", byte_fallback=True))
+    tokenizer.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
+    tokenizer.decoder = decoders.Sequence(
+        [decoders.Replace("▁", " "), decoders.ByteFallback(), decoders.Fuse()]
+    )
+    tokenizer.post_processor = processors.TemplateProcessing(single="<s> $A", special_tokens=[("<s>", 1)])
+    special_tokens = {
+        role: AddedToken(token, normalized=True, special=True)
+        for role, token in zip(("unk_token", "bos_token", "eos_token"), tokens, strict=False)
+    }
+    source = transformers.PreTrainedTokenizerFast(tokenizer_object=tokenizer, **special_tokens)
+    source.save_pretrained(tmp_path)
+    build_model("mistral", bos_token_id=1, eos_token_id=2).save_pretrained(tmp_path)
+
+    job = prepare_job(PrepareOptions(model=str(tmp_path), vocabulary_size=vocabulary_size), tmp_path / "job")
+
+    exported = export_tokenizer(job, tmp_path / "export")
+    assert job.load_settings().build_manifest().delimiters == (1, 2)
+    assert (exported.bos_token, len(exported)) == ("<s>", vocabulary_size or len(tokens))
+    assert exported.encode("short pick") == source.encode("short pick")

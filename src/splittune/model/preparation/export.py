@@ -24,6 +24,7 @@ from splittune.model.preparation.export_source import ExportSource, write_export
 from splittune.model.preparation.model_card import MODEL_CARD_NAME, build_model_card
 from splittune.model.preparation.source_model import (
     SourceTokenizer,
+    get_token_text,
     load_config,
     load_generation_options,
     load_tokenizer,
@@ -111,7 +112,7 @@ def _write_description(job: JobDirectory, config: ModelConfig, directory: Path) 
 def _build_tokenizer(job: JobDirectory, config: ModelConfig) -> SourceTokenizer:
     """Return the job's tokenizer, changed to start each text with config.bos_token_id as training does."""
     source = load_tokenizer(str(job.huggingface_directory), vocabulary_size=None, texts=())
-    source.start_token = str(source.tokenizer.id_to_token(config.bos_token_id))
+    source.start_token = get_token_text(source.tokenizer, config.bos_token_id)
     # The template has a syntax of its own, so it refers to the token by a fixed name.
     source.tokenizer.post_processor = processors.TemplateProcessing(
         single="prefix $A",

@@ -38,6 +38,7 @@ _ADAPTER_ADVICE = (
 class SourceTokenizer:
     tokenizer: Tokenizer
     special_tokens: dict[str, str]  # By role, such as "eos_token".
+    additional_special_tokens: list[str]  # Those without a role.
     start_token: str  # The model's own beginning of a text, or its eos_token if it has none.
     original_ids: list[int] | None  # The source model's id of each token; None if none was removed.
     chat_template: str | dict[str, str] | None
@@ -62,7 +63,10 @@ class SourceTokenizer:
         )
         wrapper.save_pretrained(directory)
         # Transformers 5 writes its new name for the class, and reads both. Transformers 4 has only this one.
-        update_json_file(directory / "tokenizer_config.json", {"tokenizer_class": "PreTrainedTokenizerFast"})
+        options: Options = {"tokenizer_class": "PreTrainedTokenizerFast"}
+        if self.additional_special_tokens:
+            options["additional_special_tokens"] = self.additional_special_tokens
+        update_json_file(directory / "tokenizer_config.json", options)
 
     def check_round_trip(self) -> None:
         """Raise InvalidInputError if encoding loses characters of plain text, such as its spaces."""
@@ -115,6 +119,9 @@ def load_tokenizer(model: str, vocabulary_size: int | None, texts: Sequence[str]
     source = SourceTokenizer(
         tokenizer=tokenizer,
         special_tokens=special_tokens,
+        additional_special_tokens=[
+            token for token in wrapper.all_special_tokens if token not in special_tokens.values()
+        ],
         start_token=_find_start_token(tokenizer, special_tokens, config),
         original_ids=None,
         chat_template=wrapper.chat_template,
@@ -129,10 +136,16 @@ def load_tokenizer(model: str, vocabulary_size: int | None, texts: Sequence[str]
             *select_token_options(load_generation_options(model)).values(),
         )
         option_tokens = [token for token, token_id in tokenizer.get_vocab().items() if token_id in option_ids]
-        kept_tokens = [source.start_token, *special_tokens.values(), *chat_tokens, *option_tokens]
+        kept_tokens = [source.start_token, *wrapper.all_special_tokens, *chat_tokens, *option_tokens]
         trimmed = trim_vocabulary(tokenizer, vocabulary_size, kept_tokens, texts)
         source.tokenizer, source.original_ids = trimmed.tokenizer, trimmed.original_ids
     return source
+
+
+def get_token_text(tokenizer: Tokenizer, token_id: int) -> str:
+    """Return the spelling that `token_to_id` accepts. `id_to_token` normalizes that of an added token."""
+    added_token = tokenizer.get_added_tokens_decoder().get(token_id)
+    return str(tokenizer.id_to_token(token_id) if added_token is None else added_token.content)
 
 
 def _find_start_token(tokenizer: Tokenizer, special_tokens: dict[str, str], config: ModelConfig) -> str:
@@ -142,7 +155,7 @@ def _find_start_token(tokenizer: Tokenizer, special_tokens: dict[str, str], conf
     if len(prefix_ids) > 1:
         raise InvalidInputError(f"the tokenizer starts a text with token_ids={prefix_ids}; the limit is one")
     if prefix_ids:
-        return str(tokenizer.id_to_token(prefix_ids[0]))
+        return get_token_text(tokenizer, prefix_ids[0])
     # Qwen declares its BOS only in config.json. An id there that is no special token is a class's default.
     declared = tokenizer.get_added_tokens_decoder().get(config.bos_token_id)
     default_token = declared.content if declared and declared.special else special_tokens["eos_token"]
