@@ -31,7 +31,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--devices",
         type=parse_count,
-        help="merge the notes into this many devices (default: by device_id, or 32)",
+        help="merge the notes into this many devices, and with --site-turns at least one for each site "
+        "(default: by device_id, or 32)",
     )
     add("--round-steps", type=parse_count, help="steps per round, one per device (default: --devices, or 32)")
     add(

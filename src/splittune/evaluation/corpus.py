@@ -52,6 +52,19 @@ def divide_notes(notes: Sequence[Note], device_count: int | None, seed: int) -> 
     return devices
 
 
+def divide_notes_by_site(notes: Sequence[Note], device_count: int, seed: int) -> list[list[Note]]:
+    """Like divide_notes, but no device holds notes of two sites, and every site has at least one device."""
+    groups: dict[str, list[Note]] = defaultdict(list)
+    for note in notes:
+        groups[note.site or ""].append(note)
+    device_counts = dict.fromkeys(groups, 1)
+    for _ in range(min(device_count, len(notes)) - len(groups)):
+        device_counts[max(groups, key=lambda site: len(groups[site]) / device_counts[site])] += 1
+    return [
+        device for site, count in device_counts.items() for device in assign_notes(groups[site], count, seed)
+    ]
+
+
 def assign_heldout_notes(notes: Sequence[Note], devices: Sequence[Sequence[Note]]) -> dict[int, list[int]]:
     """Return the indexes of the held-out notes of each device index, given the devices' training notes.
 

@@ -11,7 +11,7 @@ import msgspec
 import torch
 
 from splittune.device.notes.reader import Note
-from splittune.evaluation.corpus import assign_heldout_notes, divide_notes
+from splittune.evaluation.corpus import assign_heldout_notes, divide_notes, divide_notes_by_site
 from splittune.evaluation.full_training import FullTraining
 from splittune.evaluation.options import Arm, FullTrainingSettings
 from splittune.evaluation.scores import SubsetScores, compute_subset_scores
@@ -80,7 +80,10 @@ def _execute_service_run(run: Run, scorer: NoteScorer, thread_count: int) -> Run
         "training": {"token_budget": run.token_budget} if settings.training.token_budget else {},
         "device": {"step_ratio": 0} if run.arm is Arm.FROZEN else {},
     }
-    devices = divide_notes(run.train_notes, run.device_count, run.seed)
+    if run.site_turn_count and run.device_count is not None:
+        devices = divide_notes_by_site(run.train_notes, run.device_count, run.seed)
+    else:
+        devices = divide_notes(run.train_notes, run.device_count, run.seed)
     turns = plan_turns(run.job, run.train_notes, run.token_budget, run.site_turn_count)
     training = ServiceTraining(
         run.job,
@@ -141,5 +144,5 @@ def _record_curve(
         _logger.info("%s: %d of %d tokens", run, training.token_count, run.token_budget)
         if not run.is_tuning:
             totals = scorer.compute_totals(training.weights, note_indexes)
-            curve.append(CurvePoint(token_count, Score.from_totals(totals)))
+            curve.append(CurvePoint(min(token_count, training.token_count), Score.from_totals(totals)))
     return curve
