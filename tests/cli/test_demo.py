@@ -52,6 +52,7 @@ def test_interrupted_demo_leaves_no_process_and_resumes(demo_arguments: list[obj
     assert result["final_loss"] < result["base_loss"]
     heldout_path = tmp_path / "run/notes/heldout.jsonl"
     exported = run_json_command("evaluate", "--model", tmp_path / "run/model", "--heldout", heldout_path)
+    assert (tmp_path / "run/model/splittune.json").exists()
     assert exported["accuracy"] == pytest.approx(result["final_accuracy"], abs=0.01)
 
 

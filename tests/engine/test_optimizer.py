@@ -11,6 +11,7 @@ from splittune.engine.kernels import tile_update
 from splittune.engine.kernels.elements import ElementType, get_element_size
 from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind, compute_update
 from splittune.engine.schedule import compute_learning_rate_factor
+from splittune.job.setting_limits import SETTING_LIMITS
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
 from tests.support.engines import PROGRESS, decode_values, encode_values
 
@@ -147,9 +148,10 @@ def test_adam_matches_pytorch(shape, kind):
 @pytest.mark.parametrize("kind", TileKind)
 @pytest.mark.parametrize(
     ("encoding", "bit_count", "max_error"),
-    [(TensorEncoding.INT4, 4, 0.12), (TensorEncoding.COMPRESSED, 2, 0.35)],
+    [(TensorEncoding.INT4, 4, 0.118), (TensorEncoding.COMPRESSED, 2, 0.35)],
 )
 def test_only_muon_updates_have_fewer_than_8_bits(kind, optimizer, encoding, bit_count, max_error):
+    """No quantizer with 4 levels has an error below 0.343 on normally distributed values."""
     shape, settings = (512, 512), replace(SETTINGS, matrix_optimizer=optimizer)
     gradients, _, _ = generate_inputs(shape)
 
@@ -286,3 +288,47 @@ def test_momentum_has_fewer_bits_in_large_rounds(token_count, is_large_back, exp
     )
 
     assert round(8 * len(state) / math.prod(shape)) == expected_bits
+
+
+def compute_max_update(kind, shape, settings, round_count):
+    """Run rounds at the peak rate. After the first, half of the columns have a gradient of 0."""
+    rng, state, max_update = np.random.default_rng(0), b"", 0.0
+    for index in range(round_count):
+        gradient = rng.normal(size=shape).astype(np.float32)
+        gradient[:, ::2] *= index == 0
+        progress = replace(PROGRESS, round_token_count=10**6, trained_token_count=10**7, update_count=index)
+        update, state = compute_update(
+            kind,
+            shape,
+            [encode_values(gradient, FLOAT32)],
+            state,
+            progress,
+            settings,
+            ElementType.BFLOAT16,
+            range(1),
+        )
+        max_update = max(max_update, np.abs(decode_values(update, shape)).max())
+    return max_update
+
+
+@pytest.mark.parametrize("momentum", [0.9, 0.95, 0.98, 0.99, 0.997, 0.999])
+def test_adam_update_stays_near_its_learning_rate_at_any_momentum(momentum):
+    settings = TrainingSettings(momentum=momentum, key_learning_rate_fraction=1)
+
+    assert compute_max_update(TileKind.VECTOR, (1, 64), settings, 1500) < 2 * settings.vector_learning_rate
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize(
+    ("kind", "shape"), [(TileKind.VECTOR, (1, 64)), (TileKind.HEAD, (130, 128)), (TileKind.MATRIX, (19, 200))]
+)
+def test_no_accepted_settings_approach_the_limit_at_which_a_server_exits(seed, kind, shape):
+    rng = np.random.default_rng(seed)
+    settings = TrainingSettings(
+        **{
+            name: limits[1 if "learning_rate" in name else rng.integers(2)]
+            for name, limits in SETTING_LIMITS["training"].items()
+        }
+    )
+
+    assert compute_max_update(kind, shape, settings, 200) < 10

@@ -64,7 +64,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     # Later steps are excluded, so that the front and the back are from the same version.
     steps = [(ack.seed, ack.scalar) for ack in acks if ack.step_number <= checkpoint.step_count]
     front = replay_front(job.bundle_directory, steps)
-    source = ExportSource(version=checkpoint.version, weights=kind)
+    source = ExportSource.from_version(checkpoint, kind)
     write_model(job, back_weights, output_directory, front.weights, source)
     try:
         write_access_rules(job.secrets_directory, access_rules)

@@ -22,6 +22,7 @@ from splittune.emulation.fleet.settings import FleetSettings
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.evaluation.corpus import read_corpus
 from splittune.model.preparation.export import write_model
+from splittune.model.preparation.export_source import ExportSource
 from splittune.model.scoring import Score, evaluate_job
 from splittune.operations.client import OperatorClient
 from splittune.operations.verification.pool_evidence import save_pool_evidence
@@ -29,6 +30,7 @@ from splittune.operations.verification.read_recorder import ReadRecorder
 from splittune.operations.verification.report import Report
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetTokenBudget
+from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 
 _LOSS_WINDOW_STEPS = 200
@@ -85,7 +87,8 @@ def run_demo(options: DemoOptions) -> DemoResult:
 
         _logger.info("Exporting, evaluating and verifying")
         back_weights = safetensors.torch.load(checkpoint.safetensors)
-        write_model(directory.job, back_weights, directory.model_path)
+        source = ExportSource.from_version(checkpoint, WeightKind.AVERAGE)
+        write_model(directory.job, back_weights, directory.model_path, source=source)
         return DemoResult(
             base_score=evaluate_job(directory.job, heldout_texts),
             final_score=evaluate_job(directory.job, heldout_texts, back_weights),

@@ -76,16 +76,18 @@ def compute_update(
     }[kind]
     rate_factor = compute_learning_rate_factor(progress, settings)
     factor = -learning_rate * rate_factor
+    # If the mean outlasted the mean square, Adam's update would grow exponentially while a gradient is 0.
+    second_moment_decay = max(_SECOND_MOMENT_DECAY, float(momentum))
     if uses_muon:  # Gives the direction a root mean square of about 1.
         factor *= math.sqrt(max(block_row_count, shape[1]))
         momentum **= compute_round_fraction(progress, settings)
     else:
         count = progress.update_count + 1
-        factor *= math.sqrt(1 - _SECOND_MOMENT_DECAY**count) / (1 - momentum**count)
+        factor *= math.sqrt(1 - second_moment_decay**count) / (1 - momentum**count)
     hyperparameters = tile_update.Hyperparameters(
         gradient_norm=math.sqrt(progress.round_token_count),
         first_moment_decay=float(momentum),
-        second_moment_decay=_SECOND_MOMENT_DECAY,
+        second_moment_decay=second_moment_decay,
         factor=factor,
         key_factor=float(settings.key_learning_rate_fraction),
         key_start=key_rows.start,

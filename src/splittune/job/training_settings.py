@@ -89,8 +89,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     def __post_init__(self) -> None:
         if self.token_budget is UNSET and self.schedule is Schedule.LINEAR:
             raise InvalidInputError(f"training.schedule={self.schedule} requires training.token_budget")
-        if self.get_token_budget() < 1:
-            raise InvalidInputError(f"training.token_budget={self.token_budget} must be at least 1")
+        if not 1 <= self.get_token_budget() < 2**64:  # The ledger stores it as uint64.
+            raise InvalidInputError(
+                f"training.token_budget={self.token_budget} must be between 1 and {UNLIMITED_TOKEN_BUDGET}"
+            )
         for name in (
             "average_window_tokens",
             "horizon_tokens",

@@ -18,10 +18,13 @@ from splittune.model.job_weights import load_base_weights
 from splittune.model.preparation import prepare
 from splittune.model.preparation.device_cost import estimate_device_cost
 from splittune.model.preparation.export import write_model
+from splittune.model.preparation.export_source import ExportSource
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.model.preparation.settings_files import write_settings
 from splittune.model.transformer import TorchOperations, build_positions, run_model
 from splittune.protocol.access import AccessRules
+from splittune.protocol.messages import WeightKind
+from splittune.protocol.operator import PoolVersion
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import FAMILY_OPTIONS, SAMPLE_NOTES, build_model, build_tokenizer, save_model
 
@@ -270,3 +273,43 @@ def test_only_families_with_precise_scalars_get_the_int8_graph(tmp_path, model_t
     job = prepare_job(options, tmp_path / "job")
 
     assert (job.bundle_directory / "front-int8.onnx").exists() == has_graph
+
+
+@pytest.mark.parametrize(
+    ("section", "name", "value"),
+    [
+        ("training", "token_budget", 10**20),
+        ("training", "token_budget", 2**53),
+        ("training", "horizon_tokens", 10**400),
+        ("training", "momentum", 0.999),
+        ("training", "learning_rate", 1e6),
+        ("training", "key_learning_rate_fraction", 1e9),
+        ("training", "average_power", 1e308),
+        ("training", "muon_iteration_count", 10**9),
+        ("device", "epsilon", 1e-8),
+        ("device", "max_passes_per_note", 10**20),
+        ("pool", "snapshot_interval_versions", 10**20),
+        ("pool", "peer_timeout_seconds", 1e300),
+        ("pool", "target_round_seconds", 1e308),
+        ("pool", "min_round_seconds", 1e-320),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_setting_that_cannot_train_is_refused(tmp_path, model_directory, section, name, value):
+    with pytest.raises(InvalidInputError, match=f"{section}.{name}="):
+        prepare_job(PrepareOptions(model=model_directory, overrides={section: {name: value}}), tmp_path)
+
+
+def test_successor_inherits_an_extended_budget(tmp_path):
+    first = copy_tiny_job(tmp_path / "a", training={"token_budget": 5000})
+    job_id = first.load_settings().job_id
+    version = PoolVersion(
+        job_id=job_id, version=9, step_count=9, token_count=6000, budget_changes=[(0, 5000), (7, 8000)]
+    )
+    source = ExportSource.from_version(version, WeightKind.AVERAGE)
+    write_model(first, load_file(first.back_weights_path), tmp_path / "model", source=source)
+    options = PrepareOptions(
+        model=str(tmp_path / "model"), previous_job=first, access_rules=AccessRules(source_job_id=job_id)
+    )
+
+    assert prepare_job(options, tmp_path / "b").load_settings().training.token_budget == 8000

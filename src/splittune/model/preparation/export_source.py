@@ -1,11 +1,13 @@
 """The file of an export that says which weights it holds."""
 
 from pathlib import Path
+from typing import Self
 
 import msgspec
 
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.messages import WeightKind
+from splittune.protocol.operator import PoolVersion
 
 _FILE_NAME = "splittune.json"
 
@@ -14,6 +16,17 @@ class ExportSource(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = 1
     version: int
     weights: WeightKind
+    extended_token_budget: int | msgspec.UnsetType = msgspec.UNSET  # Absent if the budget never changed.
+
+    @classmethod
+    def from_version(cls, pool_version: PoolVersion, weights: WeightKind) -> Self:
+        _, token_budget = pool_version.budget_changes[-1]
+        is_extended = len(pool_version.budget_changes) > 1
+        return cls(
+            version=pool_version.version,
+            weights=weights,
+            extended_token_budget=token_budget if is_extended else msgspec.UNSET,
+        )
 
     def describe(self) -> str:
         return f"the {self.weights} weights of version {self.version}"

@@ -19,6 +19,7 @@ from splittune.device.replay.step_rule import COEFFICIENT_QUANTUM
 from splittune.job import bundle
 from splittune.job.architecture import Architecture
 from splittune.job.pool_settings import PoolSettings
+from splittune.job.setting_limits import check_setting_limits
 from splittune.job.settings import JobDirectory, JobSettings, TunableSettings, apply_overrides, validate_split
 from splittune.model.families import read_architecture
 from splittune.model.job_weights import save_base_weights, select_embedding_dtype
@@ -26,6 +27,7 @@ from splittune.model.preparation import source_model
 from splittune.model.preparation.calibration import calibrate_max_activation
 from splittune.model.preparation.device_cost import check_device_memory, count_parameters, has_int8_front
 from splittune.model.preparation.export import check_export
+from splittune.model.preparation.export_source import read_export_source
 from splittune.model.preparation.front_graph import export_front_graph
 from splittune.model.preparation.int8_graph import export_int8_graph
 from splittune.model.preparation.settings_files import write_settings
@@ -58,7 +60,9 @@ class PrepareOptions:
 def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     """Create a job in job_directory, which must be absent or empty. A failure leaves no file in it."""
     check_directory_is_empty("job_directory", job_directory)
-    previous = None if options.previous_job is None else options.previous_job.load_settings()
+    previous = (
+        None if options.previous_job is None else _load_previous_settings(options.previous_job, options.model)
+    )
     access_rules = _select_access_rules(options)
     default_cut_layer = DEFAULT_CUT_LAYER if previous is None else previous.cut_layer
     cut_layer = default_cut_layer if options.cut_layer is None else options.cut_layer
@@ -72,6 +76,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     architecture = read_architecture(config)
     sections = apply_overrides(_get_default_sections(previous, architecture, cut_layer), options.overrides)
     sections.training.check_new_job()
+    check_setting_limits(sections)
     validate_split(architecture, cut_layer, sections.device)
     if options.device_memory_bytes is not None:
         check_device_memory(architecture, cut_layer, sections.device, options.device_memory_bytes)
@@ -127,6 +132,14 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
         write_settings(staged, settings)
         check_export(staged)
     return job
+
+
+def _load_previous_settings(previous_job: JobDirectory, model: str) -> JobSettings:
+    """`extend` does not change job.toml, so only an export of previous_job has the budget in effect."""
+    settings, source = previous_job.load_settings(), read_export_source(Path(model))
+    if source is not None and source.extended_token_budget and settings.training.token_budget:
+        return apply_overrides(settings, {"training": {"token_budget": source.extended_token_budget}})
+    return settings
 
 
 def _select_access_rules(options: PrepareOptions) -> AccessRules:

@@ -1,0 +1,58 @@
+"""The ranges of a new job's settings. They are narrower than those that a stored job may have."""
+
+from msgspec import UNSET
+
+from splittune.common.errors import InvalidInputError
+from splittune.job.settings import TunableSettings
+from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
+
+_MAX_COUNT = UNLIMITED_TOKEN_BUDGET
+_MAX_SECONDS = 86_400
+_MAX_LEARNING_RATE = 0.1  # Several times the size of a pretrained weight.
+_MAX_MOMENTUM = 0.99  # The optimizer state has at most 8 significant bits, so a slower decay is lost.
+
+SETTING_LIMITS: dict[str, dict[str, tuple[float, float]]] = {
+    "training": {
+        "token_budget": (1, _MAX_COUNT),
+        "min_round_count": (1, _MAX_COUNT),
+        "average_power": (0, 1000),
+        "average_window_tokens": (1, _MAX_COUNT),
+        "horizon_tokens": (1, _MAX_COUNT),
+        "rehearsal_ratio": (0, 1),  # Generated steps take at most half of a round.
+        "learning_rate": (0, _MAX_LEARNING_RATE),
+        "head_learning_rate": (0, _MAX_LEARNING_RATE),
+        "vector_learning_rate": (0, _MAX_LEARNING_RATE),
+        "reference_round_tokens": (1, _MAX_COUNT),
+        "linear_round_tokens": (1, _MAX_COUNT),
+        "key_learning_rate_fraction": (0, 1),
+        "momentum": (0, _MAX_MOMENTUM),
+        "matrix_momentum": (0, _MAX_MOMENTUM),
+        "muon_iteration_count": (1, 20),
+        "muon_block_rows": (1, _MAX_COUNT),
+    },
+    "device": {
+        "epsilon": (1e-5, 0.1),  # A smaller difference is lost in the uploads' rounding.
+        "scalar_window_steps": (1, 2**31 - 1),
+        "max_passes_per_note": (1, 2**31 - 1),
+    },
+    "pool": {
+        "target_round_seconds": (0.01, _MAX_SECONDS),
+        "min_round_seconds": (1e-6, _MAX_SECONDS),
+        "max_upload_seconds": (1e-3, _MAX_SECONDS),
+        "peer_timeout_seconds": (0, _MAX_SECONDS),
+        "lag_timeout_seconds": (0, _MAX_SECONDS),
+        "snapshot_interval_versions": (1, 2**31 - 1),
+        "automatic_pin_seconds": (0, 3650 * _MAX_SECONDS),
+    },
+}
+
+
+def check_setting_limits(settings: TunableSettings) -> None:
+    """Raise InvalidInputError for a value outside SETTING_LIMITS."""
+    for section_name, limits in SETTING_LIMITS.items():
+        for name, (minimum, maximum) in limits.items():
+            value = getattr(getattr(settings, section_name), name)
+            if value is not UNSET and not minimum <= value <= maximum:
+                raise InvalidInputError(
+                    f"{section_name}.{name}={value} must be between {minimum} and {maximum} in a new job"
+                )
