@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from splittune.common.durability import hash_file
 from splittune.common.secrets import create_secrets
 from splittune.job import bundle
 from splittune.job.architecture import WeightShapes
@@ -35,8 +36,7 @@ def create_template(job: JobDirectory, template: JobDirectory) -> None:
         job.path, template.path, ignore=shutil.ignore_patterns(*omitted_names, "secrets", "pool*")
     )
     create_secrets(template.secrets_directory)
-    identifier = uuid.uuid4().hex
-    settings = msgspec.structs.replace(job.load_settings(), job_id=identifier, base_digest=identifier)
+    settings = msgspec.structs.replace(job.load_settings(), job_id=uuid.uuid4().hex)
     write_settings(template, settings)
 
 
@@ -64,6 +64,8 @@ def fill_job(template: JobDirectory, job: JobDirectory) -> None:
     embedding = generate_tensor(bits, "embedding", (architecture.vocabulary_size, architecture.hidden_size))
     np.save(job.bundle_directory / bundle.EMBEDDING_FILE_NAME, embedding.astype(np.float16))
     write_tensors(job.back_weights_path, architecture.get_back_shapes(settings.cut_layer), bits)
+    base_digest = bundle.compute_base_digest(lambda name: hash_file(job.bundle_directory / name))
+    write_settings(job, msgspec.structs.replace(settings, base_digest=base_digest))
 
 
 def main() -> None:

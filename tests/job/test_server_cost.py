@@ -107,7 +107,7 @@ def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size
     assert open_round_count < MAX_STAGED_VERSION_COUNT
     update_bytes = server_cost.estimate_update_bytes(settings)
     allocated_bytes = (
-        8 * weight_count
+        12 * weight_count  # The live weights, their average, and a float32 base.
         + packed_bytes
         + row_count * trace.saved_bytes_per_row
         + private_bytes

@@ -35,8 +35,7 @@ _MAX_SCALAR = float(np.finfo(np.float32).max)
 class Engine:
     """Holds a copy of the back's weights. Call close() when done.
 
-    `weights` is the whole base model: its front serves to calibrate the gradient limits. The engine keeps
-    views of its back, which must not change.
+    `weights` is the whole base model: its front serves to calibrate the gradient limits.
     """
 
     def __init__(self, settings: EngineSettings, weights: WeightSource) -> None:

@@ -75,32 +75,29 @@ class TiledTensors:
     """Float32 weights or gradients, addressable by canonical name and by tile."""
 
     def __init__(self, shapes: WeightShapes, source: WeightSource | None = None) -> None:
-        """The tensors are zero, or those of source, with which the matrices share their memory."""
-        tensors = (
-            {} if source is None else {name: _view_tensor(source, name, shapes[name]) for name in shapes}
-        )
+        """The tensors are zero, or copies of those of source."""
         self.matrices = {
-            name: tensors[name] if tensors else np.zeros(shape, np.float32)
-            for name, shape in shapes.items()
-            if len(shape) == 2
+            name: np.zeros(shape, np.float32) for name, shape in shapes.items() if len(shape) == 2
         }
         vector_columns = locate_vectors(shapes)
         vectors = np.zeros(sum(shapes[name][0] for name in vector_columns), np.float32)
-        for name, columns in vector_columns.items() if tensors else ():
-            vectors[columns] = tensors[name]
         self.matrices[VECTORS_NAME] = vectors[None]
         self.by_name = {
             name: vectors[vector_columns[name]] if name in vector_columns else self.matrices[name]
             for name in shapes
         }
+        if source is not None:
+            for name in shapes:
+                self.load_tensor(source, name)
 
     def get_tile(self, tile: Tile) -> npt.NDArray[np.float32]:
         """Return a view with the tile's shape."""
         return self.matrices[tile.matrix_name][tile.rows, tile.columns]
 
-
-def _view_tensor(source: WeightSource, name: str, expected_shape: tuple[int, ...]) -> npt.NDArray[np.float32]:
-    shape = tuple(np.shape(source[name])) if name in source else None
-    if shape != expected_shape:
-        raise InvalidInputError(f"weight {name} has {shape=}, expected {expected_shape}")
-    return np.require(np.asarray(source[name]), np.float32, ("C_CONTIGUOUS", "ALIGNED"))
+    def load_tensor(self, source: WeightSource, name: str) -> None:
+        """Copy one tensor from source."""
+        tensor, expected_shape = source.get(name), self.by_name[name].shape
+        shape = None if tensor is None else tuple(np.shape(tensor))
+        if shape != expected_shape:
+            raise InvalidInputError(f"weight {name} has {shape=}, expected {expected_shape}")
+        self.by_name[name][:] = np.asarray(tensor)

@@ -19,7 +19,7 @@ from splittune.engine.interface import ComputeReport, RoundProgress, StepScore, 
 from splittune.engine.kernels.task_graph import WAITING
 from splittune.engine.scheduler import RoundControl
 from splittune.job.settings import JobDirectory
-from splittune.model.weight_arrays import map_base_arrays
+from splittune.model.weight_arrays import open_base_arrays
 from splittune.protocol.messages import StepPayload
 
 Result = TypeVar("Result")
@@ -200,4 +200,4 @@ def _wrap_call(call: Future[Result]) -> asyncio.Future[Result]:
 def load_engine(job: JobDirectory, thread_count: int) -> Engine:
     """Return an engine that holds the job's base weights."""
     settings = EngineSettings.from_job(job.load_settings(), thread_count)
-    return Engine(settings, map_base_arrays(job))
+    return Engine(settings, open_base_arrays(job))

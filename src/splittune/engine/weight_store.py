@@ -15,6 +15,7 @@ import numpy.typing as npt
 import xxhash
 
 from splittune.common.buffers import Buffer
+from splittune.engine.base_weights import compact_values
 from splittune.engine.codecs import UpdateView, copy_without_state, view_update
 from splittune.engine.held_version import Array, HeldVersion
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, TileDelta
@@ -27,7 +28,6 @@ from splittune.engine.optimizer import TileKind
 from splittune.engine.tile_state import join_exported_tile, split_exported_tile
 from splittune.engine.tiles import TILE_SIDE, Tile, TiledTensors
 from splittune.engine.workers import WorkerPool
-from splittune.model.tensor_files import release_mapped_pages
 from splittune.model.weight_arrays import WeightArrays, WeightSource
 from splittune.protocol.messages import WeightKind
 
@@ -50,7 +50,7 @@ class WeightStore:
     def __init__(
         self, tiles: Sequence[Tile], packed_weights: PackedWeights, weights: WeightSource, workers: WorkerPool
     ) -> None:
-        """The store keeps views of weights, which must not change."""
+        """Looks up each tensor of weights once, and keeps only copies."""
         self.version = 0  # The committed one.
         self.events = EventCount()  # Wakes the compute threads.
         self.tiles = tiles
@@ -64,14 +64,17 @@ class WeightStore:
         self._has_any_average = False  # At the committed version.
         # The pages of the average take no memory until it is first written.
         self._weights, self._average = (TiledTensors(packed_weights.shapes) for _ in range(2))
-        self._base_weights = TiledTensors(packed_weights.shapes, weights)
+        workers.run_tasks(partial(self._weights.load_tensor, weights), packed_weights.shapes)
+        self._base_tiles = workers.run_tasks(compact_values, map(self._weights.get_tile, tiles))
         self._thread_arrays = threading.local()
         self._staged_updates: dict[int, dict[int, UpdateView]] = {}  # By version and tile; also deferred.
         self._last_updates: list[Buffer] = [b""] * len(tiles)  # Empty if it carried no optimizer state.
         self._last_update_hashes = np.zeros(len(tiles), np.uint64)
         hash_stops = np.cumsum([tile.shape[1] for tile in tiles])
         self._column_hashes = np.zeros((2, hash_stops[-1]), np.uint32)  # Of the weights and of the average.
-        locations = map(self._locate_tile, tiles, np.split(self._column_hashes, hash_stops, axis=1))
+        locations = map(
+            self._locate_tile, range(len(tiles)), np.split(self._column_hashes, hash_stops, axis=1)
+        )
         staging_row_count = (MAX_STAGED_VERSION_COUNT + MAX_DEFERRED_VERSION_COUNT) * len(tiles)
         self.table = WeightTiles(
             locations=np.array(list(locations), np.int64),
@@ -85,7 +88,6 @@ class WeightStore:
         )
         weight_tiles.initialize_mutexes(self.table.mutexes)
         weight_tiles.move_staged_update(self.table, 0, 0, 0)  # Compiles it, so that no commit waits.
-        workers.run_tasks(self._load_base_matrix, self._weights.matrices)
         self.apply_updates(dict.fromkeys(range(len(tiles)), b""))
 
     @property
@@ -255,10 +257,6 @@ class WeightStore:
             digest.update(self._last_update_hashes.data)
         return digest.digest()
 
-    def _load_base_matrix(self, name: str) -> None:
-        self._weights.matrices[name][:] = self._base_weights.matrices[name]
-        release_mapped_pages([self._base_weights.matrices[name]])
-
     def _wait_until_released(self) -> None:
         with self._hold_condition:
             self._hold_condition.wait_for(lambda: not self._hold_count)
@@ -307,7 +305,6 @@ class WeightStore:
 
     def _finish_write(self) -> None:
         self._has_any_average = bool(self.table.has_average.any())
-        release_mapped_pages(self._base_weights.matrices.values())  # Only a weight decay reads them.
 
     def _drop_stored_updates(self) -> None:
         for version in [key for key in list(self._staged_updates) if key <= self._stored_version]:
@@ -322,14 +319,18 @@ class WeightStore:
         self._last_updates[tile_index] = update
         self._last_update_hashes[tile_index] = xxhash.xxh3_64_intdigest(update) if len(update) else 0
 
-    def _locate_tile(self, tile: Tile, column_hashes: npt.NDArray[np.uint32]) -> list[int]:
+    def _locate_tile(self, index: int, column_hashes: npt.NDArray[np.uint32]) -> list[int]:
+        tile = self.tiles[index]
         if tile.kind is TileKind.VECTOR:
             addresses = self._packed_weights.locate_vectors(tile.columns)
         else:
             addresses = self._packed_weights.locate_block(tile.matrix_name, tile.rows, tile.columns)
-        sources = self._weights, self._average, self._base_weights
-        arrays = *(source.get_tile(tile) for source in sources), *column_hashes[:, None]
-        return [*(field for array in arrays for field in view_array(array)), *addresses.list_fields()]
+        matrices = (
+            *(view_array(source.get_tile(tile)) for source in (self._weights, self._average)),
+            self._base_tiles[index].matrix,
+            *map(view_array, column_hashes[:, None]),
+        )
+        return [*(field for matrix in matrices for field in matrix), *addresses.list_fields()]
 
     def _run_shares(self, function: Callable[[list[int]], Result], indexes: Iterable[int]) -> list[Result]:
         # One tile takes less time than passing the GIL to another thread, so each thread gets one task.

@@ -12,7 +12,7 @@ from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
-from splittune.model.weight_arrays import WeightArrays, load_front_arrays, map_base_arrays
+from splittune.model.weight_arrays import WeightArrays, load_front_arrays, open_base_arrays
 from splittune.protocol.identifiers import derive_seed
 from splittune.protocol.messages import Encoding, StepPayload
 from splittune.protocol.step_records import REHEARSAL_SITE
@@ -51,7 +51,7 @@ class ServiceTraining:
         self._base_front = Front(self._manifest, self._runtime.base_weights_path)
         self._base_front_weights = load_front_arrays(job)
         self._cached_fronts: dict[int, Front] = {}
-        self._engine = Engine(EngineSettings.from_job(settings, thread_count), map_base_arrays(job))
+        self._engine = Engine(EngineSettings.from_job(settings, thread_count), open_base_arrays(job))
         self._rehearsal = Rehearsal(
             job, settings.training, random.Random(f"rehearsal/{seed}"), keeps_priority=True
         )

@@ -34,6 +34,8 @@ _UPLOAD_FRACTION = 0.05  # Of the activations: the uploads of the open rounds an
 _MICROBATCH_ROW_COUNT = 224  # With padding. A microbatch can exceed it by one step.
 _SCRATCH_BYTES_PER_FEATURE = 8  # For each row of a microbatch, and each logit.
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
+# See `engine.base_weights`. The head is float32, and so is all of a model that was trained in that type.
+_BASE_BYTES, _FLOAT32_BASE_BYTES = 2, 4
 _PACKED_BYTES = {"auto": 2.1, "int8": 2.1, "bfloat16": 4, "float32": 8}  # With their scales.
 _VALUE_BYTES = {
     TensorEncoding.INT4: 0.5,
@@ -109,14 +111,18 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
         + estimate_packed_bytes(settings)
         + open_round_count * update_bytes
     )
+    head_weight_count = settings.architecture.vocabulary_size * settings.architecture.hidden_size
     memory_bytes = (
         fixed_bytes
+        + _BASE_BYTES * (weight_count - head_weight_count)
+        + _FLOAT32_BASE_BYTES * head_weight_count
         + _ACTIVATION_PADDING * min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
         + thread_count * estimate_scratch_bytes(settings, _MICROBATCH_ROW_COUNT)
     )
     max_row_count = _MICROBATCH_ROW_COUNT + settings.device.max_step_tokens
     max_memory_bytes = (
         fixed_bytes
+        + _FLOAT32_BASE_BYTES * weight_count
         + (_ACTIVATION_PADDING + _UPLOAD_FRACTION) * MAX_ACTIVATION_BYTES
         + thread_count * estimate_scratch_bytes(settings, max_row_count)
         + _MAX_RETAINED_UPDATE_COUNT * update_bytes

@@ -61,7 +61,7 @@ class NumpyOperations:
     def embed_tokens(self, token_ids: npt.ArrayLike) -> Array:
         """Return the input of block 0 for token_ids [token_count]."""
         embeddings: Array = self._get_weight("embedding.weight")[np.asarray(token_ids)]
-        if embeddings.itemsize == 2:  # See `map_base_arrays`.
+        if embeddings.itemsize == 2:  # See `open_base_arrays`.
             embeddings = decode_embedding(embeddings)
         if self.architecture.has_learned_positions:
             embeddings += self._get_weight("position_embedding.weight")[self.positions]

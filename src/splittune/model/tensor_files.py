@@ -6,7 +6,7 @@ into NumPy.
 
 import math
 import mmap
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -74,8 +74,37 @@ def map_tensors(
         raise InvalidInputError(f"{path} is damaged: {error}") from error
 
 
-def release_mapped_pages(arrays: Iterable[npt.NDArray[np.float32]]) -> None:
-    """Remove the files of any read-only results of map_tensors from resident memory. They stay valid."""
-    bases: list[object] = [array.base for array in arrays if not array.flags.writeable]
-    for mapping in {base for base in bases if isinstance(base, mmap.mmap)}:
-        mapping.madvise(mmap.MADV_DONTNEED)
+class TensorReader(Mapping[str, npt.NDArray[np.float32]]):
+    """Each look-up reads one tensor into memory that the file cannot change. Raises InvalidInputError."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._data_offset = get_data_offset(self._read_bytes(0, SIZE_FIELD_BYTES).tobytes())
+        header = self._read_bytes(0, self._data_offset).tobytes()
+        try:
+            self._entries, _ = decode_header(header)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{path} is damaged: {error}") from error
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._entries)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._entries
+
+    def __getitem__(self, name: str) -> npt.NDArray[np.float32]:
+        entry = self._entries[name]
+        offset, size_bytes = (
+            self._data_offset + entry.data_offsets[0],
+            _DTYPE.itemsize * math.prod(entry.shape),
+        )
+        return self._read_bytes(offset, size_bytes).view(_DTYPE).reshape(entry.shape)
+
+    def _read_bytes(self, offset: int, size_bytes: int) -> npt.NDArray[np.uint8]:
+        content = np.fromfile(self._path, np.uint8, min(size_bytes, self._path.stat().st_size), offset=offset)
+        if len(content) != size_bytes:
+            raise InvalidInputError(f"{self._path} is damaged: it lacks {size_bytes=} at {offset=}")
+        return content

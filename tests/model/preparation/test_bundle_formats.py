@@ -15,7 +15,7 @@ from splittune.model.generation import sample_notes
 from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.model.preparation.source_model import load_tokenizer, update_json_file
-from splittune.model.weight_arrays import load_base_arrays, map_base_arrays
+from splittune.model.weight_arrays import load_base_arrays, open_base_arrays
 from splittune.protocol.access import AccessRules
 from tests.support.models import END_OF_TEXT, VOCABULARY_SIZE, build_model, save_model, save_model_with_bos
 
@@ -93,7 +93,7 @@ def test_mapped_16_bit_embedding_gives_the_same_calibration(tmp_path, family, dt
     job = prepare_job(
         PrepareOptions(model=save_model(model.to(dtype), tmp_path / "source")), tmp_path / "job"
     )
-    settings, mapped_weights = job.load_settings(), map_base_arrays(job)
+    settings, mapped_weights = job.load_settings(), open_base_arrays(job)
 
     steps = build_calibration_steps(settings.architecture, settings.cut_layer, mapped_weights)
 

@@ -25,6 +25,7 @@ class ElementType(IntEnum):
     LOW_RANK_LEVELS_6 = auto()
     LOW_RANK_LEVELS_16 = auto()
     SPARSE = auto()  # See `sparse_gradients`.
+    FLOAT16 = auto()  # Only for `engine.base_weights`.
 
 
 @compile_inline
@@ -37,7 +38,11 @@ def get_element_size(element_type: ElementType) -> int:
     """Return the distance between two columns in bytes. It is 0 for INT4, whose values share bytes."""
     if element_type == ElementType.FLOAT32:
         return FLOAT32_BYTES
-    return 2 if element_type == ElementType.BFLOAT16 else int(has_byte_codes(element_type))
+    return (
+        2
+        if element_type in (ElementType.BFLOAT16, ElementType.FLOAT16)
+        else int(has_byte_codes(element_type))
+    )
 
 
 @define_intrinsic(types.IntEnumMember(ElementType, types.int64)(types.int64))

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
+from splittune.engine.kernels import memory
 from splittune.engine.kernels.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.encodings import add_encoded
@@ -14,6 +15,8 @@ from splittune.engine.kernels.matrices import (
     Matrix,
     clear_matrix,
     copy_matrix,
+    get_address,
+    load_converted,
     load_vector,
     read_matrix,
     slice_rows,
@@ -105,8 +108,13 @@ def _interpolate_matrix(values: Matrix, target: Matrix, fraction: float) -> None
     for row in range(values.row_count):
         for column in range(0, values.column_count, LANE_COUNT):
             value = load_vector(values, row, column)
-            difference = load_vector(target, row, column) - value
-            store_vector(values, row, column, value + difference * fraction)
+            if target.element_type == ElementType.FLOAT16:
+                target_value = memory.load_float16(
+                    get_address(target, row, column), target.column_count - column
+                )
+            else:
+                target_value = load_converted(target, row, column)
+            store_vector(values, row, column, value + (target_value - value) * fraction)
 
 
 @compile_inline

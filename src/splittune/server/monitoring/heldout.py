@@ -11,6 +11,7 @@ from functools import partial
 from splittune.engine.background_process import PROCESS_ERRORS, BackgroundProcess
 from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer
+from splittune.model.weight_arrays import FrontLoader
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.status import HeldoutPoint
 from splittune.replication.interface import PoolUnavailableError
@@ -28,7 +29,7 @@ _CORE_FRACTION = 0.1  # Of one core in the whole pool.
 
 class HeldoutEvaluator:
     def __init__(self, job: JobDirectory, texts: Sequence[str]) -> None:
-        self._job = job
+        self._front = FrontLoader(job)
         self._scorer = NoteScorer.from_job(
             job, random.Random(0).sample(texts, min(len(texts), _MAX_NOTE_COUNT))
         )
@@ -52,7 +53,7 @@ class HeldoutEvaluator:
         unix_time, start_time = time.time(), time.monotonic()
         # The process maps the file, so that a large model needs no further copy in memory.
         async with checkpoints.export_latest([WeightKind.AVERAGE]) as (path, pool_version):
-            load_scorer = partial(load_timed_scorer, self._job, path)
+            load_scorer = partial(load_timed_scorer, self._front, path)
             with contextlib.closing(BackgroundProcess(load_scorer, {})) as process:
                 await asyncio.to_thread(process.send_request, self._scorer)
                 score, cpu_seconds = await asyncio.to_thread(process.receive_result)

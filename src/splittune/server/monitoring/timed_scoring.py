@@ -4,16 +4,15 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from splittune.job.settings import JobDirectory
 from splittune.model.checkpoint_files import map_checkpoint
 from splittune.model.scoring import NoteScorer, Score
-from splittune.model.weight_arrays import WeightSource, load_front_arrays
+from splittune.model.weight_arrays import FrontLoader, WeightSource
 from splittune.protocol.messages import WeightKind
 
 
 def load_timed_scorer(
-    job: JobDirectory, checkpoint_path: Path, _: WeightSource
+    front: FrontLoader, checkpoint_path: Path, _: WeightSource
 ) -> Callable[[NoteScorer], tuple[Score, float]]:
     """Return the function from a scorer to its score and the CPU seconds of the whole process."""
-    weights = {**load_front_arrays(job), **map_checkpoint(checkpoint_path).get_weights(WeightKind.AVERAGE)}
+    weights = {**front.load_arrays(), **map_checkpoint(checkpoint_path).get_weights(WeightKind.AVERAGE)}
     return lambda scorer: (scorer.compute_score(weights), time.process_time())
