@@ -19,13 +19,18 @@ def add_operator_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FILE",
         help="the job's secrets/operator.json; monitor.json suffices for `status`",
     )
+    add_timeout_argument(parser, 15.0)
+    parser.add_argument("--json", action="store_true", help="print the result as one JSON object")
+
+
+def add_timeout_argument(parser: argparse.ArgumentParser, default_seconds: float | None = None) -> None:
+    default_text = "" if default_seconds else "; three of the job's request timeouts if omitted"
     parser.add_argument(
         "--timeout-seconds",
         type=parse_positive_number,
-        default=15.0,
-        help="limit on retries and on a server's silence",
+        default=default_seconds,
+        help=f"limit on retries and on a server's silence{default_text}",
     )
-    parser.add_argument("--json", action="store_true", help="print the result as one JSON object")
 
 
 def open_client(arguments: argparse.Namespace) -> "OperatorClient":

@@ -4,6 +4,7 @@ import argparse
 from contextlib import ExitStack
 from pathlib import Path
 
+from splittune.cli._operator import add_timeout_argument
 from splittune.cli._values import parse_positive_number
 
 _EXIT_VIOLATED = 1
@@ -39,6 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=15.0,
         help="time limit for replaying fronts, beyond which they are sampled",
     )
+    add_timeout_argument(parser, 30.0)
     parser.add_argument("--json", action="store_true", help="print the report as one JSON object")
 
 
@@ -59,7 +61,8 @@ def run_command(arguments: argparse.Namespace) -> int:
                 arguments.credential
                 or SecretsDirectory(JobDirectory(job_directory).secrets_directory).operator_credential_path
             )
-            client = stack.enter_context(OperatorClient(arguments.url, read_credential(credential_path)))
+            credential = read_credential(credential_path)
+            client = stack.enter_context(OperatorClient(arguments.url, credential, arguments.timeout_seconds))
         report = verify_run(
             arguments.run_directory,
             job_directory,

@@ -1,5 +1,6 @@
 """Crashes and pauses of a real server and of its front end."""
 
+import contextlib
 import os
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +26,11 @@ def pool(tmp_path_factory):
 
 def find_front_end(pool):
     def list_children():
-        children[:] = psutil.Process(pool.servers[0].get_process().pid).children()
+        server = psutil.Process(pool.servers[0].get_process().pid)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            children[:] = [
+                child for child in server.children() if "splittune.server.frontend" in child.cmdline()
+            ]
         return children
 
     children = []

@@ -1,15 +1,20 @@
 import asyncio
 import functools
+import os
+import signal
 import sqlite3
 import subprocess
 import sys
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
+from splittune.replication.adapters.metadata.sqlite_worker import Database
 from splittune.replication.ports import MetadataUnavailableError
 
 INCREMENT_SCRIPT = """
@@ -92,19 +97,49 @@ def test_commits_and_checkpoints_exclude_other_writers(tmp_path, monkeypatch):
 
     monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, factory=SuspendingConnection))
 
+    def execute_statement(statement, *parameters, timeout_seconds=60):
+        with closing(Database(tmp_path / "metadata.db")) as database:
+            return database.execute_statement(statement, parameters, time.monotonic() + timeout_seconds)[0]
+
+    insertion = "INSERT INTO entries VALUES (?, ?)"
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(execute_statement, insertion, "suspended", b"1")
+        try:
+            assert is_suspended.wait(60)
+            assert execute_statement("SELECT key, value FROM entries") == {"suspended": b"1"}
+            with pytest.raises(TimeoutError):
+                execute_statement(insertion, "key", b"1", timeout_seconds=1)
+        finally:
+            may_return.set()
+        write.result()
+
+
+def test_paused_writer_blocks_no_other(tmp_path):
+    async def write_during_pauses(process):
+        async with SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=30) as store:
+            for _ in range(50):
+                process.stdout.readline()
+                await asyncio.sleep(0.005)
+                os.killpg(process.pid, signal.SIGSTOP)
+                os.waitpid(process.pid, os.WUNTRACED)
+                await store.put("key", b"1")
+                os.killpg(process.pid, signal.SIGCONT)
+
+    command = [sys.executable, "-c", INCREMENT_SCRIPT, tmp_path / "metadata.db"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, process_group=0) as process:
+        try:
+            asyncio.run(write_during_pauses(process))
+        finally:
+            process.kill()
+
+
+def test_killed_worker_is_replaced(tmp_path):
     async def run_scenario():
-        async with (
-            SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=60) as first,
-            SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=1) as second,
-        ):
-            write = asyncio.create_task(first.put("suspended", b"1"))
-            try:
-                assert await asyncio.to_thread(is_suspended.wait, 60)
-                assert await second.get_prefix("") == {"suspended": b"1"}
-                with pytest.raises(MetadataUnavailableError):
-                    await second.put("key", b"1")
-            finally:
-                may_return.set()
-                await write
+        async with SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=60) as store:
+            await store.put("key", b"1")
+            store._worker.kill()
+            with pytest.raises(MetadataUnavailableError, match="worker process"):
+                await store.get("key")
+            assert await store.get("key") == b"1"
 
     asyncio.run(run_scenario())

@@ -1,29 +1,24 @@
 """The embedded metadata store: one SQLite file, shared by the server processes of one machine.
 
 Every operation is a single statement, and so a transaction that is durable before it returns.
-
-Up to 3.51.2, SQLite can lose a commit that coincides with another connection's checkpoint
-(https://sqlite.org/wal.html#walresetbug). An automatic checkpoint runs inside the statement that triggers
-it, after SQLite has released its write lock, so every writing statement also holds a lock file. The
-checkpoint of a closing connection runs only if no other connection is open.
 """
 
 import asyncio
 import contextlib
-import fcntl
+import pickle
 import sqlite3
+import subprocess
+import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Self
 
 from splittune.common.errors import InvalidInputError
+from splittune.replication.adapters.metadata import sqlite_worker
+from splittune.replication.adapters.metadata.sqlite_worker import StatementResult
 from splittune.replication.ports import MetadataUnavailableError
-
-_FORMAT_VERSION = 1
-_LOCK_RETRY_SECONDS = 0.001
-_Result = TypeVar("_Result")
 
 
 class SqliteMetadataStore:
@@ -33,7 +28,7 @@ class SqliteMetadataStore:
         self._path = path
         self._timeout_seconds = timeout_seconds
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="sqlite")
-        self._connection: sqlite3.Connection | None = None  # Used only on the executor's thread.
+        self._worker: subprocess.Popen[bytes] | None = None  # Used only on the executor's thread.
         self._is_closed = False
 
     async def __aenter__(self) -> Self:
@@ -45,7 +40,7 @@ class SqliteMetadataStore:
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            closing = self._executor.submit(self._close_connection)
+            closing = self._executor.submit(self._stop_worker)
             self._executor.shutdown(wait=False)
             await asyncio.wrap_future(closing)
 
@@ -69,75 +64,48 @@ class SqliteMetadataStore:
 
     async def _select_entries(self, condition: str, parameter: str) -> dict[str, bytes]:
         statement = f"SELECT key, value FROM entries WHERE {condition}"
-        return await self._run_operation(lambda connection: dict(connection.execute(statement, (parameter,))))
+        entries, _ = await self._run_operation(statement, [parameter])
+        return entries
 
     async def _change_rows(self, statement: str, *parameters: str | bytes) -> int:
         """Execute statement and return the number of changed rows."""
+        _, row_count = await self._run_operation(statement, parameters)
+        return row_count
 
-        def execute_statement(connection: sqlite3.Connection) -> int:
-            with self._exclude_other_writers():
-                return connection.execute(statement, parameters).rowcount
-
-        return await self._run_operation(execute_statement)
-
-    @contextlib.contextmanager
-    def _exclude_other_writers(self) -> Iterator[None]:
-        """Raises BlockingIOError if another connection is writing."""
-        # Closing a second descriptor of the database file would release SQLite's own POSIX locks.
-        with open(f"{self._path.resolve()}-lock", "ab") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            yield
-
-    async def _run_operation(self, operation: Callable[[sqlite3.Connection], _Result]) -> _Result:
-        deadline = time.monotonic() + self._timeout_seconds
-        future = self._executor.submit(self._retry_while_locked, operation, deadline)
+    async def _run_operation(self, statement: str, parameters: Sequence[str | bytes]) -> StatementResult:
+        request = statement, parameters, time.monotonic() + self._timeout_seconds
+        future = self._executor.submit(self._call_worker, pickle.dumps(request))
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 return await asyncio.wrap_future(future)
-        except (TimeoutError, sqlite3.OperationalError) as error:
+        except (TimeoutError, ChildProcessError, sqlite3.OperationalError) as error:
             cause = str(error) or f"no answer within timeout_seconds={self._timeout_seconds}"
             raise MetadataUnavailableError(f"metadata file {self._path} is unavailable: {cause}") from error
         except sqlite3.DatabaseError as error:
             raise InvalidInputError(f"cannot use {self._path} as a metadata file: {error}") from error
 
-    def _retry_while_locked(
-        self, operation: Callable[[sqlite3.Connection], _Result], deadline: float
-    ) -> _Result:
-        # SQLite's own busy handler backs off to 100 ms, and does not cover the switch to WAL mode.
-        while True:
-            try:
-                if self._connection is None:
-                    self._connection = self._open_connection()
-                return operation(self._connection)
-            except sqlite3.OperationalError as error:
-                if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY or time.monotonic() > deadline:
-                    raise
-            except BlockingIOError:
-                if time.monotonic() > deadline:
-                    raise TimeoutError from None
-            time.sleep(_LOCK_RETRY_SECONDS)
-
-    def _open_connection(self) -> sqlite3.Connection:
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        connection = sqlite3.connect(self._path, timeout=0, isolation_level=None)
+    def _call_worker(self, request: bytes) -> StatementResult:
+        if self._worker is None:
+            self._worker = subprocess.Popen(
+                [sys.executable, "-I", "-S", sqlite_worker.__file__, self._path],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                process_group=0,
+            )
+        assert self._worker.stdin and self._worker.stdout
         try:
-            (format_version,) = connection.execute("PRAGMA user_version").fetchone()
-            if format_version not in (0, _FORMAT_VERSION):
-                raise InvalidInputError(f"{self._path} has {format_version=}; expected {_FORMAT_VERSION}")
-            connection.executescript("PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL")
-            if format_version == 0:
-                with self._exclude_other_writers():
-                    connection.executescript(
-                        "BEGIN IMMEDIATE;"
-                        "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);"
-                        f"PRAGMA user_version = {_FORMAT_VERSION};"
-                        "COMMIT"
-                    )
-        except BaseException:
-            connection.close()
-            raise
-        return connection
+            self._worker.stdin.write(request)
+            self._worker.stdin.flush()
+            reply: StatementResult | Exception = pickle.load(self._worker.stdout)
+        except (EOFError, pickle.UnpicklingError, BrokenPipeError) as error:
+            self._stop_worker()
+            raise ChildProcessError("its worker process has ended") from error
+        if isinstance(reply, Exception):
+            raise reply
+        return reply
 
-    def _close_connection(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
+    def _stop_worker(self) -> None:
+        worker, self._worker = self._worker, None
+        if worker is not None:
+            with contextlib.suppress(BrokenPipeError), worker:
+                worker.communicate(pickle.dumps(None))
