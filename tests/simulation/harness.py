@@ -12,6 +12,7 @@ from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, deco
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PendingStep, PoolUnavailableError
 from splittune.replication.member import Member
+from tests.simulation.copy_checks import check_copy_counts_forever
 from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
 from tests.simulation.ports import (
     NON_FINITE_ACTIVATIONS,
@@ -158,7 +159,15 @@ class Process:
             if self.is_alive and self.replica_version is not None:  # What a last read or snapshot would get.
                 self.simulation.checkpoints.append((self.replica_version, list(self.trainer.weights)))
         except Exception as error:
-            if self.is_alive:
+            if (
+                isinstance(error, OSError)
+                and self.simulation.disks[self.name].is_failed
+                and not self.member.get_status().pool_id
+            ):
+                self.simulation.schedule_action(
+                    1, self.simulation.start_server, self.name
+                )  # As systemd does.
+            elif self.is_alive:
                 self.simulation.errors.append(error)
         except asyncio.CancelledError as error:
             if self.is_alive:
@@ -187,6 +196,7 @@ class Simulation:
         self.cut_links = Counter()  # (sender, receiver or "metadata")
         self.crash_triggers = {}  # Crash point -> function of the name of the server that reaches it.
         self.damaged_names = set()
+        self.is_idle = False  # No device starts a step.
         self.free_bytes = {}  # By name, for disks that report little free space. Their writes still succeed.
         self.loss_rate = self.delay_rate = self.swap_delay_rate = self.non_finite_rate = 0.0
         self.step_seconds = 0.0  # Of new processes.
@@ -209,7 +219,11 @@ class Simulation:
         async def run_scenario():
             for name in self.names:
                 self.start_server(name)
-            clients = [self._read_checkpoints(), *map(self._run_device, self.acks)]
+            clients = [
+                check_copy_counts_forever(self),
+                self._read_checkpoints(),
+                *map(self._run_device, self.acks),
+            ]
             self._client_tasks = [asyncio.create_task(client) for client in clients]
             try:
                 await scenario()
@@ -389,7 +403,7 @@ class Simulation:
         while True:
             await asyncio.sleep(rng.random() * 0.2)
             member, sequence = self.processes[rng.choice(self.names)].member, len(acks) + 1
-            if not member.is_serving:
+            if self.is_idle or not member.is_serving:
                 continue
             answer = member.check_sequence(device_key, sequence, chain_hash)
             if answer is None:

@@ -17,6 +17,7 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.formats.peer_messages import Envelope, RoundMessage, RoundPlan, Topic
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.state.monitored_disk import MARKER_NAME
 
 TILE_COUNT = 4
 NON_FINITE_ACTIVATIONS = b"nan"
@@ -180,11 +181,22 @@ class DiskImage:
         self.files = dict(files)
         self.synced_files = dict(files)
         self.is_full = False
+        self.is_failed = False  # Every call raises EIO.
+        self.is_hung = False  # Every call waits.
+        self.unreadable_names = set()  # Reading one of these files raises EIO, until it is deleted.
+        self.capacity_bytes = None
         self.latency_seconds = 0.01
+
+    def get_used_bytes(self):
+        return sum({id(contents): len(contents) for contents in self.files.values()}.values())
+
+    def replace_files(self, files=()):
+        """Change the contents under a running process."""
+        self.files, self.synced_files, self.unreadable_names = dict(files), dict(files), set()
 
     def lose_power(self, rng):
         """Keep, lose or tear each file's unsynced changes."""
-        for name in sorted(self.files.keys() | self.synced_files.keys()):
+        for name in sorted((self.files.keys() | self.synced_files.keys()) - {MARKER_NAME}):
             new, old = self.files.get(name), self.synced_files.get(name)
             if new != old:
                 cut = rng.randrange(len(new or b"") + 1)
@@ -199,13 +211,17 @@ class DiskImage:
 
 
 class SimulatedDisk:
+    """Calls on the monitor's marker draw no random number, so a schedule does not depend on their period."""
+
     def __init__(self, process, image):
         self.process = process
         self.image = image
 
     async def write(self, name, offset, buffers):
         self.process.check_alive()
-        if self.image.is_full:
+        await self._reach_disk()
+        growth_bytes = offset + sum(map(len, buffers)) - len(self.image.files.get(name, b""))
+        if self.image.is_full or (self.image.capacity_bytes and growth_bytes > await self.get_free_bytes()):
             raise OSError(errno.ENOSPC, "No space left on device")
         if name.startswith(("round-", "snapshot-")):
             self.process.simulation.check_committed(int(name.rpartition("-")[2]) - 1, f"a write of {name}")
@@ -214,7 +230,11 @@ class SimulatedDisk:
         self._reach_point("write", name)
 
     async def sync(self, name):
-        await self.process.sleep(self.image.latency_seconds)
+        if name == MARKER_NAME:
+            await asyncio.sleep(self.image.latency_seconds / 2)
+        else:
+            await self.process.sleep(self.image.latency_seconds)
+        await self._reach_disk()
         if name not in self.image.files:
             raise FileNotFoundError(name)
         self.image.synced_files[name] = self.image.files[name]
@@ -222,8 +242,11 @@ class SimulatedDisk:
 
     async def read(self, name, offset, size_bytes):
         self._reach_point("read", name)
-        if self.process.rng.random() < 0.1:
+        if name != MARKER_NAME and self.process.rng.random() < 0.1:
             await self.process.sleep(0.01)
+        await self._reach_disk()
+        if name in self.image.unreadable_names and size_bytes:
+            raise OSError(errno.EIO, "Input/output error")
         return self.image.files.get(name, b"")[offset : offset + size_bytes]
 
     async def read_ranges(self, ranges):
@@ -236,18 +259,44 @@ class SimulatedDisk:
             offset = find_next(row)
         return rows
 
+    async def evict_cached_pages(self, name):
+        await self._reach_disk()
+
+    async def link_file(self, name, new_name):
+        await self._reach_disk()
+        if name not in self.image.files:
+            raise FileNotFoundError(name)
+        self.image.files[new_name] = self.image.files[name]
+
+    async def reopen_directory(self):
+        await self._reach_disk()
+        return False
+
     async def get_free_bytes(self):
+        await self._reach_disk()
+        if self.image.capacity_bytes:
+            return max(0, self.image.capacity_bytes - self.image.get_used_bytes())
         return self.process.simulation.free_bytes.get(self.process.name, 1 << 30)
 
     async def list_sizes(self):
+        await self._reach_disk()
         return {name: len(contents) for name, contents in self.image.files.items()}
 
     async def delete(self, name):
         await self.process.sleep(0.005)
+        await self._reach_disk()
         self.image.files.pop(name, None)
+        self.image.unreadable_names.discard(name)
         if self.process.rng.random() < 0.8:
             self.image.synced_files.pop(name, None)
         self._reach_point("delete", name)
+
+    async def _reach_disk(self):
+        while self.image.is_hung:
+            await asyncio.sleep(0.5)
+            self.process.check_alive()
+        if self.image.is_failed:
+            raise OSError(errno.EIO, "Input/output error")
 
     def _reach_point(self, operation, name):
         self.process.reach_point(f"{operation} {name.partition('-')[0]}")

@@ -148,12 +148,15 @@ def slow_down_member(simulation):
     simulation.schedule_action(3 + draw_duration(simulation), setattr, process, "send_delay_seconds", 0.0)
 
 
+def stop_server(simulation, name):
+    process = simulation.processes[name]
+    process.member.leave()
+    process.task.add_done_callback(lambda _: restart_later(simulation, [name]))
+
+
 def stop_servers(simulation):
-    names = draw_servers(simulation)
-    for name in names:
-        process = simulation.processes[name]
-        process.member.leave()
-        process.task.add_done_callback(lambda _, name=name: restart_later(simulation, [name]))
+    for name in draw_servers(simulation):
+        stop_server(simulation, name)
 
 
 def damage_disk(simulation):
@@ -177,6 +180,47 @@ def damage_disk(simulation):
     simulation.schedule_action(simulation.rng.random() * 2, apply_damage)
 
 
+def fail_disks(simulation):
+    for name in draw_servers(simulation):
+        disk = simulation.disks[name]
+        disk.is_failed = True
+        simulation.schedule_action(3 * draw_duration(simulation), setattr, disk, "is_failed", False)
+
+
+def hang_disks(simulation):
+    for name in draw_servers(simulation):
+        disk = simulation.disks[name]
+        disk.is_hung = True
+        simulation.schedule_action(simulation.rng.choice([2, 8, 22]), setattr, disk, "is_hung", False)
+
+
+def replace_running_disk(simulation):
+    """Give one disk no files, its old ones or another member's, and keep its process running."""
+    if len(simulation.names) < 2:
+        return
+    name = min(simulation.damaged_names, default=simulation.rng.choice(simulation.names))
+    simulation.damaged_names.add(name)
+    source_name = simulation.rng.choice([name, simulation.rng.choice(simulation.names)])
+    files = {
+        key: value for key, value in simulation.disks[source_name].synced_files.items() if key != "identity"
+    }
+    files = simulation.rng.choice([{}, files])
+    simulation.schedule_action(
+        simulation.rng.random() * 4, lambda: simulation.disks[name].replace_files(files)
+    )
+
+
+def idle_devices(simulation):
+    simulation.is_idle = True
+    simulation.schedule_action(5 + 3 * draw_duration(simulation), setattr, simulation, "is_idle", False)
+
+
+def stop_servers_in_turn(simulation):
+    interval_seconds = simulation.rng.choice([0.1, 0.5, 2.0])
+    for index, name in enumerate(simulation.rng.sample(simulation.names, len(simulation.names))):
+        simulation.schedule_action(index * interval_seconds, stop_server, simulation, name)
+
+
 FAULTS = [
     *[cut_power_at_crash_point] * 4,
     *[partition_servers] * 2,
@@ -185,6 +229,8 @@ FAULTS = [
     *(lose_messages, delay_messages, send_non_finite_steps, fill_disk, slow_down_disk, damage_disk),
 ]
 SLOWDOWNS = [slow_down_computation, slow_down_member]  # In addition, so that they displace none of FAULTS.
+# In addition, in every second block of 400 seeds.
+STORAGE_FAULTS = [fail_disks, hang_disks, replace_running_disk, idle_devices, stop_servers_in_turn]
 
 
 def run_schedule(seed):
@@ -211,12 +257,14 @@ def run_schedule(seed):
         await asyncio.sleep(rng.random() * 4)
         faults = rng.choices(FAULTS, k=rng.randint(2, 7)) + rng.choices(SLOWDOWNS, k=rng.randint(0, 2))
         faults += [throttle_disks] * rng.randint(0, 2)
+        if seed // 400 % 2:
+            faults += rng.choices(STORAGE_FAULTS, k=rng.randint(1, 4))
         rng.shuffle(faults)
         for fault in faults:
             simulation.fault_counts[fault.__name__] += 1
             fault(simulation)
             await asyncio.sleep(rng.expovariate(1 / 1.2))
-        await asyncio.sleep(2)
+        await asyncio.sleep(16 if seed // 400 % 2 else 2)  # Until the last delayed fault has started.
         simulation.crash_triggers.clear()
         for process in list(simulation.processes.values()):
             process.resume()

@@ -101,7 +101,7 @@ def test_server_with_lost_steps_does_not_join_a_pool_that_has_passed_its_version
         await asyncio.sleep(10)
         [error] = simulation.errors
         assert isinstance(error, PoolMismatchError) and "differs from the pool's" in str(error)
-        assert simulation.disks["s2"].files == files
+        assert simulation.disks["s2"].files | {"marker": b""} == files | {"marker": b""}  # The disk probe.
         simulation.errors.clear()
         await simulation.wait_for_acks()
         assert not any(device.done() for device in devices)

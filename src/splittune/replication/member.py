@@ -4,7 +4,7 @@ import asyncio
 import errno
 import logging
 import random
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
@@ -45,7 +45,9 @@ from splittune.replication.recovery.state_export import HeldState, hold_state
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.log_scrub import scrub_log_forever
 from splittune.replication.state.log_writer import LogWriter
+from splittune.replication.state.monitored_disk import MonitoredDisk
 from splittune.replication.state.replica import Replica
 
 _WRITE_TIMEOUT_FACTOR = 4  # Of the lag timeout. Commits do not wait for a slow disk, but its reads hang too.
@@ -73,13 +75,14 @@ class Member:
         peers = Peers(
             network=network, info=info, settings=settings, view=view, activity=activity, signal=signal
         )
+        write_timeout_seconds = _WRITE_TIMEOUT_FACTOR * settings.lag_timeout_seconds
+        disk = MonitoredDisk(disk, info.incarnation, write_timeout_seconds, signal)
         log = RoundLog(disk)
         self._history_files = HistoryFiles(disk)
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
-        self.history = StepHistory(self._history_files, self.ledger, peers, info)
+        self.history = StepHistory(self._history_files, self.ledger, peers, info, lambda: self.holds_copies)
         replica = Replica(trainer, self.ledger, signal)
-        committed_log = CommittedLog(log, len(replica.part_versions))
-        write_timeout_seconds = _WRITE_TIMEOUT_FACTOR * settings.lag_timeout_seconds
+        committed_log = CommittedLog(log, info.member_id, trainer.tile_sizes)
         self._context = MemberContext(
             settings=settings,
             info=info,
@@ -89,6 +92,7 @@ class Member:
             view=view,
             peers=peers,
             replica=replica,
+            disk=disk,
             log=log,
             committed_log=committed_log,
             log_writer=LogWriter(
@@ -115,6 +119,11 @@ class Member:
     def is_serving(self) -> bool:
         """Whether this member is in the pool and in contact with it, so that it may accept steps."""
         return not self._supervisor.unavailable_reason
+
+    @property
+    def holds_copies(self) -> bool:
+        """See `MonitoredDisk.holds_copies`."""
+        return self._context.disk.holds_copies
 
     async def run(self) -> None:
         """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
@@ -275,6 +284,10 @@ class Member:
             self._flush_history_forever(),
             self._truncate_log_forever(),
             self._context.log_writer.write_forever(),
+            scrub_log_forever(
+                self._context.log, self._context.committed_log, lambda: self._context.view.record
+            ),
+            self._monitor_disk(),
             self._rescue.watch_copies_forever(),
             self._lifecycle.follow_pool(self._supervisor.update_availability),
         )
@@ -282,7 +295,26 @@ class Member:
     async def _secure_version(self) -> None:
         """Heartbeats continue meanwhile, so that servers which stop together confirm each other's copies."""
         self._lifecycle.stop()
-        await run_until_first(self._rescue.secure_version(), self._supervisor.send_heartbeats_forever())
+        await run_until_first(
+            self._rescue.secure_version(),
+            self._supervisor.send_heartbeats_forever(),
+            self._context.disk.detect_hangs(),
+        )
+
+    async def _monitor_disk(self) -> None:
+        context = self._context
+
+        async def check_directory(disk: Disk) -> None:
+            record = context.view.record
+            await open_pool(
+                record.job_id, record.base_digest, self._metadata, RoundLog(disk), HistoryFiles(disk)
+            )
+
+        def update_files(lost_names: Collection[str], found_names: Collection[str]) -> None:
+            context.committed_log.update_files(lost_names, found_names)
+            self.history_repair.update_files(lost_names, found_names)
+
+        await context.disk.monitor_forever(check_directory, update_files)
 
     async def _open_pool(self) -> None:
         context = self._context

@@ -4,11 +4,17 @@ It reaches the outside only through these, `engine.interface` and the event loop
 simulation runs the production logic unchanged. A caller may cancel any coroutine here.
 """
 
+import errno
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import SplittuneError
+
+
+def is_damage_error(error: OSError) -> bool:
+    """Return whether error is how a bad sector, or a failed checksum of the file system, is reported."""
+    return errno.errorcode.get(error.errno or 0) in ("EIO", "EBADMSG", "EUCLEAN")
 
 
 class Disk(Protocol):
@@ -35,6 +41,18 @@ class Disk(Protocol):
         """Return the row at offset, then that at find_next(row), until it is None or a row is incomplete.
 
         find_next may run on another thread.
+        """
+
+    async def evict_cached_pages(self, name: str) -> None:
+        """Make the next reads of the file, if it exists, get its synced content from the medium."""
+
+    async def link_file(self, name: str, new_name: str) -> None:
+        """Give a file a second name, which takes no space. Neither name may be written afterwards."""
+
+    async def reopen_directory(self) -> bool:
+        """Return whether another directory has taken the place of this one, and if so start to use it.
+
+        Until then, other calls fail.
         """
 
     async def get_free_bytes(self) -> int:

@@ -1,6 +1,7 @@
 """`replication.ports.Disk` on a directory of the local file system."""
 
 import asyncio
+import errno
 import fcntl
 import os
 import shutil
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from splittune.common.buffers import Buffer
-from splittune.common.durability import sync_path
+from splittune.common.durability import evict_cached_pages, sync_path
 from splittune.common.errors import InvalidInputError
 
 _Result = TypeVar("_Result")
@@ -34,19 +35,26 @@ def _write_buffers(descriptor: int, offset: int, buffers: Sequence[Buffer]) -> N
             views[0] = views[0][written_bytes:]
 
 
+def _lock_directory(path: Path) -> int:
+    """Return a descriptor that holds the lock. Raises InvalidInputError if another process has it."""
+    sync_path(path.resolve().parent)
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise InvalidInputError(f"data directory {path} is in use by another process") from None
+    return descriptor
+
+
 class DirectoryDisk:
     """Runs blocking file calls on threads. Holds an exclusive lock on the directory until `close`."""
 
     def __init__(self, path: Path) -> None:
         path.mkdir(parents=True, exist_ok=True, mode=0o700)
-        sync_path(path.resolve().parent)
         self._path = path
-        self._descriptor = os.open(path, os.O_RDONLY)
-        try:
-            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(self._descriptor)
-            raise InvalidInputError(f"data directory {path} is in use by another process") from None
+        self._descriptor = _lock_directory(path)
+        self._directory_stat = os.fstat(self._descriptor)
         self._executors: dict[tuple[str, int], ThreadPoolExecutor] = {}
 
     def close(self) -> None:
@@ -94,6 +102,30 @@ class DirectoryDisk:
 
         return await self._run_ordered(name, read_rows)
 
+    async def evict_cached_pages(self, name: str) -> None:
+        def evict_pages() -> None:
+            with suppress(FileNotFoundError):
+                evict_cached_pages(self._path / name)
+
+        await self._run_ordered(name, evict_pages)
+
+    async def link_file(self, name: str, new_name: str) -> None:
+        await self._run_ordered(new_name, lambda: os.link(self._path / name, self._path / new_name))
+
+    async def reopen_directory(self) -> bool:
+        """Raises InvalidInputError while another process uses the new directory."""
+
+        def replace_descriptor() -> bool:
+            if self._has_same_directory():
+                return False
+            old_descriptor, self._descriptor = self._descriptor, _lock_directory(self._path)
+            self._directory_stat = os.fstat(self._descriptor)
+            with suppress(OSError):
+                os.close(old_descriptor)
+            return True
+
+        return await self._run_on_thread("", replace_descriptor)
+
     async def get_free_bytes(self) -> int:
         return await self._run_ordered("", lambda: shutil.disk_usage(self._path).free)
 
@@ -120,7 +152,18 @@ class DirectoryDisk:
         finally:
             os.close(descriptor)
 
+    def _has_same_directory(self) -> bool:
+        return os.path.samestat(os.stat(self._path), self._directory_stat)
+
     async def _run_ordered(self, name: str, call: Callable[[], _Result]) -> _Result:
+        def call_in_directory() -> _Result:
+            if not self._has_same_directory():
+                raise OSError(errno.ESTALE, f"data directory {self._path} was replaced")
+            return call()
+
+        return await self._run_on_thread(name, call_in_directory)
+
+    async def _run_on_thread(self, name: str, call: Callable[[], _Result]) -> _Result:
         # One thread per name keeps call order. Each name prefix has its own threads, so that a large
         # snapshot never delays the round log or a history read.
         key = (name.partition("-")[0], zlib.crc32(name.encode()) % _THREAD_COUNT)

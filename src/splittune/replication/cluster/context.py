@@ -12,6 +12,7 @@ from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.interface import MemberInfo, MemberSettings, StepSource
 from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.log_writer import LogWriter
+from splittune.replication.state.monitored_disk import MonitoredDisk
 from splittune.replication.state.replica import Replica
 
 
@@ -25,6 +26,7 @@ class MemberContext:
     view: PoolView
     peers: Peers
     replica: Replica
+    disk: MonitoredDisk
     log: RoundLog
     committed_log: CommittedLog
     log_writer: LogWriter

@@ -8,7 +8,7 @@ Once a segment is sealed, `history_repair` reduces it to three copies.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncGenerator, Collection
+from collections.abc import AsyncGenerator, Callable, Collection
 
 import msgspec
 import numpy as np
@@ -21,7 +21,7 @@ from splittune.replication.cluster import history_store
 from splittune.replication.cluster.history_store import HistoryStore, split_range
 from splittune.replication.cluster.history_survey import HistoryInventory, HistorySurvey, pack_indexes
 from splittune.replication.cluster.peers import Peers
-from splittune.replication.formats.history_coverage import StepRange
+from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import (
     FetchDeviceHistory,
@@ -38,7 +38,15 @@ _logger = logging.getLogger(__name__)
 
 
 class StepHistory:
-    def __init__(self, files: HistoryFiles, ledger: Ledger, peers: Peers, info: MemberInfo) -> None:
+    def __init__(
+        self,
+        files: HistoryFiles,
+        ledger: Ledger,
+        peers: Peers,
+        info: MemberInfo,
+        holds_copies: Callable[[], bool],
+    ) -> None:
+        """holds_copies returns `MonitoredDisk.holds_copies`."""
         self.store = HistoryStore(files)
         # Set once this disk's records are known to be the pool's. Until then it sends and repairs none.
         self.is_verified = asyncio.Event()
@@ -51,6 +59,7 @@ class StepHistory:
         self._ledger = ledger
         self._peers = peers
         self._info = info
+        self._holds_copies = holds_copies
         self._flush_lock = asyncio.Lock()
 
     @property
@@ -214,6 +223,8 @@ class StepHistory:
 
         It starts to reread the others, so that a later request can succeed.
         """
+        if not self._holds_copies():
+            return HistoryInventory(HistoryCoverage(), b"", is_leaving=self.is_leaving)
         store, withdrawn_segments = self.store, tuple(self.withdrawn_segments)
         segments = store.kept_segments.intersection(() if self.is_leaving else segments_to_confirm)
         segments.difference_update(withdrawn_segments)
@@ -227,7 +238,7 @@ class StepHistory:
         )
 
     async def handle_query(self, query: HistoryQuery) -> Buffer | None:
-        if not self.is_verified.is_set():
+        if not (self.is_verified.is_set() and self._holds_copies()):
             return None
         match query:
             case FetchHistory(first, count):

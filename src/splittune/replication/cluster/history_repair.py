@@ -10,7 +10,7 @@ deletes. That needs neither a clock nor agreement on the holders (journal/0321).
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from splittune.common.concurrency import get_time, run_until_first
@@ -92,6 +92,11 @@ class HistoryRepair:
         if (assessment := self._assessment) is None or assessment.epoch != self._context.view.record.epoch:
             return True
         return assessment.must_copy or not assessment.peers.issuperset(self._history.list_current_peers())
+
+    def update_files(self, lost_names: Collection[str], found_names: Collection[str]) -> None:
+        """See `MonitoredDisk.monitor_forever`."""
+        if self._store.update_files(lost_names, found_names):
+            self._assessment, self._has_copied_share = None, False
 
     async def repair_forever(self) -> None:
         await self._history.is_verified.wait()
@@ -277,17 +282,25 @@ class HistoryRepair:
     async def _reread_segment(self, segment: int, interval_seconds: float) -> None:
         """Turn damaged records into gaps."""
         store, (first, last) = self._store, get_segment_range(segment)
-        checked_count = store.coverage.checked_count
+        checked_count, is_reread = store.coverage.checked_count, True
         for chunk in split_range((first, min(last, checked_count)), history_store.CHUNK_RECORD_COUNT):
             await asyncio.sleep(interval_seconds)
+            if self._context.disk.error:
+                return
             try:
+                if chunk[0] == first:
+                    await store.files.evict_segment(segment)
                 await store.read_records(chunk)
-                await store.save_coverage_if_outdated()
             except OSError as error:
                 _logger.warning("cannot scrub the step history: %s", error)
+                is_reread = False
+            try:
+                await store.save_coverage_if_outdated()
+            except OSError as error:
+                _logger.warning("cannot save the coverage of the step history: %s", error)
             if segment not in store.kept_segments:
                 return
-        if last <= checked_count:
+        if is_reread and last <= checked_count:
             store.verified_segments.add(segment)
 
 

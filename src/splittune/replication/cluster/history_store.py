@@ -15,6 +15,7 @@ from splittune.replication.formats.history_files import (
     HistoryFiles,
     get_segment_index,
     get_segment_range,
+    parse_segment_name,
 )
 
 CHUNK_RECORD_COUNT = 1 << 14  # The unit of copying and scrubbing.
@@ -43,6 +44,18 @@ class HistoryStore:
         )
         self._saved_member_step_count = await self.files.read_member_step_count()
         self.member_step_count = min(self._saved_member_step_count, coverage.checked_count)
+
+    def update_files(self, lost_names: Collection[str], found_names: Collection[str]) -> bool:
+        """Turn lost segments, and found ones that were not kept, into gaps. Return whether there are any."""
+        lost_segments = self.kept_segments.intersection(map(parse_segment_name, lost_names))
+        found_segments = {index for index in map(parse_segment_name, found_names) if index is not None}
+        if segments := lost_segments | (found_segments - self.kept_segments):
+            self.kept_segments |= segments
+            self.verified_segments -= segments
+            self._segment_count = max(self._segment_count, max(segments) + 1)
+            self._add_gaps(list(map(get_segment_range, segments)))
+            self.member_step_count, self._saved_coverage = 0, None
+        return bool(segments)
 
     def is_kept(self, step_number: int) -> bool:
         return get_segment_index(step_number) in self.kept_segments

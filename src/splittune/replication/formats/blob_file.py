@@ -1,8 +1,8 @@
 """A write-once file of named blobs, each with its own checksum.
 
 Layout: magic, format version (uint32), index size (uint32), checksum of those fields and the index,
-the index (a MessagePack map from name to offset, size and checksum), then the blobs. A damaged blob
-reads as missing and leaves the others readable.
+the index (a MessagePack map from name to offset, size and checksum), then the blobs. A damaged or
+unreadable blob reads as missing and leaves the others readable.
 
 In format version 2, which is written as a stream, the index follows the blobs, and the header's index only
 locates it.
@@ -17,7 +17,7 @@ import xxhash
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import SplittuneError
-from splittune.replication.ports import Disk
+from splittune.replication.ports import Disk, is_damage_error
 
 FORMAT_VERSION = 2
 _MAGIC = b"SPLTBLOB"
@@ -55,7 +55,14 @@ async def write_blob_file(disk: Disk, name: str, blobs: Mapping[str, Buffer]) ->
     """Write blobs and return once they are durable."""
     index: _Index = {}
     await _extend_index(index, 0, blobs)
-    await disk.write(name, 0, [_encode_header(1, msgspec.msgpack.encode(index)), *blobs.values()])
+    buffers = [_encode_header(1, msgspec.msgpack.encode(index)), *blobs.values()]
+    try:
+        await disk.write(name, 0, buffers)
+    except OSError as error:
+        if not is_damage_error(error):
+            raise
+        await disk.delete(name)  # A write into part of an unreadable block fails too.
+        await disk.write(name, 0, buffers)
     await sync_blob_file(disk, name)
 
 
@@ -106,6 +113,16 @@ async def sync_blob_file(disk: Disk, name: str) -> None:
         raise
 
 
+async def read_unless_damaged(disk: Disk, name: str, offset: int, size_bytes: int) -> bytes | None:
+    """Like `Disk.read`, but return None if the range contains an unreadable block."""
+    try:
+        return await disk.read(name, offset, size_bytes)
+    except OSError as error:
+        if not is_damage_error(error):
+            raise
+        return None
+
+
 class BlobFile:
     """Reads the intact blobs of a file. A missing file, or one with a damaged index, has none."""
 
@@ -117,12 +134,15 @@ class BlobFile:
 
     @classmethod
     async def open(cls, disk: Disk, name: str) -> "BlobFile":
+        async def read_range(offset: int, size_bytes: int) -> bytes:
+            return await read_unless_damaged(disk, name, offset, size_bytes) or b""
+
         empty_file = cls(disk, name, {}, 0)
-        header = await disk.read(name, 0, _HEADER_SIZE_BYTES)
+        header = await read_range(0, _HEADER_SIZE_BYTES)
         if len(header) < _HEADER_SIZE_BYTES:
             return empty_file
         _, format_version, index_size = _PREFIX.unpack_from(header)
-        encoded_index = await disk.read(name, _HEADER_SIZE_BYTES, min(index_size, _MAX_INDEX_SIZE_BYTES))
+        encoded_index = await read_range(_HEADER_SIZE_BYTES, min(index_size, _MAX_INDEX_SIZE_BYTES))
         if compute_checksum(header[: _PREFIX.size] + encoded_index) != header[_PREFIX.size :]:
             return empty_file
         if format_version not in range(1, FORMAT_VERSION + 1):
@@ -132,7 +152,7 @@ class BlobFile:
         data_offset = _HEADER_SIZE_BYTES + index_size
         if format_version == 2:
             offset, size_bytes, checksum = _INDEX_LOCATION.unpack(encoded_index)
-            encoded_index = await disk.read(name, data_offset + offset, size_bytes)
+            encoded_index = await read_range(data_offset + offset, size_bytes)
             if compute_checksum(encoded_index) != checksum:
                 return empty_file
         return cls(disk, name, msgspec.msgpack.decode(encoded_index, type=_Index), data_offset)
@@ -142,9 +162,9 @@ class BlobFile:
         """Those in the index, including damaged ones."""
         return self._index.keys()
 
-    async def verify_blobs(self) -> bool:
-        """Return whether every blob of the index is intact."""
-        blobs = [(self, name) for name in self._index]
+    async def verify_blobs(self, blob_names: Collection[str] | None = None) -> bool:
+        """Return whether the given blobs of the index are intact; by default all."""
+        blobs = [(self, name) for name in (self._index if blob_names is None else blob_names)]
         for start in range(0, len(blobs), _VERIFIED_BLOB_COUNT):
             if None in await self.read_blobs(blobs[start : start + _VERIFIED_BLOB_COUNT]):
                 return False
@@ -161,7 +181,12 @@ class BlobFile:
             offset, size_bytes, checksum = file._index[blob_name]
             ranges.append((file._name, file._data_offset + offset, size_bytes))
             checksums.append(checksum)
-        contents = await blobs[0][0]._disk.read_ranges(ranges) if blobs else []
+        try:
+            contents = await blobs[0][0]._disk.read_ranges(ranges) if blobs else []
+        except OSError as error:
+            if not is_damage_error(error):
+                raise
+            contents = [await read_unless_damaged(blobs[0][0]._disk, *item) or b"" for item in ranges]
         return [
             content if compute_checksum(content) == checksum else None
             for content, checksum in zip(contents, checksums, strict=True)

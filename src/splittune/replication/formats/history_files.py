@@ -14,14 +14,16 @@ import msgspec
 import numpy as np
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
-from splittune.replication.formats.blob_file import BlobFile, write_blob_file
+from splittune.replication.formats.blob_file import BlobFile, read_unless_damaged, write_blob_file
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
 from splittune.replication.formats.row_checksums import compute_row_checksums
-from splittune.replication.ports import Disk
+from splittune.replication.ports import Disk, is_damage_error
 
 SEGMENT_RECORD_COUNT = 1 << 20
 _WORD_COUNT = STEP_RECORD_DTYPE.itemsize // 8
 _ROW_SIZE_BYTES = STEP_RECORD_DTYPE.itemsize + 8
+_BLOCK_SIZE_BYTES = 4096
+_TAIL_RECORD_COUNT = 1 << 10  # Read at a time, in search of the last intact one.
 _CURSOR_NAME = "cursor"
 _STEP_NUMBERS = struct.Struct("<QQ")  # A row starts with step_number and previous_step_number.
 
@@ -39,7 +41,7 @@ class HistoryFiles:
             words = np.frombuffer(run.tobytes(), "<u8").reshape(-1, _WORD_COUNT)
             rows = np.column_stack([words, compute_row_checksums(words)])
             for name, offset, count in _locate_range(int(run["step_number"][0]), len(run)):
-                await self._disk.write(name, offset, [rows[:count].tobytes()])
+                await self._write_rows(name, offset, rows[:count].tobytes())
                 rows = rows[count:]
                 names[name] = None
         for name in names:
@@ -49,7 +51,7 @@ class HistoryFiles:
         """Return the intact records of a range, in order."""
         chunks = []
         for name, offset, row_count in _locate_range(first_step_number, count):
-            chunk = await self._disk.read(name, offset, row_count * _ROW_SIZE_BYTES)
+            chunk = await self._read_rows(name, offset, row_count * _ROW_SIZE_BYTES)
             chunks.append(chunk[: len(chunk) - len(chunk) % _ROW_SIZE_BYTES])
         rows = np.frombuffer(b"".join(chunks), "<u8").reshape(-1, _WORD_COUNT + 1)
         words = rows[:, :-1]
@@ -75,11 +77,19 @@ class HistoryFiles:
         return np.frombuffer(words[is_intact].tobytes(), STEP_RECORD_DTYPE)
 
     async def get_last_step_number(self) -> int:
-        """Return the highest step number that has a row on this disk, or 0."""
-        sizes = await self._list_sizes()
-        return max(
-            (i * SEGMENT_RECORD_COUNT + size // _ROW_SIZE_BYTES for i, size in sizes.items()), default=0
-        )
+        """Return the highest step number that has an intact row on this disk, or 0."""
+        for index, size_bytes in sorted((await self._list_sizes()).items(), reverse=True):
+            row_count = min(size_bytes // _ROW_SIZE_BYTES, SEGMENT_RECORD_COUNT)
+            for end_row in range(row_count, 0, -_TAIL_RECORD_COUNT):
+                count = min(end_row, _TAIL_RECORD_COUNT)
+                records = await self.read_records(get_segment_range(index)[0] + end_row - count, count)
+                if len(records):
+                    return int(records["step_number"][-1])
+        return 0
+
+    async def evict_segment(self, index: int) -> None:
+        """Make the next reads of a segment bypass the page cache."""
+        await self._disk.evict_cached_pages(_get_segment_name(index))
 
     async def list_segments(self) -> set[int]:
         return set(await self._list_sizes())
@@ -107,12 +117,44 @@ class HistoryFiles:
         }
         await write_blob_file(self._disk, _CURSOR_NAME, blobs)
 
+    async def _read_rows(self, name: str, offset: int, size_bytes: int) -> bytes:
+        """Like `Disk.read`, with zeros for each unreadable block."""
+        if (content := await read_unless_damaged(self._disk, name, offset, size_bytes)) is not None:
+            return content
+        blocks = (await self._read_blocks(name, offset, size_bytes)).values()
+        content = b"".join(bytes(_BLOCK_SIZE_BYTES) if block is None else block for block in blocks)
+        return content[offset % _BLOCK_SIZE_BYTES :][:size_bytes]
+
+    async def _write_rows(self, name: str, offset: int, rows: bytes) -> None:
+        try:
+            await self._disk.write(name, offset, [rows])
+        except OSError as error:
+            if not is_damage_error(error):
+                raise
+            # The kernel reads a block before it changes part of it, so only a whole one replaces a bad one.
+            for block_offset, block in (await self._read_blocks(name, offset, len(rows))).items():
+                if block is None:
+                    await self._disk.write(name, block_offset, [bytes(_BLOCK_SIZE_BYTES)])
+            await self._disk.write(name, offset, [rows])
+
+    async def _read_blocks(self, name: str, offset: int, size_bytes: int) -> dict[int, bytes | None]:
+        """Return each block that a range overlaps, by its offset. An unreadable one is None."""
+        return {
+            block_offset: await read_unless_damaged(self._disk, name, block_offset, _BLOCK_SIZE_BYTES)
+            for block_offset in range(
+                offset - offset % _BLOCK_SIZE_BYTES, offset + size_bytes, _BLOCK_SIZE_BYTES
+            )
+        }
+
     async def _list_sizes(self) -> dict[int, int]:
         """Return the size in bytes of each segment's file, by segment index."""
         sizes = (await self._disk.list_sizes()).items()
-        return {
-            int(match[1]): size for name, size in sizes if (match := re.fullmatch(r"history-(\d+)", name))
-        }
+        return {index: size for name, size in sizes if (index := parse_segment_name(name)) is not None}
+
+
+def parse_segment_name(name: str) -> int | None:
+    """Return the index of the segment that has this file name, if any does."""
+    return int(match[1]) if (match := re.fullmatch(r"history-(\d+)", name)) else None
 
 
 def get_segment_index(step_number: int) -> int:

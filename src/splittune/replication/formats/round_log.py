@@ -5,7 +5,7 @@ with the same pair holds each of its parts at the version from which that round 
 """
 
 import re
-from collections.abc import AsyncIterable, Mapping
+from collections.abc import AsyncIterable, Iterable, Mapping
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -38,6 +38,12 @@ class LogEntry(NamedTuple):
     @property
     def file_name(self) -> str:
         return f"{self.kind}-{self.epoch:08d}-{self.version:012d}"
+
+
+def parse_entry_names(file_names: Iterable[str]) -> list[LogEntry]:
+    """Return the entries among file_names, in their order."""
+    matches = map(_ENTRY_NAME.fullmatch, file_names)
+    return [LogEntry(EntryKind(match[1]), int(match[2]), int(match[3])) for match in matches if match]
 
 
 def get_snapshot_blob_name(part_name: str, version: int) -> str:
@@ -76,13 +82,22 @@ class RoundLog:
     async def open_entry(self, entry: LogEntry) -> BlobFile:
         return await BlobFile.open(self._disk, entry.file_name)
 
+    async def open_uncached_entry(self, entry: LogEntry) -> BlobFile:
+        """Like open_entry, for reads that must come from the medium."""
+        await self._disk.evict_cached_pages(entry.file_name)
+        return await self.open_entry(entry)
+
+    async def link_entry(self, entry: LogEntry, new_entry: LogEntry) -> None:
+        """Return once new_entry is durable. It shares the content and the space of entry."""
+        await self._disk.link_file(entry.file_name, new_entry.file_name)
+        await self.sync_entry(new_entry)
+
     async def delete_entry(self, entry: LogEntry) -> None:
         await self._disk.delete(entry.file_name)
 
     async def list_entries(self) -> list[LogEntry]:
         """Return all entries, including uncommitted and torn ones."""
-        matches = map(_ENTRY_NAME.fullmatch, sorted(await self._disk.list_sizes()))
-        return [LogEntry(EntryKind(match[1]), int(match[2]), int(match[3])) for match in matches if match]
+        return parse_entry_names(sorted(await self._disk.list_sizes()))
 
     async def get_size_bytes(self) -> int:
         """Return the total size of all entries."""

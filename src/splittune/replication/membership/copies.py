@@ -21,21 +21,22 @@ def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_s
     A piece is one tile's snapshot, or its update in one round. The result is a lower bound.
     """
     max_count = min(COPY_COUNT, len(record.holders))
-    # The processes that ran the epoch. Each piece was committed on max_count of its holders among them.
+    # The processes that ran the epoch and have lost nothing. max_count holders have synced each piece.
     members = set(record.members) if record.commit_epoch == record.epoch else set()
     writer_ranks = {
         rank
         for rank, holder in enumerate(record.holders)
         if (heartbeat := heartbeats.get(holder.member_id))
         and (heartbeat.logged_epoch == record.commit_epoch or heartbeat.info in members)
+        and heartbeat.has_intact_log
         and not record.lacks_copies
     }
     coverages = {member_id: heartbeat.log_coverage for member_id, heartbeat in heartbeats.items()}
-    # A later epoch means that record is outdated, and that a commit has restored the copies.
-    if len(writer_ranks) == len(record.holders) or any(
-        c.epoch > record.commit_epoch for c in coverages.values()
-    ):
+    if len(writer_ranks) == len(record.holders):
         return max_count
+    # A later epoch means that record is outdated, and that a commit has restored the copies.
+    if any(coverage.epoch > record.commit_epoch for coverage in coverages.values()):
+        return min(max_count, sum(heartbeat.has_intact_log for heartbeat in heartbeats.values()))
 
     def count_set_copies(ranks: frozenset[int]) -> int:
         holder_ids = {record.holders[rank].member_id for rank in ranks}

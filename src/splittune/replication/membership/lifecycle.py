@@ -71,6 +71,8 @@ class Lifecycle:
             record = context.view.record
             context.peers.discard_mailboxes_before(record.epoch, 0)
             await runner.resolve_rounds(record)
+            if context.disk.error:
+                self._set_state(replace(self._state, disk_error=f"the disk failed: {context.disk.error}"))
             if context.info not in record.members or self._state.failed_epoch == record.epoch:
                 await self._catch_up(record)
             elif self._state.is_caught_up and not self._state.disk_error:
@@ -85,7 +87,7 @@ class Lifecycle:
         phase = Phase.CAUGHT_UP if await self._transfer.catch_up(record) else Phase.CATCHING_UP
         self._set_state(replace(self._state, phase=phase))
         await context.signal.wait_until(lambda: context.view.record is not record, RETRY_INTERVAL_SECONDS)
-        if self._state.disk_error:
+        if self._state.disk_error and not context.disk.error:
             with suppress(OSError):
                 await context.log.probe_disk()
                 self._set_state(replace(self._state, disk_error=""))
@@ -97,7 +99,9 @@ class Lifecycle:
         task = asyncio.create_task(self._run_rounds(record))
         task.add_done_callback(lambda _: context.signal.notify())
         try:
-            await context.signal.wait_until(lambda: task.done() or context.view.record.epoch > record.epoch)
+            await context.signal.wait_until(
+                lambda: task.done() or context.view.record.epoch > record.epoch or context.disk.error
+            )
             if context.info not in context.view.record.members:
                 _logger.info("epoch %d does not include this member", context.view.record.epoch)
                 self._record_eviction()
@@ -105,6 +109,8 @@ class Lifecycle:
                 if task.done():
                     task.result()
                 await cancel_tasks([task])
+            if context.view.record.epoch == record.epoch:
+                raise OSError(context.disk.error)
         except (RoundAbortedError, MetadataUnavailableError, OSError) as error:
             _logger.warning("aborting the round in epoch %d: %s", record.epoch, error)
             self._set_state(replace(self._state, failed_epoch=record.epoch))

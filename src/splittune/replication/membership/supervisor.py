@@ -134,6 +134,7 @@ class Supervisor:
 
     def build_heartbeat(self) -> Heartbeat:
         context, state = self._context, self._lifecycle.state
+        holds_copies = context.disk.holds_copies
         return Heartbeat(
             info=context.info,
             epoch=context.view.record.epoch,
@@ -148,10 +149,11 @@ class Supervisor:
             missing_data=self._transfer.missing_data,
             logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
             must_copy_history=self.history_repair.must_copy,
-            has_pinned_checkpoint=self.has_pinned_checkpoint(),
-            log_coverage=LogCoverage()
-            if state.disk_error
-            else context.committed_log.get_coverage(context.view.record),
+            has_pinned_checkpoint=holds_copies and self.has_pinned_checkpoint(),
+            log_coverage=context.committed_log.get_coverage(context.view.record)
+            if holds_copies
+            else LogCoverage(),
+            has_intact_log=holds_copies and not context.committed_log.is_damaged,
         )
 
     def _is_eligible(self) -> bool:

@@ -5,7 +5,7 @@ The log may have holes, because a commit does not wait for every holder.
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -13,8 +13,20 @@ import msgspec
 from splittune.replication.formats.blob_file import BlobFile
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import PartDelta
-from splittune.replication.formats.pool_record import MANIFEST_BLOB, Manifest, PoolRecord, get_part_blob_name
-from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
+from splittune.replication.formats.pool_record import (
+    LEDGER_PART,
+    MANIFEST_BLOB,
+    Manifest,
+    PoolRecord,
+    get_part_blob_name,
+)
+from splittune.replication.formats.round_log import (
+    EntryKind,
+    LogEntry,
+    RoundLog,
+    list_snapshot_parts,
+    parse_entry_names,
+)
 from splittune.replication.state.replica import is_replay_cheaper
 
 _MAX_DELTA_SIZE_BYTES = 4 << 20
@@ -25,6 +37,7 @@ _logger = logging.getLogger(__name__)
 class _Item:
     manifest_hash: bytes = b""  # Of a round.
     part_count: int = 0  # Of a snapshot.
+    is_foreign: bool = False  # It lacks some of this member's parts, as in a copy of another one's directory.
     file: BlobFile | None = None  # Opened by the first read.
     snapshot_parts: dict[str, tuple[int, str]] | None = None
     # Concurrent reads would each decode the index, which takes milliseconds with thousands of tiles.
@@ -32,10 +45,13 @@ class _Item:
 
 
 class CommittedLog:
-    def __init__(self, log: RoundLog, part_count: int) -> None:
+    def __init__(self, log: RoundLog, member_id: str, tile_sizes: Sequence[int]) -> None:
+        self.is_damaged = False  # From `report_damage` until a new snapshot is durable.
         self.open_entries: set[LogEntry] = set()  # Those that `LogWriter` is writing.
         self._log = log
-        self._part_count = part_count
+        self._member_id = member_id
+        self._tile_sizes = tile_sizes
+        self._part_count = len(tile_sizes) + 1
         self._items: dict[LogEntry, _Item] = {}  # The durable entries, including uncommitted ones.
         self._unread_entries: set[LogEntry] | None = None  # Of earlier processes.
         self._suspect_entries: set[LogEntry] = set()  # See `report_damage`.
@@ -47,6 +63,8 @@ class CommittedLog:
     def add_entry(self, entry: LogEntry, *, manifest_hash: bytes = b"", part_count: int = 0) -> None:
         """Register a durable round by its manifest_hash, or a durable snapshot by its part_count."""
         self._items[entry], self._selection = _Item(manifest_hash, part_count), None
+        if part_count and entry not in self._suspect_entries:
+            self.is_damaged = False
 
     def remove_entry(self, entry: LogEntry) -> None:
         self._items.pop(entry, None)
@@ -61,33 +79,58 @@ class CommittedLog:
         They can still be read, since they may hold the last intact copy of some part.
         """
         self._suspect_entries = {*self._items, *self.open_entries, *(self._unread_entries or ())}
+        self.is_damaged = True
+
+    def update_files(self, lost_names: Collection[str], found_names: Collection[str]) -> None:
+        """Report lost entries as damage. What remains of them, and of found ones, is readable but suspect."""
+        lost_entries = self._items.keys() & parse_entry_names(lost_names)
+        for entry in sorted(lost_entries):
+            self.report_failed_read(entry)
+            self.remove_entry(entry)
+        if self._unread_entries is not None:
+            entries = (
+                lost_entries.union(parse_entry_names(found_names)) - self._items.keys() - self.open_entries
+            )
+            self._unread_entries |= entries
+            self._suspect_entries |= entries
+
+    def list_trusted_entries(self, record: PoolRecord) -> list[LogEntry]:
+        """Return the entries that the coverage consists of."""
+        items = self._select_items(record).items()
+        return [entry for entry, item in items if not (item.is_foreign or entry in self._suspect_entries)]
 
     async def load_entries(self, record: PoolRecord) -> None:
         """Register the readable entries that earlier processes wrote and that record needs."""
-        try:
-            if self._unread_entries is None:
+        if self._unread_entries is None:
+            try:
                 entries = await self._log.list_entries()
-                self._unread_entries = set(entries) - self._items.keys() - self.open_entries
-            entries = sorted(filter(record.is_entry_needed, self._unread_entries))
-            last_entries = {entry.kind: entry for entry in entries}
-            for entry in entries:
-                item = await self._read_item(entry, is_last=entry == last_entries[entry.kind])
-                if item and entry in self._unread_entries:
-                    self._items[entry], self._selection = item, None
-                self._unread_entries.discard(entry)
-        except OSError as error:
-            _logger.warning("cannot read the round log: %s", error)
+            except OSError as error:
+                _logger.warning("cannot read the round log: %s", error)
+                return
+            self._unread_entries = set(entries) - self._items.keys() - self.open_entries
+        entries = sorted(filter(record.is_entry_needed, self._unread_entries))
+        last_entries = {entry.kind: entry for entry in entries}
+        errors = []
+        for entry in entries:
+            try:
+                item = await self._read_item(record, entry, is_last=entry == last_entries[entry.kind])
+            except OSError as error:  # The next call tries it again.
+                errors.append(error)
+                continue
+            if item and entry in self._unread_entries:
+                self._items[entry], self._selection = item, None
+            self._unread_entries.discard(entry)
+        if errors:
+            _logger.warning("cannot read %d entries of the round log: %s", len(errors), errors[0])
 
     def get_coverage(self, record: PoolRecord) -> LogCoverage:
         rounds = snapshot_version = full_snapshot_version = 0
-        for entry, item in self._select_items(record).items():
-            if entry in self._suspect_entries:
-                continue
+        for entry in self.list_trusted_entries(record):
             if entry.kind is EntryKind.ROUND:
                 rounds |= 1 << (entry.version - record.snapshot_version)
             else:
                 snapshot_version = max(snapshot_version, entry.version)
-                if item.part_count == self._part_count:
+                if self._items[entry].part_count == self._part_count:
                     full_snapshot_version = max(full_snapshot_version, entry.version)
         bits = rounds.to_bytes((rounds.bit_length() + 7) // 8, "little")
         return LogCoverage(
@@ -113,7 +156,7 @@ class CommittedLog:
             blobs = await BlobFile.read_blobs([(file, name) for file in files.values()])
             for entry, blob in zip(files, blobs, strict=True):
                 if blob is None:
-                    self._report_failed_read(entry)
+                    self.report_failed_read(entry)
                     break
                 updates.append(memoryview(blob))
             return updates
@@ -168,13 +211,13 @@ class CommittedLog:
             return False
         snapshots = (e for e in self._select_items(record) if e.kind is EntryKind.SNAPSHOT)
         latest_snapshot = max(snapshots, default=None)
-        if latest_snapshot is None or latest_snapshot in self._suspect_entries:
+        if latest_snapshot is None or latest_snapshot not in self.list_trusted_entries(record):
             return False
         if entry.kind is EntryKind.SNAPSHOT:
             return entry != latest_snapshot
         return entry.version < min(latest_snapshot.version, record.version)
 
-    async def _read_item(self, entry: LogEntry, *, is_last: bool) -> _Item | None:
+    async def _read_item(self, record: PoolRecord, entry: LogEntry, *, is_last: bool) -> _Item | None:
         file, item = await self._log.open_entry(entry), _Item()
         if entry.kind is EntryKind.SNAPSHOT:
             item.part_count = len(file.blob_names)
@@ -182,6 +225,8 @@ class CommittedLog:
             item.manifest_hash = msgspec.msgpack.decode(encoded_manifest, type=Manifest).compute_hash()
         if not (item.part_count or item.manifest_hash):
             return None
+        part_names = {name.partition("@")[0] for name in file.blob_names}
+        item.is_foreign = not part_names.issuperset(map(get_part_blob_name, self._list_own_parts(record)))
         # The previous process may have ended between its write and its sync.
         if is_last and not (
             await self._log.try_sync_entry(entry)
@@ -190,21 +235,31 @@ class CommittedLog:
             self.report_damage()
         return item
 
+    def _list_own_parts(self, record: PoolRecord) -> Sequence[int]:
+        member_ids = [holder.member_id for holder in record.holders]
+        if self._member_id not in member_ids:
+            return ()
+        return LEDGER_PART, *record.get_placement(self._tile_sizes).held_tiles[
+            member_ids.index(self._member_id)
+        ]
+
     async def _read_blob(self, entry: LogEntry, file: BlobFile, name: str) -> bytes | None:
         if (blob := await file.read_blob(name)) is None and name in file.blob_names:
-            self._report_failed_read(entry)
+            self.report_failed_read(entry)
         return blob
 
     async def _open_file(self, entry: LogEntry, item: _Item) -> BlobFile:
         async with item.opening_lock:
-            item.file = item.file or await self._log.open_entry(entry)
+            if not (item.file and item.file.blob_names):  # A failed disk may work again.
+                item.file = await self._log.open_entry(entry)
         if not item.file.blob_names:
-            self._report_failed_read(entry)
+            self.report_failed_read(entry)
         return item.file
 
-    def _report_failed_read(self, entry: LogEntry) -> None:
+    def report_failed_read(self, entry: LogEntry) -> None:
         """Report damage, unless entry is already suspect or was deleted during the read."""
         if entry in self._items and entry not in self._suspect_entries:
+            _logger.warning("the log entry %s is damaged or missing", entry.file_name)
             self.report_damage()
 
     def _select_items(self, record: PoolRecord) -> dict[LogEntry, _Item]:
