@@ -30,4 +30,24 @@ def test_status_names_only_the_credential_that_two_processes_use(pool, operator,
             second.train(2)
 
     [warning] = [warning for warning in operator.get_status().warnings if warning.kind == "shared_credential"]
-    assert "device 'shared' " in warning.message
+    assert "'shared'" in warning.message
+    assert "'replaced'" not in warning.message
+
+
+def test_only_steps_that_another_process_took_count_at_begin(operator, create_device):
+    honest, shared = create_device(), create_device()
+    for index in range(20):
+        for device in (honest, shared):
+            ticket = device.obtain_grant().ticket
+            if device is shared:
+                device.take_step()
+            chain_hash, lost_ack = device.chain_hash, device.take_step()
+            last_ticket = ticket if index % 2 else b""  # It is optional.
+            reply = device.begin_step(
+                sequence=lost_ack.sequence, chain_hash=chain_hash, last_ticket=last_ticket
+            )
+            assert reply == lost_ack
+
+    messages = " ".join(w.message for w in operator.get_status().warnings if w.kind == "shared_credential")
+    assert repr(shared.device_id) in messages
+    assert repr(honest.device_id) not in messages

@@ -49,6 +49,8 @@ class Conditions:
     pause_seconds: tuple[float, float] = (0.1, 0.3)
     regroup_seconds: float = 1.0
     max_open_round_count: int = 2
+    round_token_limit: float = math.inf  # As under a token budget; the coordinator defers the excess.
+    busy_fraction: float = 1.0  # Of a computation. The threads wait for tiles or for a core in the rest.
 
 
 @dataclass
@@ -61,6 +63,7 @@ class Measurements:
     handshake_counts: Counter[str] = field(default_factory=Counter)  # By server URL.
     refusal_counts: Counter[str] = field(default_factory=Counter)  # By cause.
     round_step_counts: list[int] = field(default_factory=list)
+    size_limited_round_count: int = 0
     refused_upload_count: int = 0
     skipped_step_count: int = 0
     redirect_count: int = 0
@@ -133,6 +136,7 @@ class SchedulingSimulation:
         self.now = 0.0
         self.measurements = Measurements()
         self.unreachable_urls = set()
+        self.mean_step_tokens = MEAN_STEP_TOKENS  # Of the uploads. The servers' setting stays the same.
         self.servers = {}
         self._conditions = conditions or Conditions()
         self._settings = settings or PoolSettings()
@@ -300,7 +304,7 @@ class SchedulingSimulation:
 
     def _handle_submit(self, device, server):
         state = server.get_state(device)
-        token_count = min(256, max(1, round(MEAN_STEP_TOKENS * self._rng.lognormvariate(-0.18, 0.6))))
+        token_count = min(256, max(1, round(self.mean_step_tokens * self._rng.lognormvariate(-0.18, 0.6))))
         step = QueuedStep(
             device_key=device.key,
             sequence=device.sequence,
@@ -337,7 +341,9 @@ class SchedulingSimulation:
     def _start_round(self):
         conditions, scored_version = self._conditions, self._version + len(self._open_rounds)
         batches = {server: server.scheduler.take_steps(scored_version) for server in self.servers.values()}
-        token_counts, compute_seconds = {}, {}
+        if is_size_limited := self._defer_steps(batches):
+            self.measurements.size_limited_round_count += 1
+        token_counts, compute_seconds, is_truncated = {}, {}, {}
         for server, steps in batches.items():
             drift = conditions.speed_drift * math.sin(server.drift_frequency * self.now + server.drift_phase)
             speed = server.steps_per_second * self._rng.gauss(1 + drift, conditions.speed_jitter)
@@ -349,7 +355,9 @@ class SchedulingSimulation:
             )
             token_sums = np.cumsum([0, *(step.payload.token_count for step in steps)])
             step_count = int(np.searchsorted(token_sums, max_token_count, "right")) - 1
-            server.scheduler.return_steps(steps[step_count:])
+            is_truncated[server] = step_count < len(steps)
+            if is_truncated[server]:
+                server.scheduler.return_steps(steps[step_count:])
             del steps[step_count:]
             token_counts[server] = int(token_sums[step_count])
             cost_tokens = token_counts[server] + overhead_tokens * bool(steps)
@@ -366,8 +374,9 @@ class SchedulingSimulation:
                 records=NO_RECORDS,
                 local_step_count=len(steps),
                 local_token_count=token_counts[server],
-                is_size_limited=False,
-                compute_seconds=compute_seconds[server],
+                is_size_limited=is_size_limited,
+                is_truncated=is_truncated[server],
+                compute_seconds=conditions.busy_fraction * compute_seconds[server],
                 phase_seconds={"commit": self._commit_time - self.now},
                 is_demoted=server.is_demoted,
             )
@@ -377,6 +386,22 @@ class SchedulingSimulation:
         self._is_waiting, self._start_time = False, self.now
         self._schedule_call(self._stall_end_time - self.now, self._finish_compute, self._epoch)
         self._schedule_call(self._commit_time - self.now, self._commit_round, self._epoch, reports)
+
+    def _defer_steps(self, batches):
+        """Return the newest steps beyond round_token_limit to their queues, and say whether there are any."""
+        if (remaining_count := self._conditions.round_token_limit) == math.inf:
+            return False
+        indexed_steps = [pair for steps in batches.values() for pair in enumerate(steps)]
+        deferred_steps = set()
+        for _, step in sorted(indexed_steps, key=lambda pair: (pair[1].ticket_version, pair[0])):
+            if remaining_count <= 0:
+                deferred_steps.add(step)
+            remaining_count -= step.payload.token_count
+        for server, steps in batches.items():
+            if returned_steps := [step for step in steps if step in deferred_steps]:
+                server.scheduler.return_steps(returned_steps)
+                steps[:] = [step for step in steps if step not in deferred_steps]
+        return bool(deferred_steps)
 
     def _finish_compute(self, epoch):
         if epoch == self._epoch:

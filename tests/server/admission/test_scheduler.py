@@ -239,14 +239,22 @@ def test_tight_staleness_bound_still_serves_steps(max_staleness_versions):
     assert simulation.run_for(20).steps_per_second > 0.2 * CAPACITY
 
 
-@pytest.mark.parametrize(("server_count", "steps_per_second"), [(6, 700), (24, 3_000)])
-def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog(server_count, steps_per_second):
-    speeds = [350.0, 450.0, 550.0] * (server_count // 3)
-    simulation = SchedulingSimulation(speeds, Conditions(pause_interval_seconds=1e9))
-    simulation.add_devices(steps_per_second * INTERVAL_SECONDS)
-    simulation.run_for(10)
-    simulation.remove_servers(["0"])
-    assert simulation.run_for(10).on_time_fraction >= 0.99
+@pytest.mark.parametrize(("server_count", "steps_per_second", "seed_count"), [(6, 700, 24), (24, 3_000, 12)])
+def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog(
+    server_count, steps_per_second, seed_count
+):
+    """The late fraction of one failure depends on the phase of the round at which it occurs."""
+    speeds, latencies = [350.0, 450.0, 550.0] * (server_count // 3), []
+    for seed in range(seed_count):
+        simulation = SchedulingSimulation(speeds, Conditions(pause_interval_seconds=1e9), seed=seed)
+        simulation.add_devices(steps_per_second * INTERVAL_SECONDS)
+        simulation.run_for(10)
+        simulation.remove_servers(["0"])
+        result = simulation.run_for(10)
+        assert not result.refusal_counts, f"{seed=}"
+        assert max(result.latencies) < 2 + Conditions.regroup_seconds, f"{seed=}"
+        latencies += result.latencies
+    assert np.mean(np.array(latencies) <= 2) >= 0.99
 
 
 def test_first_steps_of_a_process_have_a_short_round():
@@ -317,7 +325,8 @@ def test_rounds_are_paced_at_middling_load_and_leave_time_to_replace_a_killed_se
     )
     simulation.add_devices(1_400 * INTERVAL_SECONDS)
     simulation.run_for(10)
-    assert len(simulation.run_for(10).round_step_counts) < 50
+    # The documented wait for further steps is at least 0.3 of target_round_seconds.
+    assert len(simulation.run_for(10).round_step_counts) <= 10 / (0.3 * 0.7) + 1
     simulation.remove_servers(["0"])
     assert simulation.run_for(10).on_time_fraction >= 0.99
 

@@ -37,6 +37,8 @@ _STANDING_ROUND_COUNT = 3  # The standing queue is the least that this many cons
 _CANDIDATES_PER_STANDING_ROUND = 0.1  # As a fraction of the acks. A larger gain oscillates.
 _CANDIDATES_PER_SUSPENSION = 2.0  # The backlog then decides which of them are suspended.
 _MIN_SUSPENDED_FRACTION = 0.02  # Fewer suspensions, as after a stall, are no overload.
+# Beyond it, pausing the suspensions admits a burst, and the queue oscillates if uploads are slow.
+_HEAVY_SUSPENDED_FRACTION = 0.2
 
 
 class AdmissionController:
@@ -69,14 +71,16 @@ class AdmissionController:
     def count_spare_steps(self, now: float) -> float:
         """Return how many steps peers may redirect to this server."""
         if now >= self._last_slot_time:
-            return max(0.0, _SPARE_FRACTION * self.count_free_steps(now))
+            return max(0.0, _SPARE_FRACTION * (self.count_free_steps(now) - self._deferred_step_counts[-1]))
         unreserved_count = self._count_steps(1 - _RESERVED_FRACTION)
         return max(0.0, unreserved_count + min(0.0, self.count_free_steps(now)))
 
-    @property
-    def has_deferred_steps(self) -> bool:
-        """Whether the last round left steps in the queue."""
-        return self._deferred_step_counts[-1] > 0
+    def can_suspend_devices(self, now: float) -> bool:
+        """Return whether the last round left steps in the queue, or only the suspensions have emptied it."""
+        return (
+            self._deferred_step_counts[-1] > 0
+            or self._get_suspended_fraction(now) > _HEAVY_SUSPENDED_FRACTION
+        )
 
     def is_overloaded(self, now: float) -> bool:
         return now < self._last_slot_time or self._get_suspended_fraction(now) > _MIN_SUSPENDED_FRACTION
@@ -93,9 +97,10 @@ class AdmissionController:
             _CANDIDATES_PER_STANDING_ROUND * standing_rounds + _CANDIDATES_PER_SUSPENSION * suspended_fraction
         )
 
-    def is_queue_full(self, queued_step_count: int) -> bool:
-        """Return whether even an upload with a ticket must be refused."""
-        return queued_step_count >= self._count_steps(_MAX_QUEUE_ROUNDS)
+    @property
+    def max_queue_tokens(self) -> float:
+        """The queue size from which even an upload with a ticket is refused."""
+        return self._count_steps(_MAX_QUEUE_ROUNDS) * self._capacity.mean_step_tokens
 
     def add_step(self, now: float) -> None:
         self._backlog = self._update_backlog(now) + 1

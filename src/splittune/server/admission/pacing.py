@@ -35,9 +35,15 @@ class RoundPacer:
         self._turnaround_seconds = 0.0  # The recent mean of closed-loop devices.
         self._taken_step_count = self._returned_step_count = 0
         self._take_time = -math.inf
+        self._has_requeued_steps = False
 
     def record_take(self, step_count: int, now: float) -> None:
         self._taken_step_count, self._returned_step_count, self._take_time = step_count, 0, now
+        self._has_requeued_steps = False
+
+    def record_return(self) -> None:
+        """Observe that a round could not hold all its steps, so waiting would only lower the capacity."""
+        self._has_requeued_steps = True
 
     def record_turnaround(self, turnaround_seconds: float, now: float) -> None:
         """Observe the time from a device's ack to its next upload; infinite for its first upload here."""
@@ -56,6 +62,8 @@ class RoundPacer:
         capacity, queue = self._capacity, self._queue
         if not queue:
             return math.inf
+        if self._has_requeued_steps:
+            return 0.0
         ack_seconds = capacity.predict_ack_seconds(queue.token_count)
         hold_seconds = _PACED_ACK_ROUNDS * capacity.target_round_seconds - 2 * ack_seconds
         # Rounds overlap, so without this bound their fixed cost would lengthen the acks and shorten the hold.

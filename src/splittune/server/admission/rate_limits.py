@@ -1,8 +1,11 @@
 """Rate limits for devices and sites. No I/O; callers pass the current time."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from statistics import fmean
+
+_RECONCILIATION_SECONDS = 2.0  # A time constant. It is long compared with the age of a peer's report.
 
 
 @dataclass(slots=True)
@@ -16,6 +19,11 @@ class TokenBucket:
         """Return the time until one unit is available; 0 if it is available now."""
         self.consume(0, now)
         return max(0.0, (self._used + 1 - self.burst) / self.rate_per_second)
+
+    def get_used_count(self, now: float) -> float:
+        """Return the units that have not been refilled yet. They may exceed burst."""
+        self.consume(0, now)
+        return self._used
 
     def consume(self, count: float, now: float) -> None:
         """Remove count units, even if that leaves a negative balance."""
@@ -35,6 +43,7 @@ class SiteLimiter:
         self.grant_counts: Counter[str] = Counter()
         self._buckets: dict[str, TokenBucket] = {}
         self._peer_grant_counts: Mapping[str, Mapping[str, int]] = {}
+        self._reconciliation_time = 0.0
 
     def set_limits(self, steps_per_second: Mapping[str, float]) -> None:
         previous = self._buckets
@@ -65,3 +74,17 @@ class SiteLimiter:
             for site in counts.keys() & self._buckets.keys():
                 self._buckets[site].consume(max(0, counts[site] - previous.get(site, 0)), now)
         self._peer_grant_counts = grant_counts
+
+    def get_used_counts(self, now: float) -> dict[str, float]:
+        return {site: bucket.get_used_count(now) for site, bucket in self._buckets.items()}
+
+    def reconcile_usage(self, peer_used_counts: Sequence[Mapping[str, float]], now: float) -> None:
+        """Move each bucket towards the mean of all servers' `get_used_counts`.
+
+        Equal debits preserve any difference, as after a restart, and the fullest bucket makes every grant.
+        """
+        weight = min(1.0, (now - self._reconciliation_time) / _RECONCILIATION_SECONDS)
+        self._reconciliation_time = now
+        for site, used_count in self.get_used_counts(now).items():
+            mean_count = fmean([used_count, *(counts[site] for counts in peer_used_counts if site in counts)])
+            self._buckets[site].consume(weight * (mean_count - used_count), now)

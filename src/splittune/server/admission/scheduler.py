@@ -44,6 +44,8 @@ _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 # Of the round's token budget. A member takes more than it can compute, so that the coordinator's deadline
 # ends all members' computations together.
 _TAKEN_FRACTION = 1.35
+# Of the queue's limit. Truncated steps can return to a full queue; a larger excess is refused.
+_MAX_QUEUE_FILL = 1.25
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -74,6 +76,7 @@ class StepScheduler:
         self._has_taken_steps = False
         self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
+        self._excess_token_count = 0  # Of the last take: what the coordinator is expected to defer.
         self._sent_load = self._build_load_report()
 
     def admit_step(self, device: DeviceAdmission, sequence: int, recent_step_count: float) -> str | None:
@@ -91,8 +94,8 @@ class StepScheduler:
         if self.is_draining or (self._is_shedding() and not is_repeated):
             if (url := self._router.select_successor(now)) is None:
                 raise build_default_refusal(RefusalCause.UNAVAILABLE)
-        elif controller.is_queue_full(len(self.queue)):
-            raise self._reserve_slot(device, sequence)
+        elif self._is_queue_full():
+            raise self.reserve_slot(device, sequence)
         elif is_repeated:
             # It takes no capacity, so a device that never uploads takes no other's share. It stays on this
             # server, which the device can evidently reach.
@@ -102,14 +105,14 @@ class StepScheduler:
             # Whichever servers it asks, a device gets at most two steps in the time that the others wait.
             wait_step_count = controller.get_wait_seconds(now) * self._router.pool_steps_per_second
             # The backlog alone also peaks after each round's acks, while rounds are not full.
-            device.is_suspension_candidate &= controller.has_deferred_steps
+            device.is_suspension_candidate &= controller.can_suspend_devices(now)
             free_step_count = controller.count_free_steps(
                 now, has_reservation=has_reservation, is_candidate=device.is_suspension_candidate
             )
             is_admissible = free_step_count > 0 and (has_reservation or recent_step_count >= wait_step_count)
             if (url := self._router.select_peer(now, is_admissible=is_admissible)) is None:
                 if not is_admissible:
-                    raise self._reserve_slot(device, sequence)
+                    raise self.reserve_slot(device, sequence)
                 self._count_step(device, sequence)
         if not is_repeated:
             device.granted_sequence = sequence
@@ -136,13 +139,27 @@ class StepScheduler:
             raise build_default_refusal(RefusalCause.UNAVAILABLE)
         if self.is_draining:
             raise build_default_refusal(RefusalCause.UNAVAILABLE)
-        if self._controller.is_queue_full(len(self.queue)):
-            raise self._reserve_slot(device, step.sequence)
+        self.capacity.record_upload(step.payload.token_count)
+        if self._is_queue_full():
+            raise self.reserve_slot(device, step.sequence)
         if device.counted_sequence != step.sequence:
             self._count_step(device, step.sequence)
         self._upload_count += 1
         self._pacer.record_turnaround(step.times.received - device.last_ack_time, step.times.received)
         self.queue.append_step(step)
+
+    def reserve_slot(self, device: DeviceAdmission, sequence: int) -> RequestError:
+        """Return the refusal `overloaded`. A device that returns early keeps its retry-after."""
+        now, slot_time = self._get_time(), None
+        if now < device.next_begin_time:
+            return _build_exact_refusal(RefusalCause.OVERLOADED, device.next_begin_time - now)
+        if device.is_suspension_candidate and device.reserved_sequence != sequence:
+            slot_time = self._controller.suspend_device(now, self._rng.uniform(0.5, 1.1))
+        if (slot_time := slot_time or self._controller.reserve_slot(now)) is None:
+            slot_time = now + self._controller.get_wait_seconds(now) * self._rng.uniform(0.5, 1.5)
+        else:
+            device.reserved_sequence = sequence
+        return self._defer_device(device, RefusalCause.OVERLOADED, slot_time - now)
 
     def update_peers(self, reports: Sequence[tuple[MemberInfo, bytes]]) -> None:
         """Read the peers' load reports. Call at least once per heartbeat interval."""
@@ -158,6 +175,7 @@ class StepScheduler:
         self.sites.record_peer_grants(
             {info.member_id: load.site_grant_counts for info, load in loads.items()}, now
         )
+        self.sites.reconcile_usage([load.site_used_counts for load in loads.values()], now)
 
     def get_start_time(self) -> float:
         """Return the time at which the queue justifies a round, unless more steps arrive."""
@@ -179,6 +197,9 @@ class StepScheduler:
         if scored_version <= self._scored_version:  # A round was aborted.
             self._short_fractions = dict(enumerate(_SHORT_ROUND_FRACTIONS, scored_version))
         self._scored_version = scored_version
+        # The limit falls with the capacity, which may have been overestimated when these steps arrived.
+        if self.queue.token_count > _MAX_QUEUE_FILL * self._controller.max_queue_tokens:
+            self.queue.refuse_newest_steps(RefusalCause.OVERLOADED, self._controller.max_queue_tokens)
         steps = self._pop_steps(now, self._short_fractions.get(scored_version, 0.0))
         self._has_taken_steps |= bool(steps)
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
@@ -186,7 +207,10 @@ class StepScheduler:
             step.times.proposed = now
         self._pacer.record_take(len(steps), now)
         self.capacity.record_take(scored_version, now, is_full=bool(self.queue))
-        self._controller.record_deferred_steps(len(self.queue), now)
+        token_count = sum(step.payload.token_count for step in steps)
+        self._excess_token_count = max(0, token_count - self.capacity.max_admitted_tokens)
+        excess_step_count = len(steps) * self._excess_token_count // max(1, token_count)
+        self._controller.record_deferred_steps(len(self.queue) + excess_step_count, now)
         return list(steps)
 
     def has_backlog(self, round_count: float) -> bool:
@@ -197,12 +221,16 @@ class StepScheduler:
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
         self.queue.prepend_steps(steps)
+        self._excess_token_count = 0
+        self._pacer.record_return()
 
     def record_abort(self) -> None:
-        self._min_ticket_version = 0
+        self._min_ticket_version = self._excess_token_count = 0
 
     def record_round(self, report: RoundReport) -> None:
         self.is_demoted = report.is_demoted
+        if report.version > self._scored_version:
+            self._excess_token_count = 0
         self.capacity.record_round(report)
         for observe_round in self.round_observers:
             observe_round(report)
@@ -210,6 +238,9 @@ class StepScheduler:
     def get_load_report(self) -> bytes:
         self._sent_load = self._build_load_report()
         return msgspec.msgpack.encode(self._sent_load)
+
+    def _is_queue_full(self) -> bool:
+        return self.queue.token_count + self._excess_token_count >= self._controller.max_queue_tokens
 
     def _is_shedding(self) -> bool:
         """Return whether this server sends each step elsewhere once, because it delays the pool."""
@@ -245,22 +276,13 @@ class StepScheduler:
             is_overloaded=controller.is_overloaded(now),
             upload_count=self._upload_count,
             site_grant_counts=self.sites.grant_counts,
+            site_used_counts=self.sites.get_used_counts(now),
         )
 
     def _count_step(self, device: DeviceAdmission, sequence: int) -> None:
         device.counted_sequence = sequence
         self._controller.add_step(self._get_time())
         self._router.demand.add_one(self._get_time())
-
-    def _reserve_slot(self, device: DeviceAdmission, sequence: int) -> RequestError:
-        now, slot_time = self._get_time(), None
-        if device.is_suspension_candidate and device.reserved_sequence != sequence:
-            slot_time = self._controller.suspend_device(now, self._rng.uniform(0.5, 1.1))
-        if (slot_time := slot_time or self._controller.reserve_slot(now)) is None:
-            slot_time = now + self._controller.get_wait_seconds(now) * self._rng.uniform(0.5, 1.5)
-        else:
-            device.reserved_sequence = sequence
-        return self._defer_device(device, RefusalCause.OVERLOADED, slot_time - now)
 
     def _defer_device(
         self, device: DeviceAdmission, cause: RefusalCause, retry_seconds: float

@@ -76,6 +76,14 @@ class StepQueue:
             else:
                 self._steps.append(step)
 
+    def refuse_newest_steps(self, cause: RefusalCause, max_token_count: float) -> None:
+        """Remove the steps that have at least max_token_count older tokens, resolving each with cause."""
+        self.sort_steps(lambda _: False)
+        while self._steps and self.token_count - self._steps[-1].payload.token_count >= max_token_count:
+            step = self._steps.pop()
+            self.token_count -= step.payload.token_count
+            step.set_outcome(cause)
+
     async def wait_for_arrival(self, deadline: float) -> None:
         """Return at the next arrival, or at deadline on the event loop's clock."""
         self._arrival.clear()

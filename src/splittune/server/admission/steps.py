@@ -74,8 +74,13 @@ class StepService:
         self._announced_servers = AnnouncedServers()
         scheduler.round_observers.append(self._record_round)
 
-    def check_access(self, caller: Caller) -> None:
+    async def check_access(self, caller: Caller) -> None:
+        """Deny access only from a ledger that was current during this call, since a device then stops."""
         control = self._member.ledger.control
+        if caller.device_id in control.revoked_device_ids or control.is_access_unconfirmed:
+            await self._wait_until_serving()
+            await self._current_ledger.wait_for_call()
+            control = self._member.ledger.control
         if caller.device_id in control.revoked_device_ids:
             raise build_rejection(RejectionCause.REVOKED, f"device_id={caller.device_id!r} is revoked")
         if control.is_access_unconfirmed or self.rollback_detector.has_uncommitted_evidence:
@@ -84,9 +89,11 @@ class StepService:
     async def begin_step(
         self, caller: Caller, sequence: int, chain_hash: bytes, last_ticket: Ticket | None
     ) -> Permit | Ack:
-        self.check_access(caller)
+        await self.check_access(caller)
         if ack := await self._check_step(caller, sequence, chain_hash, last_ticket):
-            self._statistics.conflicts.record_conflict(caller.device_id, sequence)
+            # A process that has had this step's grant may only have lost the ack.
+            if last_ticket is not None and last_ticket.sequence < sequence:
+                self._statistics.conflicts.record_conflict(caller.device_id, sequence)
             return ack
         if is_device_deferred(self._member.ledger, caller.device_key, time.time()):
             raise build_refusal(RefusalCause.RATE_LIMITED, _QUARANTINE_RETRY_SECONDS)
@@ -98,7 +105,7 @@ class StepService:
 
     async def submit_step(self, caller: Caller, upload: Upload) -> Receipt:
         """Concurrent attempts share one pending step, so reusing a ticket takes no memory or compute."""
-        self.check_access(caller)
+        await self.check_access(caller)
         ticket = upload.ticket
         if ack := await self._check_step(caller, ticket.sequence, ticket.chain_hash, ticket):
             self._detect_conflict(caller, ack, upload.payload_hash)
@@ -151,6 +158,9 @@ class StepService:
         outcome = step.outcome.result() if step.outcome.done() else RefusalCause.UNAVAILABLE
         if isinstance(outcome, Ack):
             return outcome
+        if outcome is RefusalCause.OVERLOADED:
+            caller = Caller(device_id=step.device_id, device_key=step.device_key, site=step.site)
+            raise self._scheduler.reserve_slot(self._devices.get_state(caller), step.sequence)
         raise RequestError(outcome) if isinstance(outcome, Rejection) else self._build_refusal(outcome)
 
     def _expire_requests(self, now: float) -> None:
@@ -183,6 +193,14 @@ class StepService:
             and member.has_pool_stopped()
         )
 
+    async def _wait_until_serving(self) -> None:
+        """Refuse the request as unavailable, unless the member serves or resumes after a reconfiguration."""
+        while self._is_reconfiguring():
+            await asyncio.sleep(_POLL_SECONDS)
+        if not self._member.is_serving:
+            self._statistics.record_step_request()
+            raise self._build_refusal(RefusalCause.UNAVAILABLE)
+
     def _build_refusal(self, cause: RefusalCause) -> RequestError:
         error = build_default_refusal(cause)
         if cause is RefusalCause.UNAVAILABLE:
@@ -196,20 +214,18 @@ class StepService:
         """Return the ack if the step is committed, or None if it is next and the job accepts steps."""
         member = self._member
         result = member.check_sequence(caller.device_key, sequence, chain_hash)
-        if not isinstance(result, Ack) and (result is not None or not member.is_serving):
-            while self._is_reconfiguring():
-                await asyncio.sleep(_POLL_SECONDS)
-            if not member.is_serving:
-                self._statistics.record_step_request()
-                raise self._build_refusal(RefusalCause.UNAVAILABLE)
-            if result is not None:
-                # The device may hold an ack from a member that applied the last commit before this one.
+        if not isinstance(result, Ack) and (
+            result is not None or not member.is_serving or member.ledger.is_finished
+        ):
+            await self._wait_until_serving()
+            if result is not None or member.ledger.is_finished:
+                # Another member may already have applied the device's last step, or a higher token budget.
                 await self._current_ledger.wait_for_call()
             result = member.check_sequence(caller.device_key, sequence, chain_hash)
         if ticket is not None and not isinstance(result, Ack):
             is_diverged = result is not None and result.cause is RejectionCause.DIVERGED
             await self.rollback_detector.check_ticket(caller.device_id, ticket, is_diverged=is_diverged)
-            self.check_access(caller)
+            await self.check_access(caller)
         if isinstance(result, Ack):
             self._statistics.counters.duplicate_count += 1
             return result

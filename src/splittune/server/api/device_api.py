@@ -75,7 +75,7 @@ class DeviceApi:
     async def _check_current_access(self, caller: Caller) -> None:
         """Check caller against every revocation that returned before this call."""
         await self._current_ledger.wait_for_call()
-        self._services.steps.check_access(caller)
+        await self._services.steps.check_access(caller)
 
     def _wrap_handler(self, handler: _DeviceHandler) -> Handler:
         """Add authentication, revocation and error responses to handler."""
@@ -87,7 +87,7 @@ class DeviceApi:
                     authenticate_request(request, self._services.secrets.signer, Role.DEVICE)
                 )
                 site = caller.site
-                self._services.steps.check_access(caller)
+                await self._services.steps.check_access(caller)
                 return await handler(request, caller)
             except REQUEST_ERRORS as error:
                 reply = convert_error(error)
@@ -121,7 +121,7 @@ class DeviceApi:
             await asyncio.sleep(len(page.acks) * len(self._history_readers) / _HISTORY_ACKS_PER_SECOND)
         finally:
             self._history_readers.remove(caller.device_key)
-        self._services.steps.check_access(caller)  # The read has made the ledger current.
+        await self._services.steps.check_access(caller)  # The read has made the ledger current.
         return encode_response(page)
 
     async def _predict_token(self, request: web.Request, caller: Caller) -> web.Response:
@@ -136,5 +136,5 @@ class DeviceApi:
         prediction = await self._services.predictor.predict_token(
             caller.device_key, message.activations, message.weights
         )
-        self._services.steps.check_access(caller)
+        await self._services.steps.check_access(caller)
         return encode_response(prediction)
