@@ -39,6 +39,7 @@ FRONT_END_COMMAND = (sys.executable, "-P", "-m", "splittune.server.frontend")
 _logger = logging.getLogger(__name__)
 _INACTIVITY_TIMEOUT_SECONDS = 10.0
 _START_TIMEOUT_SECONDS = 120.0
+_MAX_FAILED_START_COUNT = 5  # In a row. Fewer can result from kills, as by the out-of-memory killer.
 _EXIT_TIMEOUT_SECONDS = 1.0
 _LINK_BUFFER_BYTES = 2 << 20  # Lets one system call send a batch of uploads.
 # Huge pages for `malloc`: each request touches its connection's buffers, which miss the TLB (journal/0381).
@@ -88,11 +89,12 @@ class FrontEndSupervisor:
         return 0
 
     async def serve_calls(self, backend: Backend) -> None:
-        """Serve until cancelled. Raises SplittuneError if a front end fails to start."""
+        """Serve until cancelled. Raises SplittuneError if front ends repeatedly fail to start."""
 
         def receive_message(message: FrontEndMessage) -> None:
             self._receive_message(backend, link, message)
 
+        failed_start_count = 0
         while True:
             link = self._link = Link(msgspec.msgpack.Decoder(list[FrontEndMessage]), receive_message)
             self._has_reported, self._inactive_seconds = False, 0.0
@@ -102,7 +104,8 @@ class FrontEndSupervisor:
             self._process.kill()
             exit_code = await asyncio.to_thread(self._process.wait)
             await link.is_closed.wait()
-            if not self._has_reported:
+            failed_start_count = 0 if self._has_reported else failed_start_count + 1
+            if failed_start_count == _MAX_FAILED_START_COUNT:
                 raise SplittuneError(f"the front-end process failed to start, with {exit_code=}")
             _logger.warning("replacing the front-end process, which failed with exit_code=%d", exit_code)
             self._start_process()

@@ -258,3 +258,23 @@ def test_closed_connections_are_freed_without_automatic_collections(tmp_path, mo
         uvloop.run(run_test())
     finally:
         gc.enable()
+
+
+def test_anonymous_headers_share_one_memory_limit(tmp_path, monkeypatch):
+    long_headers = "".join(f"X-{index}: {'a' * 16_000}\r\n" for index in range(60))
+
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            small_reader = await server.send_bytes(format_upload(0)[:20])
+            for _ in range(20):
+                await server.send_bytes(f"GET /1 HTTP/1.1\r\n{long_headers}".encode())
+            while server.listener.count_connections() > 1 + 4:
+                await asyncio.sleep(0.01)
+            server.writers[0].write(format_upload(0)[20:])
+            assert await read_status(small_reader) == 200
+            for _ in range(10):  # The limit does not apply after authentication.
+                server.writers[0].write(format_upload(0, headers=long_headers))
+                assert await read_status(small_reader) == 200
+
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_BYTES", 4 << 20)
+    uvloop.run(run_test())

@@ -70,6 +70,17 @@ def test_killed_front_ends_cost_no_step_and_no_epoch(pool, operator, create_devi
     assert pool.servers[0].log_path.read_text().count("replacing the front-end process") == 3
 
 
+def test_front_end_that_is_killed_while_it_starts_is_replaced(tmp_path):
+    with LocalPool(copy_tiny_job(tmp_path / "job"), tmp_path / "pool", server_count=1) as pool:
+        pool.start_server(0)
+        server = psutil.Process(pool.servers[0].get_process().pid)
+        wait_until(lambda: any("splittune.server.frontend" in child.cmdline() for child in server.children()))
+        find_front_end(pool).kill()  # It cannot report before the server has loaded its model.
+
+        pool.wait_until_ready()
+        assert "replacing the front-end process" in pool.servers[0].log_path.read_text()
+
+
 def test_silent_front_end_is_replaced(pool, device):
     (front_end := find_front_end(pool)).suspend()
 

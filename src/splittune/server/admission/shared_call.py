@@ -2,25 +2,28 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from typing import Generic, TypeVar
+
+_Result = TypeVar("_Result")
 
 
-class SharedCall:
+class SharedCall(Generic[_Result]):
     """Starts the operation at most once per min_interval_seconds, however many callers wait."""
 
-    def __init__(self, operation: Callable[[], Awaitable[object]], min_interval_seconds: float) -> None:
+    def __init__(self, operation: Callable[[], Awaitable[_Result]], min_interval_seconds: float) -> None:
         self._operation = operation
         self._min_interval_seconds = min_interval_seconds
         self._earliest_start_time = 0.0
-        self._next_call: asyncio.Task[None] | None = None
+        self._next_call: asyncio.Task[_Result] | None = None
 
-    async def wait_for_call(self) -> None:
-        """Return, or raise its exception, once a call that started after this one has ended."""
+    async def wait_for_call(self) -> _Result:
+        """Return the result, or raise the exception, of a call that started after this one."""
         if self._next_call is None:
             self._next_call = asyncio.create_task(self._run_call())
-        await asyncio.shield(self._next_call)
+        return await asyncio.shield(self._next_call)
 
-    async def _run_call(self) -> None:
+    async def _run_call(self) -> _Result:
         loop = asyncio.get_running_loop()
         await asyncio.sleep(self._earliest_start_time - loop.time())
         self._next_call, self._earliest_start_time = None, loop.time() + self._min_interval_seconds
-        await self._operation()
+        return await self._operation()

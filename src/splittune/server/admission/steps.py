@@ -67,7 +67,7 @@ class StepService:
         self._grant_lifetime_seconds = settings.get_grant_lifetime_seconds()
         self._statistics = statistics
         self._loop = asyncio.get_running_loop()
-        self._current_ledger = SharedCall(member.wait_until_current, _POLL_SECONDS)  # It reads etcd.
+        self._current_ledger = SharedCall(self._update_ledger, _POLL_SECONDS)  # It reads etcd.
         self.rollback_detector = RollbackDetector(member, self._current_ledger.wait_for_call)
         self._last_serving_time = -math.inf
         self._uploads = DecayingCount(_UPLOAD_RATE_ROUNDS * settings.target_round_seconds)
@@ -192,6 +192,9 @@ class StepService:
             and self._loop.time() - self._last_serving_time < grace_seconds
             and member.has_pool_stopped()
         )
+
+    async def _update_ledger(self) -> None:
+        await self._member.wait_until_current()
 
     async def _wait_until_serving(self) -> None:
         """Refuse the request as unavailable, unless the member serves or resumes after a reconfiguration."""

@@ -4,7 +4,7 @@ from aiohttp import web
 
 from splittune.protocol.access import AccessRules
 from splittune.protocol.operator import OPERATOR_PREFIX
-from splittune.server.api.downloads import stream_file
+from splittune.server.api.downloads import ExportQueue, stream_file
 from splittune.server.api.operator_api import require_operator
 from splittune.server.replies import encode_response
 from splittune.server.services import Services
@@ -13,6 +13,7 @@ from splittune.server.services import Services
 class BackupApi:
     def __init__(self, services: Services) -> None:
         self._services = services
+        self._exports = ExportQueue()
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -32,5 +33,5 @@ class BackupApi:
         return encode_response(rules, is_json=True)
 
     async def _get_state(self, request: web.Request) -> web.StreamResponse:
-        async with self._services.checkpoints.export_state() as path:
+        async with self._exports.enter_export(request, self._services.checkpoints.export_state()) as path:
             return await stream_file(request, path)

@@ -2,21 +2,51 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import selectors
 import socket
 import time
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar
 
 from aiohttp import web
 
+from splittune.protocol.messages import RefusalCause
+from splittune.server.interface import build_refusal
+
+_logger = logging.getLogger(__name__)
+_Export = TypeVar("_Export")
+_CHUNK_SIZE_BYTES = 1 << 17
+_MAX_EXPORT_COUNT = 8
 _PART_SECONDS = 0.1  # A client occupies a thread for no longer at a time.
 _MAX_WAIT_SECONDS = 0.003  # The event loop waits for a slower client.
 # Rounds use the event loop's default threads, and must not queue behind downloads.
 _EXECUTOR = ThreadPoolExecutor(2, "download")
+
+
+class ExportQueue:
+    """Bounds the temporary files of one kind of download, and writes none for a client that has left."""
+
+    def __init__(self) -> None:
+        self._slots = asyncio.Semaphore(_MAX_EXPORT_COUNT)
+        self._write_lock = asyncio.Lock()
+
+    @contextlib.asynccontextmanager
+    async def enter_export(
+        self, request: web.Request, export: contextlib.AbstractAsyncContextManager[_Export]
+    ) -> AsyncIterator[_Export]:
+        """Yield the value of export. Raises RequestError at the limit."""
+        if self._slots.locked():
+            raise build_refusal(RefusalCause.UNAVAILABLE, 1.0)
+        async with self._slots, contextlib.AsyncExitStack() as stack:
+            async with self._write_lock:
+                _get_open_transport(request)
+                result = await stack.enter_async_context(export)
+            yield result
 
 
 async def stream_file(request: web.Request, path: Path, *, accepts_range: bool = False) -> web.StreamResponse:
@@ -25,22 +55,56 @@ async def stream_file(request: web.Request, path: Path, *, accepts_range: bool =
     The kernel copies it on a thread. `web.FileResponse` would pass every chunk through the event loop,
     because uvloop has no `sendfile`. Set accepts_range only if every request gets the same file.
     """
-    loop = asyncio.get_running_loop()
     with path.open("rb") as file:
         response, offset, stop = _build_response(request, os.fstat(file.fileno()).st_size, accepts_range)
-        with contextlib.suppress(ConnectionError):
+        with _abort_on_error(request):
             await response.prepare(request)
-            offset = stop if request.method == "HEAD" else offset
-            while offset < stop and (transport := request.transport) and not transport.is_closing():
-                if transport.get_write_buffer_size():  # The headers.
-                    await asyncio.sleep(0.001)
-                    continue
-                with socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno())) as connection:
-                    await _wait_until_writable(connection)
-                    # The thread has descriptors of its own, because it outlives a cancellation.
-                    arguments = connection.dup(), os.fdopen(os.dup(file.fileno()), "rb"), offset, stop
-                offset = await asyncio.shield(loop.run_in_executor(_EXECUTOR, _send_part, *arguments))
+            while offset < stop and request.method != "HEAD":
+                offset = await _send_next_part(request, file, offset, stop)
         return response
+
+
+async def stream_bytes(request: web.Request, body: bytes, content_type: str) -> web.StreamResponse:
+    """Send a body that many requests share. `web.Response` would copy all of it for each, at once."""
+    response = web.StreamResponse(headers={"Content-Type": content_type})
+    response.content_length = len(body)
+    with _abort_on_error(request):
+        await response.prepare(request)
+        for offset in range(0, 0 if request.method == "HEAD" else len(body), _CHUNK_SIZE_BYTES):
+            await response.write(body[offset : offset + _CHUNK_SIZE_BYTES])
+    return response
+
+
+@contextlib.contextmanager
+def _abort_on_error(request: web.Request) -> Iterator[None]:
+    """Close the connection on an OSError. After the headers, an error response would be part of the body."""
+    try:
+        yield
+    except OSError as error:
+        if not isinstance(error, ConnectionError):
+            _logger.warning("aborted the response to path=%r: %s", request.path, error)
+        if request.transport is not None:
+            request.transport.abort()
+
+
+def _get_open_transport(request: web.Request) -> asyncio.Transport:
+    if request.transport is None or request.transport.is_closing():
+        raise ConnectionResetError("the client closed the connection")
+    return request.transport
+
+
+async def _send_next_part(request: web.Request, file: BinaryIO, offset: int, stop: int) -> int:
+    """Wait until the client reads, send some bytes from offset on, and return the next offset."""
+    while (transport := _get_open_transport(request)).get_write_buffer_size():  # The headers.
+        await asyncio.sleep(0.001)
+    with contextlib.ExitStack() as stack:
+        # The thread has descriptors of its own, because it outlives a cancellation.
+        descriptor = os.dup(transport.get_extra_info("socket").fileno())
+        connection = stack.enter_context(socket.socket(fileno=descriptor))
+        await _wait_until_writable(connection)
+        arguments = connection, os.fdopen(os.dup(file.fileno()), "rb"), offset, stop
+        stack.pop_all()
+    return await asyncio.shield(asyncio.get_running_loop().run_in_executor(_EXECUTOR, _send_part, *arguments))
 
 
 def _build_response(

@@ -8,6 +8,7 @@ Request counters are exported per server, because their sum decreases when one s
 import asyncio
 import heapq
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 
 from aiohttp import web
 from prometheus_client import Metric, generate_latest
@@ -26,17 +27,27 @@ from splittune.protocol.status import (
     WarningKind,
 )
 from splittune.replication.interface import MemberState
+from splittune.server.admission.shared_call import SharedCall
+from splittune.server.api.downloads import stream_bytes
 from splittune.server.api.operator_api import require_operator
 from splittune.server.services import Services
 
 MAX_SITE_COUNT = 256
 _CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+# Encoding holds the GIL for up to 0.1 s. Rounds use the event loop's default threads.
+_COLLECTION_INTERVAL_SECONDS = 0.5
+_EXECUTOR = ThreadPoolExecutor(1, "metrics")
 
 
 def build_metrics_route(services: Services) -> web.RouteDef:
-    async def get_metrics(request: web.Request) -> web.Response:
-        body = await asyncio.to_thread(encode_metrics, await services.status.collect_status())
-        return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})
+    async def collect_metrics() -> bytes:
+        status = await services.status.collect_status()
+        return await asyncio.get_running_loop().run_in_executor(_EXECUTOR, encode_metrics, status)
+
+    collection = SharedCall(collect_metrics, _COLLECTION_INTERVAL_SECONDS)
+
+    async def get_metrics(request: web.Request) -> web.StreamResponse:
+        return await stream_bytes(request, await collection.wait_for_call(), _CONTENT_TYPE)
 
     return web.get("/metrics", require_operator(get_metrics, services, allows_monitor=True))
 

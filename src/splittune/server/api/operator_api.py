@@ -31,8 +31,10 @@ from splittune.protocol.operator import (
     HistoryHolders,
     ShrinkRequest,
 )
+from splittune.protocol.status import PoolStatus
 from splittune.protocol.step_records import build_ack
-from splittune.server.api.downloads import stream_file
+from splittune.server.admission.shared_call import SharedCall
+from splittune.server.api.downloads import ExportQueue, stream_bytes, stream_file
 from splittune.server.api.progress import report_progress, send_heartbeat
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
@@ -53,6 +55,7 @@ _Query = TypeVar("_Query")
 _MAX_INTEGER = 2**53
 _MAX_SITE_STEPS_PER_SECOND = 1e9
 _RECENT_ACK_COUNT = 20
+_STATUS_INTERVAL_SECONDS = 0.05  # A server that does not serve fetches a peer's status for each call.
 _MONITOR_REQUESTS = {("GET", "/status"), ("GET", "/device")}
 _CONFLICT_MESSAGE = (
     "another command has set the same value since after_version={}; check the status and repeat"
@@ -125,6 +128,9 @@ def decode_command(body: bytes) -> Command:
 class OperatorApi:
     def __init__(self, services: Services) -> None:
         self._services = services
+        self._exports = ExportQueue()
+        self._status = SharedCall(lambda: services.status.collect_status(), _STATUS_INTERVAL_SECONDS)
+        self._encoded_status: tuple[PoolStatus, bytes] | None = None
 
     def build_routes(self) -> list[web.RouteDef]:
         replica_path = REPLICA_PATH + "/{sha256:[0-9a-f]{64}}"
@@ -168,11 +174,17 @@ class OperatorApi:
         is_ready = self._services.member.is_serving and not self._services.scheduler.is_draining
         return web.Response(text="ready\n") if is_ready else web.Response(status=503, text="not ready\n")
 
-    async def _get_status(self, request: web.Request) -> web.Response:
-        return encode_response(await self._services.status.collect_status(), is_json=True)
+    async def _get_status(self, request: web.Request) -> web.StreamResponse:
+        return await self._send_status(request, await self._status.wait_for_call())
 
-    async def _get_local_status(self, request: web.Request) -> web.Response:
-        return encode_response(await self._services.status.collect_local_status(), is_json=True)
+    async def _get_local_status(self, request: web.Request) -> web.StreamResponse:
+        return await self._send_status(request, await self._services.status.collect_local_status())
+
+    async def _send_status(self, request: web.Request, status: PoolStatus) -> web.StreamResponse:
+        """Requests that share a collection share its encoding, which blocks the event loop."""
+        if self._encoded_status is None or self._encoded_status[0] is not status:
+            self._encoded_status = status, msgspec.json.encode(status)
+        return await stream_bytes(request, self._encoded_status[1], "application/json")
 
     async def _get_report(self, request: web.Request) -> web.Response:
         return encode_response(self._services.status.reporter.build_report())
@@ -189,7 +201,8 @@ class OperatorApi:
     async def _get_latest_checkpoint(self, request: web.Request) -> web.StreamResponse:
         await self._check_no_rollback()
         kind = _parse_query(request, _CheckpointQuery).weights
-        async with self._services.checkpoints.export_latest([kind] if kind else WeightKind) as (path, _):
+        export = self._services.checkpoints.export_latest([kind] if kind else WeightKind)
+        async with self._exports.enter_export(request, export) as (path, _):
             return await stream_file(request, path)
 
     async def _get_pinned_checkpoint(self, request: web.Request) -> web.StreamResponse:

@@ -11,7 +11,7 @@ import logging
 import resource
 import socket
 import ssl
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -26,6 +26,9 @@ _logger = logging.getLogger(__name__)
 _BACKLOG = 16_384
 _MAX_AUTHENTICATED_COUNT = 16_384
 _MAX_ANONYMOUS_COUNT = 4_096
+# What all anonymous connections may have sent. The parser keeps two copies, and objects for each line.
+_MAX_ANONYMOUS_BYTES = 64 << 20
+_LINE_OVERHEAD_BYTES = 128
 _RESERVED_DESCRIPTOR_COUNT = 64
 # Per iteration of the event loop, so that requests on established connections wait for few handshakes.
 _ACCEPT_BATCH_SIZE = 32
@@ -37,12 +40,24 @@ _MIN_COLLECTED_CONNECTION_COUNT = 256
 RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 
+class _Connection(web.RequestHandler):
+    on_data: Callable[[web.RequestHandler, bytes], None]
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        self.on_data(self, data)
+
+
 class _Server(web.Server):
     def __init__(
         self, handle_request: RequestHandler, on_close: Callable[[web.RequestHandler], None]
     ) -> None:
-        super().__init__(handle_request, keepalive_timeout=IDLE_TIMEOUT_SECONDS, **HTTP_SERVER_OPTIONS)
+        super().__init__(handle_request)
         self._on_close = on_close
+
+    def __call__(self) -> _Connection:
+        loop = asyncio.get_running_loop()
+        return _Connection(self, loop=loop, keepalive_timeout=IDLE_TIMEOUT_SECONDS, **HTTP_SERVER_OPTIONS)
 
     def connection_lost(self, handler: web.RequestHandler, exc: BaseException | None = None) -> None:
         super().connection_lost(handler, exc)
@@ -62,6 +77,8 @@ class HttpsListener:
         # Oldest first. Each connection has the task of its handshake, whose result is its transport.
         self._anonymous: dict[web.RequestHandler, asyncio.Task[asyncio.Transport | None]] = {}
         self._authenticated = OrderedDict(self._anonymous)  # Least recently used first.
+        self._received_bytes: Counter[web.RequestHandler] = Counter()  # By anonymous connection.
+        self._total_received_bytes = 0
         self._closed_count = 0  # Since the last collection.
         # A forwarded request takes a second descriptor.
         descriptor_count = (resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_DESCRIPTOR_COUNT) // 2
@@ -78,6 +95,7 @@ class HttpsListener:
         if connection in self._authenticated:
             self._authenticated.move_to_end(connection)
         elif (handshake := self._anonymous.pop(connection, None)) is not None:
+            self._total_received_bytes -= self._received_bytes.pop(connection, 0)
             self._authenticated[connection] = handshake
             if len(self._authenticated) > self._max_authenticated_count:
                 self._abort_connection(next(iter(self._authenticated)))  # Every request can be retried.
@@ -109,7 +127,7 @@ class HttpsListener:
             gc.collect()
             release_free_memory()
 
-    def _accept_connections(self, server: web.Server) -> None:
+    def _accept_connections(self, server: _Server) -> None:
         for _ in range(_ACCEPT_BATCH_SIZE):
             try:
                 accepted_socket, _ = self._socket.accept()
@@ -124,7 +142,18 @@ class HttpsListener:
             if len(self._anonymous) >= self._max_anonymous_count:
                 self._abort_connection(next(iter(self._anonymous)))
             connection = server()
+            connection.on_data = self._count_anonymous_bytes
             self._anonymous[connection] = asyncio.create_task(self._start_tls(accepted_socket, connection))
+
+    def _count_anonymous_bytes(self, connection: web.RequestHandler, data: bytes) -> None:
+        """Beyond the limit, close the anonymous connections that have sent the most."""
+        if connection in self._anonymous:
+            size_bytes = len(data) + _LINE_OVERHEAD_BYTES * data.count(b"\n")
+            self._received_bytes[connection] += size_bytes
+            self._total_received_bytes += size_bytes
+            while self._total_received_bytes > _MAX_ANONYMOUS_BYTES:
+                [(largest, _)] = self._received_bytes.most_common(1)
+                self._abort_connection(largest)
 
     async def _start_tls(
         self, accepted_socket: socket.socket, connection: web.RequestHandler
@@ -152,5 +181,6 @@ class HttpsListener:
         self._remove_connection(connection)
 
     def _remove_connection(self, connection: web.RequestHandler) -> None:
+        self._total_received_bytes -= self._received_bytes.pop(connection, 0)
         if self._anonymous.pop(connection, None) or self._authenticated.pop(connection, None):
             self._closed_count += 1

@@ -34,6 +34,9 @@ from splittune.server.replies import (
 _MAX_SMALL_BODY_BYTES = 2_048
 _MAX_CONCURRENT_FULL_UPLOADS = 256
 _MAX_DOWNLOADS_PER_DEVICE = 8  # Each holds over 1 MB of buffers while its client reads nothing.
+_MAX_DOWNLOAD_COUNT = 512
+_MAX_FORWARDED_REQUEST_COUNT = 256  # For each role.
+_MAX_ANONYMOUS_REQUEST_COUNT = 1_024  # Two seconds of requests. A refused health check removes the server.
 _MAX_SESSION_COUNT = 100_000
 _REQUEST_BURST = 100
 _REQUESTS_PER_ROUND = 5  # A step takes two requests, and a device takes at most one step per round.
@@ -76,9 +79,11 @@ class Router:
         self.upload_bytes = 0
         self._signer = signer
         self._gateway = gateway
-        self._device_forwarder = Forwarder(api_address)
-        self._operator_forwarder = Forwarder(api_address)
-        self._anonymous_forwarder = Forwarder(api_address)
+        self._download_forwarder = Forwarder(api_address, _MAX_DOWNLOAD_COUNT)
+        self._device_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
+        self._operator_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
+        self._monitor_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
+        self._anonymous_forwarder = Forwarder(api_address, _MAX_ANONYMOUS_REQUEST_COUNT)
         self._record_authentication = record_authentication
         self._loop = asyncio.get_running_loop()
         self._steps = StepRequests(settings, signer, gateway)
@@ -158,7 +163,7 @@ class Router:
         for oldest in downloads[:-_MAX_DOWNLOADS_PER_DEVICE]:  # Its connection may be silently lost.
             _abort_connection(oldest)
         try:
-            return await self._device_forwarder.forward_request(request)
+            return await self._download_forwarder.forward_request(request)
         finally:
             downloads.remove(request.protocol)
             if not downloads:
@@ -174,7 +179,8 @@ class Router:
                     body = await read_body(request, MAX_COMMAND_BYTES)
             else:
                 try:
-                    self._authenticate_request(request, Role.OPERATOR, Role.MONITOR)
+                    if self._authenticate_request(request, Role.OPERATOR, Role.MONITOR).role is Role.MONITOR:
+                        forwarder = self._monitor_forwarder
                 except RequestError:
                     forwarder = self._anonymous_forwarder
             return await forwarder.forward_request(request, body)
