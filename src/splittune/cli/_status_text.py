@@ -48,8 +48,9 @@ def format_pool_status(status: PoolStatus) -> str:
     health, recent, counters = status.health, status.recent, status.counters
     tokens = f"{status.token_count:,} tokens"
     if status.token_budget != UNLIMITED_TOKEN_BUDGET:
-        fraction = status.token_count / status.token_budget
-        tokens = f"{status.token_count:,} of {status.token_budget:,} tokens ({fraction:.1%})"
+        spent_count = status.token_count - status.generated_token_count
+        fraction = spent_count / status.token_budget
+        tokens = f"{spent_count:,} of {status.token_budget:,} tokens ({fraction:.1%})"
     summary = {
         "Job": f"{status.job_id} ({status.pool_state})",
         "Progress": f"{tokens}, {status.step_count:,} steps, version {status.version:,}",

@@ -29,6 +29,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             )
         result = client.execute_command(SetTokenBudget(token_budget, after_version=current.version))
     print_result(
-        arguments, result, f"The budget is {token_budget:,} tokens; {result.token_count:,} are spent."
+        arguments,
+        result,
+        f"The budget is {token_budget:,} tokens; {result.token_count:,} are trained, including rehearsal.",
     )
     return 0

@@ -112,7 +112,11 @@ class DemoDirectory:
         job = model.prepare_job([text for device in devices for text in device.texts], staging_path)
         planner = BudgetPlanner(job, devices)
         overrides = {
-            "training": {"token_budget": planner.estimate_token_count(step_count, step_count)},
+            # Generated steps would count among those that the demo is asked for.
+            "training": {
+                "token_budget": planner.estimate_token_count(step_count, step_count),
+                "rehearsal_ratio": 0,
+            },
             "device": {"max_passes_per_note": planner.compute_pass_limit(step_count)},
         }
         write_settings(job, apply_overrides(job.load_settings(), overrides))

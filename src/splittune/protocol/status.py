@@ -196,6 +196,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     step_count: int
     token_count: int
+    generated_token_count: int = 0  # The part of token_count that does not spend the budget.
     token_budget: int
     device_count: int  # Devices with at least one acked step.
     revoked_device_count: int

@@ -5,6 +5,7 @@ from splittune.engine.interface import StepScore
 from splittune.protocol.control import SetPaused
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.protocol.messages import RejectionCause, StepPayload
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS
 from splittune.replication.interface import MemberSettings, PendingStep
 from splittune.replication.rounds.plan import (
     StepSelection,
@@ -158,3 +159,23 @@ def test_stale_steps_are_numbered_first_and_belong_to_their_round_after_an_impor
     fields = ["device_key", "member_rank", "scored_version", "staleness"]
     assert records[fields].tolist() == [(1, 0, 0, 0), (3, 1, 0, 0), (2, 0, 1, 1), (4, 1, 1, 1)]
     assert imported.last_records.tobytes() == records.tobytes()
+
+
+def test_generated_steps_spend_neither_the_budget_nor_a_rounds_share_of_it():
+    ledger = Ledger("job", 1000)
+    generated = [create_step(key, token_count=1000) for key in REHEARSAL_DEVICE_KEYS[:2]]
+    first = StepSelection(1, ledger, SETTINGS)
+    assert admit_steps(first, {0: generated[:1]}) == [[Verdict.ADMITTED]]
+    assert admit_steps(first, {1: [create_step(1, token_count=100), create_step(2), generated[1]]}) == [
+        [Verdict.ADMITTED, Verdict.DEFERRED, Verdict.ADMITTED]
+    ]
+    first.close({0: 1, 1: 2}, [])
+    assert admit_steps(StepSelection(2, ledger, SETTINGS), {0: [create_step(2)]}, [first]) == [
+        [Verdict.ADMITTED]
+    ]
+
+    commit_round(ledger, [*generated, create_step(1, token_count=999)])
+    assert not ledger.is_finished
+    assert get_verdicts(ledger, [create_step(2)]) == [[Verdict.ADMITTED]]
+    commit_round(ledger, [create_step(2)])
+    assert ledger.is_finished

@@ -12,6 +12,7 @@ from splittune.engine.interface import RoundProgress, StepScore
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.protocol.control import Command
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
+from splittune.protocol.step_records import is_uploaded
 from splittune.replication.formats.peer_messages import StepGroup
 from splittune.replication.interface import MemberSettings, PendingStep
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
@@ -93,7 +94,11 @@ class StepSelection:
         steps = np.frombuffer(b"".join(proposals.values()), _IDENTITY_DTYPE)
         step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals.values()]
         budget = self._ledger.control.token_budget
-        remaining_count = budget - self._sum_totals(earlier).token_count
+        # Generated steps spend neither the budget nor the round's share of it.
+        generated_count = self._ledger.generated_token_count + sum(
+            selection._count_generated_tokens() for selection in earlier
+        )
+        remaining_count = budget + generated_count - self._sum_totals(earlier).token_count
         verdicts = self._check_steps(steps, is_finished=remaining_count <= 0)
         # No device has an ack of an uncommitted round, so its next step cannot have arrived yet.
         for selection in (*earlier, self):
@@ -105,11 +110,11 @@ class StepSelection:
         candidates = candidates[verdicts[candidates] == Verdict.ADMITTED.value]
         verdicts[candidates] = Verdict.DUPLICATE
         candidates = candidates[np.sort(np.unique(steps["device_key"][candidates], return_index=True)[1])]
-        token_counts = steps["token_count"][candidates]
+        is_counted = is_uploaded(steps)[candidates]
+        token_counts = steps["token_count"][candidates] * is_counted
         token_limit = min(max(1, budget // self._settings.min_round_count), remaining_count)
-        is_within_limit = np.cumsum(token_counts) - token_counts < token_limit - sum(
-            self.token_counts.values()
-        )
+        token_limit -= sum(self.token_counts.values()) - self._count_generated_tokens()
+        is_within_limit = (np.cumsum(token_counts) - token_counts < token_limit) | ~is_counted
         verdicts[candidates] = np.where(is_within_limit, Verdict.ADMITTED.value, Verdict.DEFERRED.value)
         self.is_size_limited |= not is_within_limit.all()
 
@@ -160,6 +165,9 @@ class StepSelection:
         verdicts[steps["chain_hash"] != sessions["chain_hash"]] = Verdict.OUT_OF_ORDER
         return verdicts
 
+    def _count_generated_tokens(self) -> int:
+        return sum(map(_sum_generated_tokens, self._identities.values()))
+
     def _store_steps(self, rank: int, steps: npt.NDArray[np.void]) -> None:
         self._identities[rank], self.token_counts[rank] = steps, int(steps["token_count"].sum())
         self._device_keys.update(steps["device_key"].tolist())
@@ -174,6 +182,10 @@ class StepSelection:
         for selection in earlier:
             totals.add_round(sum(selection.token_counts.values()), selection._previous_step_numbers)
         return totals
+
+
+def _sum_generated_tokens(steps: npt.NDArray[np.void]) -> int:
+    return int(steps["token_count"][~is_uploaded(steps)].sum())
 
 
 def _find_indexes(keys: npt.NDArray[np.uint64], selected_keys: Set[int]) -> list[int]:
@@ -227,4 +239,9 @@ def build_ledger_update(groups: Iterable[StepGroup], commands: list[Command], le
     records["member_rank"] = np.repeat([group.rank for group in groups], step_counts)
     records["version_lag"] = np.repeat([group.version_lag for group in groups], step_counts)
     records["scored_version"] = ledger.version - records["version_lag"].astype(np.int64)
-    return LedgerUpdate(sessions.tobytes(), commands, observations=[group.observations for group in groups])
+    return LedgerUpdate(
+        sessions.tobytes(),
+        commands,
+        observations=[group.observations for group in groups],
+        generated_token_count=_sum_generated_tokens(scores),
+    )

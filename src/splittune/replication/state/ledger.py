@@ -111,7 +111,7 @@ class Ledger:
 
     @property
     def is_finished(self) -> bool:
-        return self.token_count >= self.control.token_budget
+        return self.token_count - self.generated_token_count >= self.control.token_budget
 
     def get_sessions(self, device_keys: npt.NDArray[np.uint64]) -> Sessions:
         """Return each device's session; all zeros for a device with no committed step."""

@@ -63,6 +63,7 @@ class CapacityEstimator:
         self.tokens_per_second = 0.0  # While the compute threads work; 0 until measured.
         self.round_token_budget = _FIRST_ROUND_STEP_COUNT * mean_step_tokens
         self.max_admitted_tokens = sys.maxsize  # The rest of a take counts as queued, since it will return.
+        self.generated_token_ratio = 0.0  # See `Rehearsal.token_ratio`.
         self.round_ack_seconds = 0.0  # From taking a round's steps to their acks.
         self._token_rate = _ASSUMED_ROUND_STEP_COUNT * mean_step_tokens / target_round_seconds
         self._recent_step_tokens = self.mean_step_tokens
@@ -77,7 +78,7 @@ class CapacityEstimator:
     @property
     def steps_per_second(self) -> float:
         """The rate of acks if every round is full."""
-        return self._token_rate / self.mean_step_tokens
+        return self._token_rate / (self.mean_step_tokens * (1 + self.generated_token_ratio))
 
     def set_initial_speed(self, token_count: int, compute_seconds: float) -> None:
         """Replace all samples with one round that this server computed alone."""

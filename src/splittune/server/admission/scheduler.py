@@ -63,6 +63,7 @@ class StepScheduler:
         self.sites = SiteLimiter()
         self.round_observers: list[Callable[[RoundReport], None]] = []
         self.is_draining = False
+        self.rehearsal_end_time = -math.inf  # Until then, overdue rehearsal needs all capacity.
         self._controller = AdmissionController(self.capacity)
         self._router = UploadRouter(settings.target_round_seconds, url, rng)
         self._pacer = RoundPacer(self.capacity, self.queue)
@@ -94,6 +95,9 @@ class StepScheduler:
         if self.is_draining or (self._is_shedding() and not is_repeated):
             if (url := self._router.select_successor(now)) is None:
                 raise build_default_refusal(RefusalCause.UNAVAILABLE)
+        elif now < self.rehearsal_end_time and not is_repeated:
+            retry_seconds = (self.rehearsal_end_time - now) * self._rng.uniform(0.5, 1.5)
+            raise self._defer_device(device, RefusalCause.OVERLOADED, retry_seconds)
         elif self._is_queue_full():
             raise self.reserve_slot(device, sequence)
         elif is_repeated:
@@ -123,6 +127,7 @@ class StepScheduler:
         """Return whether an ack may carry the next grant. That step is counted when it is uploaded."""
         is_restricted = self.is_draining or self._is_shedding() or self.sites.has_limit(device.site)
         controller, now = self._controller, self._get_time()
+        is_restricted |= now < self.rehearsal_end_time
         fraction = controller.get_candidate_fraction(now)
         device.is_suspension_candidate = fraction > 0 and self._rng.random() < fraction
         return not (is_restricted or device.is_suspension_candidate or controller.is_saturated(now))

@@ -122,6 +122,7 @@ class StatusCollector:
             version=max(ledger.version, member_status.committed_version),
             step_count=max(ledger.step_count, member_status.committed_step_count),
             token_count=ledger.token_count,
+            generated_token_count=ledger.generated_token_count,
             token_budget=ledger.control.token_budget,
             device_count=ledger.device_count - ledger.statistics.generated_device_count,
             revoked_device_count=len(ledger.control.revoked_device_ids),

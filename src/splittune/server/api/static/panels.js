@@ -84,9 +84,10 @@ function buildSummary(status) {
     const heading = [createElement("small", "", label), createElement("strong", "", value)];
     return createElement("section", "", ...heading, ...extras, createElement("p", "caption", caption));
   };
-  const progress = status.token_count / status.token_budget;
+  const spentCount = status.token_count - status.generated_token_count;
+  const progress = spentCount / status.token_budget;
   const pinned = status.pinned_checkpoint ? `, pinned ${formatNumber(status.pinned_checkpoint.version)}` : "";
-  const tokens = `${formatCompact(status.token_count)} of ${formatCompact(status.token_budget)} tokens`;
+  const tokens = `${formatCompact(spentCount)} of ${formatCompact(status.token_budget)} tokens`;
   const rates = `${formatNumber(status.tokens_per_second)} tokens/s, ${formatCompact(status.rounds_per_second)} rounds/s`;
   const copies = `${status.copy_count} ${status.copy_count === 1 ? "copy" : "copies"} of the last round`;
   const firstPass = status.health.first_pass;
