@@ -126,6 +126,8 @@ class FakePool:
         )
 
     def _read_range(self, name: str, byte_range: str) -> bytes:
+        if byte_range is None:
+            return (self.job.bundle_directory / name).read_bytes()
         first, last = map(int, byte_range.removeprefix("bytes=").split("-"))
         self.ranges.append((name, first))
         return (self.job.bundle_directory / name).read_bytes()[first : last + 1]
@@ -217,7 +219,11 @@ class _Handler(BaseHTTPRequestHandler):
             self.close_connection = True
             return
         content = reply if isinstance(reply, bytes) else msgspec.msgpack.encode(reply)
-        self.send_response({bytes: 206, Refusal: 503, Rejection: 400}.get(type(reply), 200))
+        self.send_response(
+            {bytes: 206 if "Range" in self.headers else 200, Refusal: 503, Rejection: 400}.get(
+                type(reply), 200
+            )
+        )
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()
         self.wfile.write(content)

@@ -4,6 +4,7 @@ import fcntl
 import json
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -18,6 +19,8 @@ from splittune.job.bundle import EMBEDDING_FILE_NAME, INT8_GRAPH_FILE_NAME
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetPaused, SetRevoked
+from splittune.protocol.messages import RefusalCause
+from tests.device.fake_pool import FakePool, refuse_request
 from tests.support.commands import run_json_command
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import save_model_with_bos
@@ -135,3 +138,34 @@ def test_first_step_scores_like_the_python_client(tmp_path, bundle_format_versio
     assert actual["loss"] == pytest.approx(expected["loss"], rel=1e-4)
     assert actual["scalar"] == pytest.approx(expected["scalar"], rel=0.05)
     assert actual["scalar"] != 0
+
+
+@pytest.fixture
+def fake_pool(tmp_path):
+    pool = FakePool(copy_tiny_job(tmp_path / "job"))
+    write_credential(tmp_path / "device.json", pool.credential)
+    (tmp_path / "notes.txt").write_text("pallet is damaged\n" * 50)
+    with pool.run_server() as url:
+        pool.arguments = [f"--url={url}", f"--credential={tmp_path / 'device.json'}"]
+        pool.arguments += [f"--notes={tmp_path / 'notes.txt'}", f"--data-directory={tmp_path / 'state'}"]
+        yield pool
+
+
+def test_torn_log_is_restored(fake_pool, tmp_path):
+    expected = run_client(*fake_pool.arguments, "--steps=3")
+    (log_path,) = tmp_path.glob("state/*/acks.log")
+    content = log_path.read_bytes()
+    for zero_count in (4, 8, 12, 24, len(content)):
+        log_path.write_bytes(content[:-zero_count] + bytes(zero_count))
+        assert run_client(*fake_pool.arguments, "--steps=0") == expected
+
+
+def test_client_with_one_url_reconnects_after_unavailable(fake_pool):
+    def refuse_and_record_connection(execute):
+        threads.add(threading.current_thread())  # The server has one for each connection.
+        return refuse_request(RefusalCause.UNAVAILABLE)(execute)
+
+    threads = set()
+    fake_pool.faults["begin"].extend([refuse_and_record_connection] * 3)
+    assert run_client(*fake_pool.arguments, "--steps=1")["sequence"] == 1
+    assert len(threads) == 3

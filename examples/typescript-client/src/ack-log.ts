@@ -13,21 +13,27 @@ export class AckLog {
     this.descriptor = openSync(path, "a");
   }
 
-  /** Returns the logged acks and truncates a partial last record, which `history` restores. Call before appending. */
-  recoverAcks(): Ack[] {
+  /**
+   * Returns the logged acks, and drops all from the first torn record on, which `history` restores. Call before appending.
+   * A power loss can leave zeros in place of a record's seed or of its whole scalar.
+   */
+  recoverAcks(deriveSeed: (sequence: number) => number): Ack[] {
     const bytes = readFileSync(this.path);
-    if (bytes.length < HEADER.length) {
+    const header = bytes.subarray(0, HEADER.length);
+    if (header.length < HEADER.length || header.every((byte) => byte === 0)) {
       ftruncateSync(this.descriptor);
       appendFileSync(this.descriptor, HEADER);
       return [];
     }
-    if (!HEADER.equals(bytes.subarray(0, HEADER.length))) throw new Error(`${this.path} is not a version 1 ack log`);
-    const ackCount = Math.floor((bytes.length - HEADER.length) / RECORD_BYTES);
-    ftruncateSync(this.descriptor, HEADER.length + ackCount * RECORD_BYTES);
-    return Array.from({ length: ackCount }, (_, index) => {
-      const record = bytes.subarray(HEADER.length + index * RECORD_BYTES);
-      return { sequence: index + 1, seed: Number(record.readBigUInt64LE()), scalar: record.readFloatLE(8) };
-    });
+    if (!HEADER.equals(header)) throw new Error(`${this.path} is not a version 1 ack log`);
+    const acks: Ack[] = [];
+    for (let offset = HEADER.length; offset + RECORD_BYTES <= bytes.length; offset += RECORD_BYTES) {
+      const ack = { sequence: acks.length + 1, seed: Number(bytes.readBigUInt64LE(offset)), scalar: bytes.readFloatLE(offset + 8) };
+      if (ack.seed !== deriveSeed(ack.sequence) || ack.scalar === 0) break;
+      acks.push(ack);
+    }
+    ftruncateSync(this.descriptor, HEADER.length + acks.length * RECORD_BYTES);
+    return acks;
   }
 
   appendAcks(acks: Ack[]): void {

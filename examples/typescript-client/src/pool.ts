@@ -54,7 +54,7 @@ export class Pool {
     this.urls = [...new Set([...this.urls, ...urls])];
   }
 
-  switchServer(url = this.urls[(this.urls.indexOf(this.url) + 1) % this.urls.length]): void {
+  switchServer(url: string): void {
     if (url !== this.url) this.agent.destroy();
     this.addUrls([url]);
     this.url = url;
@@ -80,9 +80,15 @@ export class Pool {
     }
   }
 
+  /** Selects the next server. With a single URL, a load balancer selects it for the new connection. */
+  private failOver(): void {
+    this.agent.destroy();
+    this.switchServer(this.urls[(this.urls.indexOf(this.url) + 1) % this.urls.length]);
+  }
+
   private async waitAfterRefusal(endpoint: string, refusal: Message & { type: "refusal" }): Promise<void> {
     console.error(`${endpoint} refused: ${refusal.cause}`);
-    if (refusal.cause === "unavailable") this.switchServer();
+    if (refusal.cause === "unavailable") this.failOver();
     await sleep(1000 * refusal.retry_after_seconds * (1 + Math.random() / 2));
   }
 
@@ -100,7 +106,7 @@ export class Pool {
         const description = `${endpoint} failed on ${this.url} (attempt ${attempt}): ${(error as Error).message}`;
         if (attempt === MAX_ATTEMPT_COUNT) throw new Error(description);
         console.error(description);
-        this.switchServer();
+        this.failOver();
         await sleep(Math.random() * Math.min(100 * 2 ** attempt, 10_000));
       }
     }

@@ -107,6 +107,13 @@ export class Front {
 }
 
 /** Returns `u64(seed) || f32(scalar)`. */
+export function deriveSeed(jobId: string, deviceId: string, sequence: number): number {
+  const sequenceBytes = Buffer.alloc(8);
+  sequenceBytes.writeBigUInt64LE(BigInt(sequence));
+  const deviceKey = computeSha256([Buffer.from(deviceId)]).subarray(0, 8);
+  return Number(computeSha256([Buffer.from(jobId), deviceKey, sequenceBytes]).readBigUInt64LE() % 2n ** 53n);
+}
+
 export function encodeAck(ack: Ack): Buffer {
   const bytes = Buffer.alloc(12);
   bytes.writeBigUInt64LE(BigInt(ack.seed));

@@ -6,7 +6,7 @@ import { AckLog } from "./ack-log.js";
 import { loadBundle } from "./bundle.js";
 import { computePayload, createSession, packBatches } from "./forward.js";
 import { createResponseError, type Job, type Pool } from "./pool.js";
-import { type Ack, computePayloadHash, extendChainHash, Front } from "./replay.js";
+import { type Ack, computePayloadHash, deriveSeed, extendChainHash, Front } from "./replay.js";
 
 /** Takes up to `stepCount` steps. Stops early if the token budget or the notes' passes are exhausted. */
 export async function trainFront(pool: Pool, dataDirectory: string, texts: string[], stepCount: number): Promise<Front> {
@@ -19,7 +19,7 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   const batches = packBatches(bundle, texts);
   const front = new Front(settings, bundle.tensors);
   const log = new AckLog(join(jobDirectory, "acks.log"));
-  for (const ack of log.recoverAcks()) front.applyAck(ack);
+  for (const ack of log.recoverAcks((sequence) => deriveSeed(job_id, pool.credential.id, sequence))) front.applyAck(ack);
 
   let submittedSequence = 0;
   function commitAcks(acks: Ack[]): void {
