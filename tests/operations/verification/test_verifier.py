@@ -232,3 +232,12 @@ def test_replay_in_processes_finds_a_wrong_digest(run: SyntheticRun, build_repor
     assert report.promises["P3"].evidence["replayed steps"] == 24
     assert len(report.promises["P3"].violations) == 1
     assert_step_is_named(report, "P3", 24)
+
+
+def test_frozen_back_has_equal_weights_in_all_versions(tmp_path) -> None:
+    rates = dict.fromkeys(["learning_rate", "head_learning_rate", "vector_learning_rate"], 0.0)
+    job = copy_tiny_job(tmp_path / "frozen", training=rates)
+    run = generate_run(job, device_count=2, round_count=3)
+    run.reads = [replace(read, checkpoint_digest="base") for read in run.reads]
+    run.write_files(tmp_path)
+    assert verify_run(tmp_path, job.path).is_passed

@@ -72,7 +72,7 @@ class RecordChecker:
             steps["scored_version"],
         )
 
-    def check_versions(self, findings: Findings, reads: list[ReadRecord]) -> None:
+    def check_versions(self, findings: Findings, reads: list[ReadRecord], is_back_frozen: bool) -> None:
         steps, preceding = self._steps, self._preceding_steps
         versions = get_parent_versions(steps).astype(np.int64)
         findings.add_evidence("step records", len(steps))
@@ -100,7 +100,7 @@ class RecordChecker:
         findings.add_evidence("version reads after an ack", is_checkpoint.count(False), is_required=False)
         for read in reads:
             self._check_read(findings, read, int(np.searchsorted(versions, read.version)))
-        _check_checkpoint_contents(findings, reads)
+        _check_checkpoint_contents(findings, reads, is_back_frozen)
 
     def check_refusals(self, findings: Findings, max_staleness_versions: int) -> None:
         steps, acks = self._steps, self._devices.acks
@@ -178,8 +178,8 @@ class RecordChecker:
         findings.add_violations(is_violating, describe)
 
 
-def _check_checkpoint_contents(findings: Findings, reads: list[ReadRecord]) -> None:
-    """Check that two checkpoints have equal weights if and only if they contain the same steps."""
+def _check_checkpoint_contents(findings: Findings, reads: list[ReadRecord], is_back_frozen: bool) -> None:
+    """Check that checkpoints with the same steps are equal, and that others differ unless is_back_frozen."""
     by_step_count: dict[int, ReadRecord] = {}
     by_digest: dict[str, ReadRecord] = {}
     for read in reads:
@@ -191,7 +191,9 @@ def _check_checkpoint_contents(findings: Findings, reads: list[ReadRecord]) -> N
             message = f"{read.describe()} differs from another checkpoint with step_count={read.step_count}"
             findings.add_violation(Violation(message, []))
         elif (
-            other := by_digest.setdefault(read.live_digest or read.checkpoint_digest, read)
-        ).step_count != read.step_count:
+            not is_back_frozen
+            and (other := by_digest.setdefault(read.live_digest or read.checkpoint_digest, read)).step_count
+            != read.step_count
+        ):
             message = f"{read.describe()} returned the weights of version {other.version}"
             findings.add_violation(Violation(message, [max(read.step_count, other.step_count)]))

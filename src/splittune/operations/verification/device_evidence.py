@@ -92,7 +92,7 @@ def _load_event_log(path: Path, job_id: str) -> DeviceEvidence:
     for event in read_events(path):
         if isinstance(event, StartEvent):
             is_selected_job = event.job_id == job_id
-            # Rows are not synced, so a power loss may have dropped later uploads of the same step.
+            # Only acks are synced, so a power loss may have dropped later uploads of the same step.
             interrupted_steps.add((event.device_id, last_uploaded_sequences.get(event.device_id, 0)))
         elif not is_selected_job:
             continue

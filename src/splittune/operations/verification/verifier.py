@@ -52,7 +52,9 @@ def verify_run(
     checker.check_exactly_once(findings["P1"])
     checker.check_scalars(findings["P2"])
     check_fronts(findings["P3"], job.bundle_directory, pool.steps, devices, replay_seconds)
-    checker.check_versions(findings["P4"], reads)
+    training = settings.training
+    rates = training.learning_rate, training.head_learning_rate, training.vector_learning_rate
+    checker.check_versions(findings["P4"], reads, is_back_frozen=set(rates) == {0})
     checker.check_refusals(findings["P5"], settings.pool.get_max_staleness_versions())
     if is_deep:
         from splittune.operations.verification.deep import RoundChecker  # Imports Numba.
