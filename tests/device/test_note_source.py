@@ -125,3 +125,58 @@ def test_corrected_file_is_read_again(tmp_path):
         assert list_texts(source) == ["first"]
     path.write_text(path.read_text().replace("not json", '{"text": "second"}'))
     assert list_texts(source) == ["first", "second", "third"]
+
+
+@pytest.mark.parametrize(
+    ("name", "parts"),
+    [("notes.txt", ["first\nse", "c", "ond\n"]), ("notes.jsonl", ['"first"\n"se', "c", 'ond"\n'])],
+)
+def test_line_that_is_being_written_at_the_start_is_held_back(tmp_path, monkeypatch, name, parts):
+    (path := tmp_path / name).write_text(parts[0])
+    monkeypatch.setattr(note_source, "UNTERMINATED_LINE_DELAY_SECONDS", 1000)
+    monkeypatch.setattr(note_source.time, "sleep", lambda seconds: append_text(path, parts[1]))
+    source = NoteSource(path)
+    assert list_texts(source) == ["first"]
+    append_text(path, parts[2])
+    assert list_texts(source) == ["first", "second"]
+
+
+def test_edit_in_the_middle_of_a_large_file_that_also_grew_is_read(tmp_path):
+    padding = "\n" * 100_000
+    (path := tmp_path / "notes.txt").write_text(f"{padding}old{padding}")
+    source = NoteSource(path)
+    path.write_text(f"{padding}new{padding}appended\n")
+    assert list_texts(source) == ["new", "appended"]
+
+
+def test_rewritten_json_array_logs_no_error(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(note_source, "UNTERMINATED_LINE_DELAY_SECONDS", 0)
+    (path := tmp_path / "notes.json").write_text('["first"]')
+    source = NoteSource(path)
+    path.write_text('["first", "second"]')
+    assert [list_texts(source) for _ in range(3)] == [["first", "second"]] * 3
+    assert not caplog.text
+
+
+def test_file_is_read_after_repeated_io_errors(tmp_path, monkeypatch):
+    def fail_to_open(path):
+        raise OSError("input/output error")
+
+    monkeypatch.setattr(note_source, "UNTERMINATED_LINE_DELAY_SECONDS", 0)
+    (path := tmp_path / "notes.txt").write_text("first\n")
+    source = NoteSource(path)
+    append_text(path, "second\n")
+    with monkeypatch.context() as patch:
+        patch.setattr(note_source, "open_input_file", fail_to_open)
+        assert [list_texts(source) for _ in range(3)] == [["first"]] * 3
+    assert list_texts(source) == ["first", "second"]
+
+
+def test_fields_that_a_device_does_not_use_may_have_any_value(tmp_path):
+    (path := tmp_path / "notes.jsonl").write_text('{"text": "first", "site": {"id": 3}, "device_id": []}\n')
+    assert list_texts(NoteSource(path)) == ["first"]
+
+
+def test_only_a_byte_order_mark_overrides_the_encoding(tmp_path):
+    (path := tmp_path / "notes.txt").write_text("退货\n空箱\n", encoding="utf-16-le")
+    assert list_texts(NoteSource(path, NotesFormat(encoding="utf-16-le"))) == ["退货", "空箱"]

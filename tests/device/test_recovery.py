@@ -1,5 +1,6 @@
 """Crashes, damaged disks and copied state. Each test ends with the front that the pool's list defines."""
 
+import os
 import shutil
 import time
 
@@ -189,6 +190,7 @@ def test_update_interrupted_outside_a_commit_is_rebuilt_from_log(pool, open_devi
         matrix += np.float32(1)
         raise KeyboardInterrupt
 
+    pool.grant_fields["encodings"] = ("int8",)  # Only int8 passes defer updates.
     with open_device(snapshot_interval_steps=2) as device:
         device.warm_up()
         device.train(3)  # The snapshot allocated the weights, and the third update is deferred.
@@ -196,3 +198,24 @@ def test_update_interrupted_outside_a_commit_is_rebuilt_from_log(pool, open_devi
             patch.setattr("splittune.device.replay.front.add_updates", interrupt_update)
             device.compute_digest()
         assert device.compute_digest() == pool.compute_expected_digest()
+
+
+def test_start_deletes_the_files_of_an_interrupted_snapshot(pool, open_device, tmp_path):
+    with open_device() as device:
+        device.train(1)
+    paths = [find_file(tmp_path, "acks.log").with_name(name) for name in (".tmpA1b2C3", "snapshot.tmp")]
+    for path in paths:
+        path.touch()
+
+    with open_device():
+        assert not any(path.exists() for path in paths)
+
+
+def test_ack_row_is_synced_before_the_ack_is_logged(pool, open_device, tmp_path, monkeypatch):
+    names = []
+    with open_device(event_path=tmp_path / "events.jsonl") as device:
+        device.train(1)
+        monkeypatch.setattr(os, "fsync", lambda number: names.append(os.readlink(f"/proc/self/fd/{number}")))
+        device.train(1)
+
+    assert [os.path.basename(name) for name in names] == ["uploads.log", "events.jsonl", "acks.log"]

@@ -5,8 +5,9 @@ from collections import Counter
 import pytest
 
 from splittune.device import StepStatus
+from splittune.protocol.messages import RefusalCause
+from tests.device.fake_pool import refuse_request
 
-# No two of them share a rounded marker threshold, which could repeat a further note.
 OLD_NOTES = [f"pallet {index} short" for index in range(40)]
 NEW_NOTES = [f"label {index} torn" for index in range(20)]
 PASS_COUNT = 2
@@ -27,34 +28,17 @@ def count_passes(payloads):
     return Counter(count_uploads(payloads).values())
 
 
-def find_omitted_notes(payloads):
-    """Return the notes that the markers may omit: the later ones of the step that ended the first pass.
-
-    A marker covers them at the latest once a step takes a note that this step did not have.
-    """
-    for index, payload in enumerate(payloads):
-        earlier_notes, step_notes = set(count_uploads(payloads[:index])), set(count_uploads([payload]))
-        if len(earlier_notes | step_notes) == len(OLD_NOTES):
-            return earlier_notes & step_notes if set(count_uploads(payloads[index:])) == step_notes else set()
-    return set()
-
-
 @pytest.mark.parametrize("step_count", [2, 9, 14, 1000])
 def test_replacement_continues_the_passes(pool, open_device, step_count):
     with open_device(notes=OLD_NOTES) as device:
         device.train(step_count)
-    downloaded_notes, omitted_notes = set(count_uploads(pool.payloads)), find_omitted_notes(pool.payloads)
     with open_device("replacement", OLD_NOTES) as device:
         device.train(3)
-    omitted_notes |= find_omitted_notes(pool.payloads) & downloaded_notes  # Its ack log counts the others.
     with open_device("replacement", OLD_NOTES) as device:
         device.train(1000)
         assert device.run_step().status is StepStatus.IDLE
 
-    note_counts = count_passes(pool.payloads)
-    assert note_counts[PASS_COUNT] + note_counts[PASS_COUNT + 1] == len(OLD_NOTES)
-    repeated_notes = {note for note, count in count_uploads(pool.payloads).items() if count > PASS_COUNT}
-    assert repeated_notes <= (set() if step_count == 1000 else omitted_notes)
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
 
 
 def test_notes_that_were_appended_before_and_after_the_swap_get_all_their_passes(pool, open_device):
@@ -85,3 +69,39 @@ def test_replacement_with_other_notes_trains_on_all_of_them(pool, open_device):
         device.train(1000)
 
     assert count_passes(pool.payloads[step_count:]) == {PASS_COUNT: len(NEW_NOTES)}
+
+
+@pytest.mark.parametrize("step_count", [0, 1000])
+def test_recovered_counts_survive_a_trim(pool, open_device, step_count):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+    with open_device("replacement", OLD_NOTES) as device:
+        device.synchronize()
+        device.train(step_count)
+    with open_device("replacement", OLD_NOTES[1:]) as device:
+        assert device.train(1000) == 0
+
+
+def test_recovered_counts_of_lost_steps_are_discarded(pool, open_device):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+    with open_device("replacement", OLD_NOTES) as device:
+        device.train(1000)
+    del pool.acks[3:], pool.payloads[3:]
+    with open_device("replacement", OLD_NOTES, reset_on_divergence=True) as device:
+        device.synchronize()
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
+
+
+@pytest.mark.parametrize("later_notes", [OLD_NOTES + NEW_NOTES, NEW_NOTES + OLD_NOTES[::-1]])
+def test_missed_ack_counts_for_the_notes_that_were_uploaded(pool, open_device, later_notes):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(2)
+        pool.faults["submit"].append(lambda execute: refuse_request(RefusalCause.FINISHED)(execute()))
+        assert device.run_step().status is StepStatus.FINISHED
+    with open_device(notes=later_notes) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(later_notes)}

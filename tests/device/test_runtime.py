@@ -89,6 +89,7 @@ def test_int8_passes_of_a_note_do_not_depend_on_how_a_long_step_is_split(tmp_pat
 
 def test_devices_quantize_their_fronts_at_different_steps(tmp_path: Path, monkeypatch) -> None:
     runtime, step_counts = FrontRuntime(copy_tiny_job(tmp_path).bundle_directory), []
+    runtime.load_base_front(Encoding.INT8)
     quantize_front = QuantizedWeights.quantize_front
 
     def record_step_count(weights, front):

@@ -26,7 +26,7 @@ def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(pool, op
         assert device.run_step().ack == pool.acks[0]
 
     assert [url for url, name in pool.requests if name == "submit"] == [pool.upload_url]
-    assert min(timeouts) > 30  # Not the shorter timeout of the connection's handshake.
+    assert timeouts[pool.requests.index((pool.upload_url, "submit"))] > 30  # Not that of the handshake.
 
 
 def test_download_to_an_unwritable_path_is_not_retried(pool, tmp_path):

@@ -1,3 +1,6 @@
+import subprocess
+import sys
+
 import pytest
 
 from splittune.common.errors import InvalidInputError
@@ -25,3 +28,19 @@ def test_unknown_format_version_raises(tmp_path):
     append_start_event(tmp_path / "events.jsonl", format_version=99)
     with pytest.raises(InvalidInputError, match="line 1: format_version=99"):
         list(read_events(tmp_path / "events.jsonl"))
+
+
+def test_short_write_raises_and_leaves_only_whole_rows(tmp_path):
+    script = """
+import resource, sys, pathlib
+from splittune.protocol.events import EventWriter, StartEvent
+writer = EventWriter(pathlib.Path(sys.argv[1]))
+for sequence, limit in enumerate([1000, 120, 1000]):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (limit, 1000))
+    try:
+        writer.write_event(StartEvent(device_id="device", sequence=sequence, time=0, job_id="job", site=""))
+    except OSError:
+        print(sequence)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script, tmp_path / "events"]) == b"1\n"
+    assert [event.sequence for event in read_events(tmp_path / "events")] == [0, 2]

@@ -5,16 +5,23 @@ attempts start at short intervals. Earlier ones stay open, because a round trip 
 """
 
 import contextlib
+import ipaddress
 import os
 import selectors
 import socket
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from concurrent.futures import Future
 from typing import Any, Generic, NamedTuple, TypeVar
 
 _MAX_OPEN_ATTEMPT_COUNT = 10
 _Label = TypeVar("_Label")
+
+# Lookups that outlasted their caller's timeout. The next caller continues to wait, so a slow resolver works.
+_lookups: dict[tuple[str, int], Future[Any]] = {}
+os.register_at_fork(after_in_child=_lookups.clear)
 
 
 class Target(NamedTuple, Generic[_Label]):
@@ -31,10 +38,40 @@ class Connected(NamedTuple, Generic[_Label]):
 
 
 def resolve_targets(
-    label: _Label, host: str, port: int, *, is_fallback: bool = False
+    label: _Label, host: str, port: int, *, is_fallback: bool = False, timeout_seconds: float | None = None
 ) -> list[Target[_Label]]:
-    addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    if timeout_seconds is None or _is_ip_address(host):
+        addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    else:
+        addresses = _resolve_in_thread(host, port, timeout_seconds)
     return [Target(label, family, address, is_fallback) for family, _, _, _, address in addresses]
+
+
+def _is_ip_address(host: str) -> bool:
+    with contextlib.suppress(ValueError):
+        ipaddress.ip_address(host)
+        return True
+    return False
+
+
+def _resolve_in_thread(host: str, port: int, timeout_seconds: float) -> Any:
+    """Return the result of getaddrinfo, which has no timeout of its own."""
+
+    def resolve_name() -> None:
+        try:
+            new_lookup.set_result(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        except Exception as error:
+            new_lookup.set_exception(error)
+
+    new_lookup = Future[Any]()
+    if (lookup := _lookups.setdefault((host, port), new_lookup)) is new_lookup:
+        threading.Thread(target=resolve_name, daemon=True).start()  # An executor's would delay the exit.
+    try:
+        lookup.exception(timeout_seconds)
+    except TimeoutError:
+        raise TimeoutError(f"timed out resolving {host=}") from None
+    _lookups.pop((host, port), None)
+    return lookup.result()
 
 
 def connect_first(

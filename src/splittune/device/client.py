@@ -52,6 +52,7 @@ _RESPONSE_TIME_DECAY = 0.8
 _MAX_ADAPTIVE_TIMEOUT_SECONDS = 600.0
 _MAX_TIMEOUT_SECONDS = 86_400.0  # A socket needs a finite timeout.
 _HANDSHAKE_SECONDS = 0.3  # Allows one retransmission.
+_INITIAL_INACTIVITY_SECONDS = 1.0  # Until a grant states the interval of heartbeats.
 _INACTIVITY_HEARTBEAT_RATIO = 1.75  # Allows one retransmission of a lost heartbeat.
 # Inactivity timeouts grow with each expiry and shrink with each success, to suit busy links and servers.
 # With a slower growth, the repeated uploads keep a shared link congested (journal/0471).
@@ -172,7 +173,10 @@ class DeviceClient:
     def _get_inactivity_timeouts(self) -> InactivityTimeouts:
         # Before the first grant, a slow handshake may be one of thousands at a shift change.
         if self._heartbeat_seconds == math.inf:
-            return InactivityTimeouts()
+            if len(self.connection.servers.urls) == 1 or self.request_name == "submit":
+                return InactivityTimeouts()
+            seconds = _INITIAL_INACTIVITY_SECONDS * self._timeout_multiplier
+            return InactivityTimeouts(seconds, seconds)
         return InactivityTimeouts(
             _HANDSHAKE_SECONDS * self._timeout_multiplier,
             _INACTIVITY_HEARTBEAT_RATIO * self._heartbeat_seconds * self._timeout_multiplier,

@@ -4,7 +4,7 @@
 |-----------------|--------------------------------------------------------------------|
 | `lock`          | Locked by the running device                                       |
 | `job.json`      | The `JobDescription` of the job that the device last followed      |
-| `job-ID/`       | Ack log, snapshot and last ticket; kept when the job is replaced   |
+| `job-ID/`       | Logs, snapshot and last ticket; kept when the job is replaced      |
 | `job-ID/bundle` | The downloaded bundle                                              |
 """
 
@@ -15,8 +15,9 @@ from urllib.parse import quote
 import msgspec
 
 from splittune.common.durability import commit_file
-from splittune.device.download import find_missing_files
+from splittune.common.errors import InvalidInputError
 from splittune.protocol.messages import PROTOCOL_VERSION, JobDescription
+from splittune.protocol.server_list import normalize_url
 
 
 @dataclass(frozen=True)
@@ -30,16 +31,18 @@ class DataDirectory:
         return self.get_state_directory(job_id) / "bundle"
 
     def load_job(self) -> JobDescription | None:
-        """Return the last job, or None unless its description and bundle are present and intact."""
+        """Return the last job, or None unless its description is present and valid."""
         try:
             job = msgspec.json.decode((self.path / "job.json").read_bytes(), type=JobDescription)
-        except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+            for url in job.server_urls:
+                normalize_url(url)
+        except (OSError, UnicodeDecodeError, msgspec.DecodeError, InvalidInputError):
             return None
-        if job.protocol_version != PROTOCOL_VERSION:
-            return None
-        return None if find_missing_files(job, self.get_bundle_directory(job.job_id)) else job
+        return job if job.protocol_version == PROTOCOL_VERSION else None
 
     def save_job(self, job: JobDescription) -> None:
+        if job == self.load_job():
+            return
         temporary_path = self.path / "job.tmp"
         temporary_path.write_bytes(msgspec.json.encode(job))
         commit_file(temporary_path, self.path / "job.json")

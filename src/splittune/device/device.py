@@ -1,20 +1,23 @@
 """The Python API of one handheld."""
 
 import contextlib
+import gc
 import logging
 import math
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
 
+from splittune.common.checked_file import DamagedFileError
 from splittune.common.credentials import Credential, Role, read_credential
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.data_directory import DataDirectory
-from splittune.device.download import download_bundle
+from splittune.device.download import download_bundle, find_missing_files
 from splittune.device.files import lock_directory
 from splittune.device.note_source import NoteSource, validate_text
 from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
@@ -23,11 +26,13 @@ from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import Completion, JobSession, StepResult, StepStatus
 from splittune.device.state import DeviceState, FrontState
-from splittune.protocol.messages import RefusalCause, RejectionCause, WeightKind
+from splittune.protocol.messages import JobDescription, RefusalCause, RejectionCause, WeightKind
 
 _FLAG_POLL_SECONDS = 0.1
 _MIN_STEP_GAP_SECONDS = 0.001
 _JOB_POLL_SECONDS = 300.0
+_FAILED_JOB_POLL_SECONDS = 30.0
+_MIN_JOB_POLL_ATTEMPT_COUNT = 3  # Behind a load balancer, one URL stands for several servers.
 _POLL_SECONDS = {StepStatus.IDLE: 1.0, StepStatus.FINISHED: 10.0}
 _STATUS_MESSAGES = {
     StepStatus.ACKED: "Training",
@@ -81,7 +86,7 @@ class Device:
         self._is_paused = self._is_stopped = self._is_closed = self._has_job_changed = False
         self._next_job_poll_time = 0.0
         self._server_list_hash = 0
-        self._downloads_bundle = runtime is None
+        self._attempt_start_time = 0.0  # Of the latest attempt of a step.
         self._session: JobSession | None = None
         with contextlib.ExitStack() as resources:
             resources.enter_context(lock_directory(self._directory.path))
@@ -91,10 +96,15 @@ class Device:
             urls = [urls] if isinstance(urls, str) else urls
             self._client = DeviceClient(urls, credential, self._recorder, self._options)
             resources.callback(self._client.connection.close)
-            if runtime is None and (job := self._directory.load_job()):
+            if job := self._directory.load_job():
                 self._client.connection.servers.set_announced_urls(job.server_urls)
-                runtime = FrontRuntime(self._directory.get_bundle_directory(job.job_id))
+                bundle_directory = self._directory.get_bundle_directory(job.job_id)
+                if runtime is None and not find_missing_files(job, bundle_directory):
+                    runtime = FrontRuntime(bundle_directory)
+            self._saves_job = state is None
             if runtime is not None:
+                # A given bundle is compared with the pool's before its first use.
+                self._has_job_changed = state is None and not (job and runtime.has_bundle(job))
                 self._open_session(runtime, state)
             resources.callback(self._close_session)
             self._resources = resources.pop_all()
@@ -114,8 +124,11 @@ class Device:
     @property
     def step_count(self) -> int:
         """The number of this device's acked steps in the current job."""
-        with self._lock:
+        # The state is opened again after an interrupted update, unless an attempt is in progress.
+        with contextlib.suppress(RetryableError, DamagedFileError), self._hold_lock(deadline=0.0):
             return self._session.get_state().step_count if self._session else 0
+        session = self._session
+        return session.step_count if session else 0
 
     def compute_digest(self) -> str | None:
         """Return the digest of the front, or None before the first bundle is downloaded."""
@@ -134,6 +147,10 @@ class Device:
         due_time = time.time() if due_time is None else due_time
         deadline = _get_deadline(timeout_seconds)
         previous_cause = None
+
+        def should_continue() -> bool:
+            return not self._is_stopped and not self._is_paused and time.monotonic() < deadline
+
         while True:
             if self._is_paused:
                 logger.info("Paused; waiting to be resumed")
@@ -143,11 +160,14 @@ class Device:
             if time.monotonic() >= deadline:
                 return StepResult(StepStatus.TIMED_OUT)
             try:
-                result = self._run_attempt(JobSession.attempt_step, due_time, deadline)
-                if result.status is StepStatus.ACKED:
-                    self._refresh_server_list()
-                if result.status is not StepStatus.IDLE or not self._poll_for_new_job():
-                    return result
+                with self._hold_lock(deadline, should_continue):
+                    self._attempt_start_time = time.monotonic()
+                    result = self._run_attempt(JobSession.attempt_step, due_time, deadline, should_continue)
+                    if result.status is StepStatus.ACKED:
+                        self._refresh_server_list()
+                    is_idle = result.status is StepStatus.IDLE
+                    if not is_idle or not self._poll_for_new_job(deadline, should_continue):
+                        return result
             except RetryableError as error:
                 if error.cause is RefusalCause.FINISHED:
                     return StepResult(StepStatus.FINISHED)
@@ -172,7 +192,6 @@ class Device:
         while acked_count != step_count:
             # Locks are not fair: without a gap, a call from another thread could wait for many steps.
             self._sleep_until(max(next_step_time, time.monotonic() + _MIN_STEP_GAP_SECONDS))
-            start_time = time.monotonic()
             status = self.run_step().status
             if status is not previous_status:
                 logger.info("%s (step_count=%d)", _STATUS_MESSAGES[status], self.step_count)
@@ -181,15 +200,17 @@ class Device:
                 acked_count += 1
             elif status is StepStatus.STOPPED or step_count is not None:
                 break
-            next_step_time = start_time + _POLL_SECONDS.get(status, interval_seconds)
+            next_step_time = self._attempt_start_time + _POLL_SECONDS.get(status, interval_seconds)
         return acked_count
 
     def synchronize(self, timeout_seconds: float | None = 60.0) -> int:
         """Download and apply the acks that the device lacks, without a new step. Returns `step_count`.
 
-        Raises SplittuneError if the pool does not answer in time. Works after `stop` too.
+        Raises SplittuneError if the pool does not answer in time, or if `stop` is called meanwhile. Works
+        after `stop` too.
         """
-        self._retry_operation(JobSession.restore_acks, _get_deadline(timeout_seconds))
+        was_stopped, deadline = self._is_stopped, _get_deadline(timeout_seconds)
+        self._retry_operation(JobSession.restore_acks, deadline, lambda: self._is_stopped == was_stopped)
         return self.step_count
 
     def warm_up(self) -> None:
@@ -217,8 +238,10 @@ class Device:
         if max_token_count < 1:
             raise InvalidInputError(f"{max_token_count=} must be positive")
         deadline = _get_deadline(timeout_seconds)
+        token_ids = defaultdict[str, list[int]](list)  # By job id.
         return self._retry_operation(
-            lambda session: session.complete_text(text, max_token_count, weights), deadline
+            lambda session: session.complete_text(text, max_token_count, weights, token_ids[session.job_id]),
+            deadline,
         )
 
     def pause(self) -> None:
@@ -239,31 +262,59 @@ class Device:
             self._is_closed = True
             self._resources.close()
 
-    def _retry_operation(self, operation: Callable[[JobSession], _Result], deadline: float) -> _Result:
+    def _retry_operation(
+        self,
+        operation: Callable[[JobSession], _Result],
+        deadline: float,
+        should_continue: Callable[[], bool] = lambda: True,
+    ) -> _Result:
         due_time = time.time()
         while True:
             try:
-                return self._run_attempt(operation, due_time, deadline)
+                return self._run_attempt(operation, due_time, deadline, should_continue)
             except RetryableError as error:
-                if time.monotonic() + error.delay_seconds >= deadline:
+                if (retry_time := time.monotonic() + error.delay_seconds) >= deadline:
                     raise SplittuneError(f"timed out waiting for the pool: {error}") from error
-                time.sleep(error.delay_seconds)
+                _poll_while(lambda: should_continue() and not self._is_closed, retry_time)
+                if not should_continue():
+                    raise SplittuneError(f"stopped while waiting for the pool: {error}") from error
+
+    @contextlib.contextmanager
+    def _hold_lock(
+        self, deadline: float, should_continue: Callable[[], bool] = lambda: True
+    ) -> Iterator[None]:
+        """Raises RetryableError if deadline passes during the wait, or should_continue returns False."""
+        while not self._lock.acquire(timeout=min(max(deadline - time.monotonic(), 0), _FLAG_POLL_SECONDS)):
+            if time.monotonic() >= deadline or not should_continue():
+                raise RetryableError("another call is in progress", 0.0)
+        try:
+            if not should_continue():
+                raise RetryableError("the call was interrupted", 0.0)
+            yield
+        finally:
+            self._lock.release()
 
     def _run_attempt(
-        self, operation: Callable[[JobSession], _Result], due_time: float, deadline: float
+        self,
+        operation: Callable[[JobSession], _Result],
+        due_time: float,
+        deadline: float,
+        should_continue: Callable[[], bool],
     ) -> _Result:
-        with self._lock:
+        with self._hold_lock(deadline, should_continue):
             if self._is_closed:
                 raise SplittuneError("the device is closed")
             client = self._client
             client.sequence, client.due_time = self.step_count + 1, due_time
             client.max_timeout_seconds = deadline - time.monotonic()
-            session = None if self._has_job_changed else self._session
-            if session is None:
-                session = self._follow_job()
+            if self._has_job_changed or self._session is None or self._session.runtime.is_damaged:
+                self._follow_job(should_continue)
                 client.sequence, self._has_job_changed = self.step_count + 1, False
+            assert self._session is not None
             try:
-                return operation(session)
+                return operation(self._session)
+            except DamagedFileError as error:
+                client.raise_with_backoff(str(error))
             except RejectedError as error:
                 if error.cause is not RejectionCause.WRONG_JOB:
                     raise
@@ -276,32 +327,47 @@ class Device:
             if self._is_closed or self._client.server_list_hash == self._server_list_hash:
                 return
             job = self._client.get_job()
-            if self._downloads_bundle and job.job_id == self.job_id:
+            if self._saves_job and job.job_id == self.job_id:
                 self._directory.save_job(job)
             self._server_list_hash = self._client.server_list_hash
 
-    def _poll_for_new_job(self) -> bool:
-        """An idle device sends no step that a new job would reject, so it asks at intervals."""
-        if time.monotonic() >= self._next_job_poll_time:
-            self._next_job_poll_time = time.monotonic() + _JOB_POLL_SECONDS
-            with self._lock, contextlib.suppress(RetryableError):
-                self._has_job_changed = self._client.get_job().job_id != self.job_id
+    def _poll_for_new_job(self, deadline: float, should_continue: Callable[[], bool]) -> bool:
+        """Compare the job and the acks with the pool's at intervals, since an idle device sends no step.
+
+        Returns whether it has asked, after which the device may have notes to train on.
+        """
+        if time.monotonic() < self._next_job_poll_time:
+            return False
+        for _ in range(max(len(self._client.connection.servers.urls), _MIN_JOB_POLL_ATTEMPT_COUNT)):
+            try:
+                self._run_attempt(JobSession.restore_acks, time.time(), deadline, should_continue)
+                self._next_job_poll_time = time.monotonic() + _JOB_POLL_SECONDS
+                return True
+            except RetryableError as error:
+                if error.cause not in (None, RefusalCause.UNAVAILABLE):
+                    raise
+        self._next_job_poll_time = time.monotonic() + _FAILED_JOB_POLL_SECONDS
         return self._has_job_changed
 
-    def _follow_job(self) -> JobSession:
-        """Return a session of the job that the pool runs now, downloading its bundle if needed."""
+    def _follow_job(self, should_continue: Callable[[], bool]) -> None:
+        """Open a session of the job that the pool runs now, downloading or repairing its bundle if needed."""
         job = self._client.get_job()
-        if self._session is not None and self._session.job_id == job.job_id:
-            return self._session
-        bundle_directory = self._directory.get_bundle_directory(job.job_id)
-        download_bundle(self._client, job, bundle_directory)
-        runtime = FrontRuntime(bundle_directory)
+        if not self._has_intact_bundle(job):
+            if self.job_id == job.job_id:
+                logger.warning("The bundle of job %s differs from the pool's; downloading it", job.job_id)
+            bundle_directory = self._directory.get_bundle_directory(job.job_id)
+            download_bundle(self._client, job, bundle_directory, should_continue)
+            self._close_session()
+            self._session = None
+            gc.collect()  # Frees the old front and runtime before the new ones are allocated.
+            self._open_session(FrontRuntime(bundle_directory))
         self._directory.save_job(job)
-        self._close_session()
-        self._session = None  # Frees the old front before the new one is allocated.
-        return self._open_session(runtime)
 
-    def _open_session(self, runtime: FrontRuntime, state: DeviceState | None = None) -> JobSession:
+    def _has_intact_bundle(self, job: JobDescription) -> bool:
+        session = self._session
+        return session is not None and not session.runtime.is_damaged and session.runtime.has_bundle(job)
+
+    def _open_session(self, runtime: FrontRuntime, state: DeviceState | None = None) -> None:
         directory = self._directory.get_state_directory(runtime.manifest.job_id)
 
         def open_state() -> DeviceState:
@@ -312,7 +378,6 @@ class Device:
             open_state, runtime, self._credential, self._client, self._recorder, self._options
         )
         logger.info("Opened job %s with step_count=%d", self.job_id, self.step_count)
-        return self._session
 
     def _close_session(self) -> None:
         if self._session is not None:
@@ -322,9 +387,13 @@ class Device:
         self._wait_while(lambda: True, deadline)
 
     def _wait_while(self, condition: Callable[[], bool], deadline: float) -> None:
-        # Polls flags because threading.Event.set can deadlock in a signal handler.
-        while condition() and not self._is_stopped and (remaining := deadline - time.monotonic()) > 0:
-            time.sleep(min(remaining, _FLAG_POLL_SECONDS))
+        _poll_while(lambda: condition() and not self._is_stopped, deadline)
+
+
+def _poll_while(condition: Callable[[], bool], deadline: float) -> None:
+    # Polls flags because threading.Event.set can deadlock in a signal handler.
+    while condition() and (remaining := deadline - time.monotonic()) > 0:
+        time.sleep(min(remaining, _FLAG_POLL_SECONDS))
 
 
 def _get_deadline(timeout_seconds: float | None) -> float:

@@ -2,11 +2,12 @@
 
 import logging
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from splittune.common.durability import commit_file, hash_file
 from splittune.common.errors import SplittuneError
-from splittune.device.client import DeviceClient
+from splittune.device.client import DeviceClient, RetryableError
 from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.protocol.messages import BundleFile, JobDescription
 
@@ -26,8 +27,13 @@ def find_missing_files(job: JobDescription, directory: Path) -> list[BundleFile]
     return [file for file in files if not _has_checksum(directory / file.name, file.sha256)]
 
 
-def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) -> None:
-    """Download the missing files. After a RetryableError or a crash, the next call resumes."""
+def download_bundle(
+    client: DeviceClient, job: JobDescription, directory: Path, should_continue: Callable[[], bool]
+) -> None:
+    """Download the missing files. After a RetryableError or a crash, the next call resumes.
+
+    It raises one after a range if should_continue returns False.
+    """
     directory.mkdir(parents=True, exist_ok=True)
     for file in find_missing_files(job, directory):
         partial_path = directory / f"{file.name}.partial"
@@ -38,6 +44,8 @@ def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) 
             while (start := output.tell()) < file.size_bytes:
                 end, start_time = min(start + range_size_bytes, file.size_bytes), time.monotonic()
                 output.write(client.read_bundle_range(file.name, start, end))
+                if not should_continue():
+                    raise RetryableError(f"the download of {file.name} was interrupted", 0.0)
                 if time.monotonic() - start_time < _RANGE_SECONDS:
                     range_size_bytes = min(2 * range_size_bytes, _MAX_RANGE_SIZE_BYTES)
         if not _has_checksum(partial_path, file.sha256):
@@ -51,4 +59,7 @@ def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) 
 
 
 def _has_checksum(path: Path, sha256: str) -> bool:
-    return path.exists() and hash_file(path) == sha256
+    try:
+        return hash_file(path) == sha256
+    except OSError:  # An unreadable file is replaced like a missing one.
+        return False

@@ -3,6 +3,7 @@
 import logging
 import os
 import time
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import BinaryIO
@@ -15,8 +16,7 @@ from splittune.device.notes.text_files import LineExtendedError, open_input_file
 
 # A last line with no newline may be half written. It is read once the file is unchanged for this long.
 UNTERMINATED_LINE_DELAY_SECONDS = 2.0
-# A larger file counts as appended to if this much at each end of its earlier content is unchanged.
-_FINGERPRINT_BYTES = 2**16
+_CHECKSUM_CHUNK_BYTES = 2**18
 
 logger = logging.getLogger(__name__)
 
@@ -42,8 +42,7 @@ class NoteSource:
         if isinstance(notes, str | os.PathLike):
             self._path = path = Path(notes)
             self._file_state = _get_file_state(path)
-            with open_input_file(path) as file:
-                self._read_whole_file(path, file, is_complete=True)
+            self._read_first_notes(path)
             if not self._texts:
                 logger.warning("%s has no notes yet", path)
         else:
@@ -67,10 +66,36 @@ class NoteSource:
                 pass  # The writer is rotating the file.
             except (InvalidInputError, OSError) as error:
                 logger.error("Keeping the notes read earlier until the file is corrected: %s", error)
+                if isinstance(error, OSError):  # It may end without a change of the file.
+                    self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
+                    self._reader, self._is_content_invalid = None, False
         for text in self._added_texts[self._copied_count :]:
             self._texts.append_text(text)
             self._copied_count += 1
         return self._texts
+
+    def _read_first_notes(self, path: Path) -> None:
+        """Read the file. If its end may be half written, wait to see whether it changes."""
+        try:
+            with open_input_file(path) as file:
+                self._read_whole_file(path, file, is_complete=True)
+            if not (self._reader and self._reader.has_unterminated_line and self._wait_for_change()):
+                return
+        except InvalidInputError:
+            if not self._wait_for_change():
+                raise
+        self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
+        self._file_state = _get_file_state(path)
+        with open_input_file(path) as file:
+            self._read_whole_file(path, file, is_complete=False)
+
+    def _wait_for_change(self) -> bool:
+        """Return whether the file changes before it is UNTERMINATED_LINE_DELAY_SECONDS old."""
+        if self._path is None:
+            return False
+        age_seconds = max(time.time() - self._file_state[2] / 1e9, 0)
+        time.sleep(max(UNTERMINATED_LINE_DELAY_SECONDS - age_seconds, 0))
+        return _get_file_state(self._path) != self._file_state
 
     def _follow_file(self, path: Path) -> None:
         previous_state, self._file_state = self._file_state, _get_file_state(path)
@@ -88,7 +113,9 @@ class NoteSource:
             if may_be_appended and _compute_fingerprint(file, self._offset) == self._fingerprint:
                 if self._is_content_invalid:
                     return
-                if self._reader is not None and (self._reader.is_appendable or is_complete):
+                if self._reader is not None and not self._reader.is_appendable and is_complete:
+                    return  # A JSON array has no unfinished row to read.
+                if self._reader is not None and self._reader.is_appendable:
                     try:
                         file.seek(self._offset)
                         self._read_notes(self._reader, file, self._texts, is_complete=is_complete)
@@ -99,7 +126,8 @@ class NoteSource:
 
     def _read_whole_file(self, path: Path, file: BinaryIO, *, is_complete: bool) -> None:
         texts = TextList(self._temporary_directory)
-        self._read_notes(NotesReader(path, self._notes_format), file, texts, is_complete=is_complete)
+        reader = NotesReader(path, self._notes_format, reads_only_text=True)
+        self._read_notes(reader, file, texts, is_complete=is_complete)
         self._texts, self._copied_count = texts, 0
 
     def _read_notes(self, reader: NotesReader, file: BinaryIO, texts: TextList, *, is_complete: bool) -> None:
@@ -113,8 +141,7 @@ class NoteSource:
             raise
         finally:
             if file.seekable():
-                self._offset = file.tell()
-                self._fingerprint = _compute_fingerprint(file, self._offset)
+                self._offset, self._fingerprint = file.tell(), reader.checksum
             else:
                 self._path = None  # A pipe is read once.
 
@@ -128,10 +155,13 @@ def validate_text(text: object) -> None:
 
 def _get_file_state(path: Path) -> tuple[int, int, int]:
     status = path.stat()
-    return status.st_ino, status.st_size, status.st_mtime_ns
+    return status.st_ino, status.st_size, status.st_ctime_ns  # A writer can preserve st_mtime.
 
 
 def _compute_fingerprint(file: BinaryIO, size_bytes: int) -> int:
-    """Return a hash of both ends of the first size_bytes of file."""
-    length = min(size_bytes, _FINGERPRINT_BYTES)
-    return hash((os.pread(file.fileno(), length, 0), os.pread(file.fileno(), length, size_bytes - length)))
+    """Return the CRC-32 of the first size_bytes of file."""
+    checksum = 0
+    for offset in range(0, size_bytes, _CHECKSUM_CHUNK_BYTES):
+        content = os.pread(file.fileno(), min(_CHECKSUM_CHUNK_BYTES, size_bytes - offset), offset)
+        checksum = zlib.crc32(content, checksum)
+    return checksum

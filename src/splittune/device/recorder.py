@@ -23,6 +23,10 @@ class EventRecorder:
         if self._options.on_event is not None:
             self._options.on_event(event)
 
+    def sync_events(self) -> None:
+        if self._writer is not None and self._options.sync_writes:
+            self._writer.sync_events()
+
     def record_payload(self, payload_hash: bytes, payload: StepPayload) -> None:
         if self._writer is not None and self._options.keep_payloads:
             self._writer.write_payload(payload_hash.hex(), payload)

@@ -1,9 +1,8 @@
 """The read-only part of a device: a bundle's graph, embedding and tokenizer."""
 
 import functools
+import io
 import itertools
-import json
-import mmap
 import os
 import weakref
 from collections.abc import Iterator
@@ -12,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
+from splittune.common.checked_file import CheckedFile, DamagedFileError
 from splittune.device.int8_front import (
     MAX_UPDATE_COUNT,
     MIN_UPDATE_COUNT,
@@ -24,17 +24,18 @@ from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.front import Front
 from splittune.job import bundle
 from splittune.protocol.activations import encode_passes
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.messages import Encoding, JobDescription, StepPayload
 
 _SEED_COUNT = 2**53
 # Buffers stay allocated between steps up to this length, which saves their page faults (journal/0162).
 _MAX_RETAINED_TOKEN_COUNT = 64
+_MAX_NPY_HEADER_BYTES = 4096
 
 
 class _Graph:
     """An ONNX Runtime session whose output is `activations`."""
 
-    def __init__(self, path: Path, thread_count: int) -> None:
+    def __init__(self, file: CheckedFile, thread_count: int) -> None:
         # By default, importing ONNX Runtime starts a thread that uploads telemetry to Microsoft, and a forked
         # child then hangs at exit. Only this variable, set before the import, prevents that.
         os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
@@ -45,12 +46,34 @@ class _Graph:
         options.enable_mem_pattern = False  # It would cache one allocation plan per token count.
         self._long_run_options = onnxruntime.RunOptions()
         self._long_run_options.add_run_config_entry("memory.enable_memory_arena_shrinkage", "cpu:0")
-        self._session = onnxruntime.InferenceSession(path, options, providers=["CPUExecutionProvider"])
+        content = bytes(file.read_range(0, file.size_bytes))
+        try:
+            self._session = onnxruntime.InferenceSession(content, options, providers=["CPUExecutionProvider"])
+        except Exception as error:  # The library's errors have no other common class.
+            raise DamagedFileError(
+                f"{file.path} is damaged, or needs a later onnxruntime: {error}"
+            ) from error
 
     def compute_passes(self, inputs: GraphInputs) -> Float32Array:
         is_long = len(inputs[bundle.POSITIONS_INPUT_NAME]) > _MAX_RETAINED_TOKEN_COUNT
         run_options = self._long_run_options if is_long else None
         return np.asarray(self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs, run_options)[0])
+
+
+class _Embedding:
+    """Reads the rows of embedding.npy that a step needs."""
+
+    def __init__(self, file: CheckedFile) -> None:
+        header = io.BytesIO(file.read_range(0, min(_MAX_NPY_HEADER_BYTES, file.size_bytes)))
+        np.lib.format.read_magic(header)
+        (_, hidden_size), _, self._dtype = np.lib.format.read_array_header_1_0(header)
+        self._file, self._data_offset = file, header.tell()
+        self._row_bytes = hidden_size * self._dtype.itemsize
+
+    def read_rows(self, token_ids: list[int]) -> Float32Array:
+        offsets = (self._data_offset + token_id * self._row_bytes for token_id in token_ids)
+        content = b"".join(self._file.read_range(offset, offset + self._row_bytes) for offset in offsets)
+        return bundle.decode_embedding(np.frombuffer(content, self._dtype).reshape(len(token_ids), -1))
 
 
 class FrontRuntime:
@@ -61,19 +84,34 @@ class FrontRuntime:
     """
 
     def __init__(self, bundle_directory: str | os.PathLike[str], *, thread_count: int = 1) -> None:
+        """Raises DamagedFileError unless the bundle has its base_digest. So does any later read."""
         directory = Path(bundle_directory)
         self.manifest = bundle.load_manifest(directory)
+        self._files = {name: CheckedFile(directory / name) for name in bundle.list_file_names(directory)}
+        if bundle.compute_base_digest(lambda name: self._files[name].sha256) != self.manifest.base_digest:
+            raise DamagedFileError(
+                f"{directory} is damaged: its weights, embedding and tokenizer do not have "
+                f"base_digest={self.manifest.base_digest}; copy the job's bundle again"
+            )
+        self.base_weights_file = self._files[bundle.WEIGHTS_FILE_NAME]
         self.thread_count = thread_count
         self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME
         self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.delimiters)
-        self._embedding = np.asarray(np.load(directory / bundle.EMBEDDING_FILE_NAME, mmap_mode="r"))
+        self._embedding = _Embedding(self._files[bundle.EMBEDDING_FILE_NAME])
         self._sign_count = self.manifest.sign_count
-        self._float_graph = _Graph(directory / bundle.GRAPH_FILE_NAME, thread_count)
-        self._int8_graph: _Graph | None = None
-        if (path := directory / bundle.INT8_GRAPH_FILE_NAME).exists():
-            self._int8_graph = _Graph(path, thread_count)
-            self._base_codes = QuantizedWeights(Front(self.manifest, self.base_weights_path), thread_count)
+        self._float_graph = _Graph(self._files[bundle.GRAPH_FILE_NAME], thread_count)
+        self._uses_int8_graph = False  # In the latest step.
         self._int8_fronts = weakref.WeakKeyDictionary[Front, Int8Front]()
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether a read has raised DamagedFileError."""
+        return any(file.is_damaged for file in self._files.values())
+
+    def has_bundle(self, job: JobDescription) -> bool:
+        """Return whether each file that this object loaded has the checksum that job lists."""
+        checksums = {file.name: file.sha256 for file in job.bundle_files}
+        return all(file.sha256 == checksums.get(name) for name, file in self._files.items())
 
     def compute_payload(
         self, front: Front, step: PackedStep, seed: int, encoding: Encoding = Encoding.FLOAT16
@@ -86,7 +124,9 @@ class FrontRuntime:
         settings = self.manifest.device
         uses_base_front = front.step_count > 0 and seed >= (1 - settings.base_front_fraction) * _SEED_COUNT
         inputs = self._build_token_inputs(step.input_ids, step.note_lengths.tolist())
-        if encoding == Encoding.INT8 and self._int8_graph is not None:
+        uses_int8_graph = encoding == Encoding.INT8 and bundle.INT8_GRAPH_FILE_NAME in self._files
+        self._uses_int8_graph = uses_int8_graph
+        if uses_int8_graph:
             if uses_base_front or front.step_count == 0:
                 int8_front = Int8Front(self.manifest, self._base_codes, max_update_count=0)
             else:
@@ -117,20 +157,37 @@ class FrontRuntime:
 
     def prepare_front(self, front: Front) -> None:
         """Do now what front's latest updates would add to the latency of its next step."""
-        if self._int8_graph is None:
-            front.add_pending_updates()
-        else:
+        if self._uses_int8_graph:
             self._update_int8_front(front)
+        else:
+            front.add_pending_updates()
+
+    def load_base_front(self, encoding: Encoding) -> None:
+        """Load now what steps with encoding need of the base front, so that forked processes share it."""
+        if encoding == Encoding.INT8 and bundle.INT8_GRAPH_FILE_NAME in self._files:
+            _ = self._int8_graph, self._base_codes
+            self._uses_int8_graph = True
+        else:
+            _ = self._base_weights
 
     def warm_up(self, front: Front) -> None:
         """Take the page faults of a first step now."""
         token_count = min(_MAX_RETAINED_TOKEN_COUNT, self.manifest.device.max_step_tokens)
         token_ids, note_lengths = np.zeros(token_count, np.int32), np.array([token_count], np.uint16)
-        self.compute_payload(front, PackedStep(token_ids, token_ids, note_lengths, ()), 0, Encoding.INT8)
+        encoding = Encoding.INT8 if self._uses_int8_graph else Encoding.FLOAT16
+        self.compute_payload(front, PackedStep(token_ids, token_ids, note_lengths, ()), 0, encoding)
 
     @functools.cached_property
     def _base_weights(self) -> dict[str, Float32Array]:
-        return _map_weights(self.base_weights_path)
+        return Front(self.manifest, self.base_weights_file).weights
+
+    @functools.cached_property
+    def _base_codes(self) -> QuantizedWeights:
+        return QuantizedWeights(Front(self.manifest, self.base_weights_file), self.thread_count)
+
+    @functools.cached_property
+    def _int8_graph(self) -> _Graph:
+        return _Graph(self._files[bundle.INT8_GRAPH_FILE_NAME], self.thread_count)
 
     def _update_int8_front(self, front: Front) -> Int8Front:
         """Return the int8 copy of front, with all of its updates."""
@@ -155,7 +212,7 @@ class FrontRuntime:
     def _build_token_inputs(self, input_ids: npt.NDArray[np.integer], note_lengths: list[int]) -> GraphInputs:
         positions = [position for length in note_lengths for position in range(length)]
         return {
-            bundle.EMBEDDED_INPUT_NAME: bundle.decode_embedding(self._embedding[input_ids]),
+            bundle.EMBEDDED_INPUT_NAME: self._embedding.read_rows(input_ids.tolist()),
             bundle.POSITIONS_INPUT_NAME: np.array(positions, np.int64),
         }
 
@@ -177,19 +234,3 @@ def _split_notes(inputs: GraphInputs) -> Iterator[GraphInputs]:
     for start, end in itertools.pairwise([*offsets, len(positions)]):
         names = (bundle.EMBEDDED_INPUT_NAME, bundle.POSITIONS_INPUT_NAME)
         yield inputs | {name: inputs[name][start:end] for name in names}
-
-
-def _map_weights(path: Path) -> dict[str, Float32Array]:
-    """Return views of a float32 safetensors file that a `Front` has read, and thereby validated.
-
-    The safetensors library would copy them. Mapped pages are evictable, and shared between processes.
-    """
-    with path.open("rb") as file:
-        content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-    data_offset = 8 + int.from_bytes(content[:8], "little")
-    data = content[data_offset:]
-    return {
-        name: np.frombuffer(data[slice(*entry["data_offsets"])], "<f4").reshape(entry["shape"])
-        for name, entry in json.loads(bytes(content[8:data_offset])).items()
-        if name != "__metadata__"
-    }

@@ -4,6 +4,7 @@ The device never starts sequence + 1 before the ack of sequence is in its log: a
 one attempt does not prove that an earlier attempt failed.
 """
 
+import contextlib
 import logging
 import math
 import time
@@ -14,11 +15,13 @@ from typing import NamedTuple
 
 import msgspec
 
+from splittune.common.checked_file import DamagedFileError
 from splittune.common.credentials import Credential
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.ack_log import AckRecord
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.options import DeviceOptions
+from splittune.device.pass_logs import SentStep
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import ComputedStep, DeviceState, FrontState
@@ -76,13 +79,8 @@ class Completion(NamedTuple):
     weights: WeightKind
 
 
-class _SentStep(NamedTuple):
-    token_count: int
-    segment_keys: tuple[int, ...]
-
-
 class _EncodedUpload(NamedTuple):
-    step: _SentStep
+    step: SentStep
     ticket_version: int
     payload_hash: bytes
     body: bytes
@@ -94,7 +92,7 @@ class _StepAttempts:
 
     grant: Grant | None = None  # From the previous ack; replaces `begin` in the first attempt.
     upload: _EncodedUpload | None = None  # The next attempt sends it again.
-    sent_steps: dict[bytes, _SentStep] = field(default_factory=dict)  # By payload hash; any may commit.
+    sent_steps: dict[bytes, SentStep] = field(default_factory=dict)  # By payload hash; any may commit.
     sent_bytes: int = 0
     rejected_upload_count: int = 0
     history_pages: list[HistoryPage] = field(default_factory=list)  # Newest first.
@@ -119,6 +117,7 @@ class JobSession:
         self._recorder = recorder
         self._options = options
         self._state: DeviceState | None = None
+        self.step_count = 0  # Of the state. Another thread may read it during an attempt.
         self._ack_time: float | None = None  # Monotonic; None once the next step has started.
         self._idle_seconds = 0.0  # Between the latest ack and the start of the step after it.
         self._pending = _StepAttempts()
@@ -131,7 +130,7 @@ class JobSession:
         if self._state is None:
             self._state = self._open_state()
             self._pending = _StepAttempts()
-            step_count = self._state.step_count
+            self.step_count = step_count = self._state.step_count
             self._recorder.record_event(
                 StartEvent, step_count, job_id=self.job_id, site=self._credential.site
             )
@@ -178,6 +177,7 @@ class JobSession:
         pool_chain_hash = pages[0].chain_hash
         pages.clear()
         if hash_steps(state.chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != pool_chain_hash:
+            self._show_last_ticket(state)
             self._reset_diverged_log(
                 f"diverged: the device's {state.step_count} acks are not a prefix of the pool's list"
             )
@@ -188,8 +188,13 @@ class JobSession:
             logger.info("Replaying %d steps from the pool's history", len(acks))
             self._commit_acks(acks)
 
-    def complete_text(self, text: str, max_token_count: int, weights: WeightKind | None) -> Completion:
-        """Return up to max_token_count predicted tokens after text, ending at the end of the note."""
+    def complete_text(
+        self, text: str, max_token_count: int, weights: WeightKind | None, token_ids: list[int]
+    ) -> Completion:
+        """Return up to max_token_count predicted tokens after text, ending at the end of the note.
+
+        token_ids is empty at first. A retry with the same list continues after the tokens that it has.
+        """
         tokenizer = self.runtime.tokenizer
         max_input_count = self.runtime.manifest.device.max_step_tokens
         # A space belongs to the token after it, so the model never saw a trailing one in training.
@@ -199,7 +204,7 @@ class JobSession:
         self.restore_acks()
         state = self.get_state()
         assert isinstance(state, FrontState), "a prediction needs a front"
-        token_ids = list(prompt_ids)
+        token_ids[: len(prompt_ids)] = prompt_ids
         while len(token_ids) < min(len(prompt_ids) + max_token_count, max_input_count):
             activations = self.runtime.compute_activations(
                 state.front, [tokenizer.start_of_text_id, *token_ids]
@@ -217,8 +222,9 @@ class JobSession:
         state = self._state
         if state is None or not state.is_intact():
             return
-        if self._recorder.is_enabled and (digest := state.compute_digest()):
-            self._recorder.record_event(DigestEvent, state.step_count, digest=digest, reason=reason)
+        with contextlib.suppress(DamagedFileError):  # The next attempt repairs the bundle.
+            if self._recorder.is_enabled and (digest := state.compute_digest()):
+                self._recorder.record_event(DigestEvent, state.step_count, digest=digest, reason=reason)
 
     def _take_grant(self) -> Grant | None:
         """Return the grant that came with the previous ack, unless it is used or has expired."""
@@ -241,6 +247,15 @@ class JobSession:
             self._accept_grant(reply, request.sequence)
         return reply
 
+    def _show_last_ticket(self, state: DeviceState) -> None:
+        """Let a pool that lacks this device's acks notice a rollback. It then refuses as `unavailable`."""
+        try:
+            with contextlib.suppress(RejectedError):
+                self._begin_step(state)
+        except RetryableError as error:
+            if error.cause in (None, RefusalCause.UNAVAILABLE):
+                raise
+
     def _accept_grant(self, grant: Grant, sequence: int) -> None:
         self._recorder.record_event(
             GrantEvent,
@@ -257,7 +272,8 @@ class JobSession:
         payload = step.payload
         payload_hash = hash_payload(payload)
         self._recorder.record_payload(payload_hash, payload)
-        sent_step = _SentStep(payload.token_count, step.segment_keys)
+        sent_step = SentStep(payload.token_count, step.segment_keys)
+        self.get_state().record_upload(payload_hash, sent_step)
         self._pending.sent_steps[payload_hash] = sent_step
         # A grant that expires unused would take capacity from other devices.
         requests_next_grant = self._idle_seconds < grant.lifetime_seconds
@@ -277,13 +293,12 @@ class JobSession:
         self._pending.sent_bytes += len(upload.body)
         return self._client.submit_step(upload.body)
 
-    def _finish_step(self, ack: Ack) -> StepResult:
+    def _find_sent_step(self, ack: Ack) -> SentStep | None:
         step = self._pending.sent_steps.get(ack.payload_hash)
-        # An unknown payload was usually sent before a restart. Packing is deterministic, so the packer
-        # selects its notes again.
-        if step is None and (packed := self.get_state().pack_step(ack.seed)):
-            step = _SentStep(packed.token_count, packed.segment_keys)
-            self._pending.sent_steps[ack.payload_hash] = step
+        return step or self.get_state().find_upload(ack.payload_hash)
+
+    def _finish_step(self, ack: Ack) -> StepResult:
+        step = self._find_sent_step(ack)
         result = StepResult(
             StepStatus.ACKED,
             ack if ack.next_grant is None else msgspec.structs.replace(ack, next_grant=None),
@@ -292,19 +307,22 @@ class JobSession:
             sent_bytes=self._pending.sent_bytes,
         )
         self._ack_time = time.monotonic()
-        self._commit_acks([ack])
-        if ack.next_grant is not None:
-            self._pending.grant = ack.next_grant
-            self._accept_grant(ack.next_grant, ack.sequence + 1)
-            if ack.next_grant.upload_url is not None:
-                self._client.prepare_connection()
+        # The ack is logged before the bundle is read, and the next attempt repairs the bundle.
+        with contextlib.suppress(DamagedFileError):
+            self._commit_acks([ack])
+            if ack.next_grant is not None:
+                self._pending.grant = ack.next_grant
+                self._accept_grant(ack.next_grant, ack.sequence + 1)
+                if ack.next_grant.upload_url is not None:
+                    self._client.prepare_connection()
+        self.step_count = ack.sequence
         return result
 
     def _commit_acks(self, acks: Sequence[Ack]) -> None:
         state = self.get_state()
         records = []
         for sequence, ack in enumerate(acks, state.step_count + 1):
-            step = self._pending.sent_steps.get(ack.payload_hash)
+            step = self._find_sent_step(ack)
             self._record_ack(ack, step)
             seed = derive_seed(self.job_id, self._device_key, sequence)
             if (ack.sequence, ack.seed) != (sequence, seed) or not math.isfinite(ack.scalar):
@@ -317,19 +335,20 @@ class JobSession:
             )
             records.append(AckRecord(ack.step_number, seed, ack.scalar, segment_keys, marker))
 
+        self._recorder.sync_events()
         self._state = None  # An exception in the next call, KeyboardInterrupt too, can tear the front.
         state.commit_records(records)
         self._pending = _StepAttempts()
         self._state = state
 
-        step_count = state.step_count
+        self.step_count = step_count = state.step_count
         is_periodic_step = step_count.bit_count() == 1 or step_count % _DIGEST_INTERVAL_STEPS == 0
         if digest := state.save_snapshot_if_due():
             self._recorder.record_event(DigestEvent, step_count, digest=digest, reason="snapshot")
         elif is_periodic_step and self._options.record_periodic_digests:
             self.record_digest("periodic")
 
-    def _record_ack(self, ack: Ack, step: _SentStep | None) -> None:
+    def _record_ack(self, ack: Ack, step: SentStep | None) -> None:
         fields = get_ack_fields(ack)
         if step is None:
             self._recorder.record_event(RestoreEvent, **fields)

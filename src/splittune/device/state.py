@@ -17,17 +17,22 @@ from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
 from splittune.device.ack_log import AckLog, AckRecord
 from splittune.device.note_source import NoteSource
-from splittune.device.notes.packer import NotePacker, PackedStep
+from splittune.device.notes.compact import Keys
+from splittune.device.notes.packer import NotePacker
 from splittune.device.options import DeviceOptions
+from splittune.device.pass_logs import RecoveredPassLog, SentStep, UploadLog
 from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.messages import Encoding, StepPayload
 
-SNAPSHOT_FORMAT_VERSION = 1
+# Version 1 has the same layout, but its weights may come from a damaged bundle, so the log is replayed.
+SNAPSHOT_FORMAT_VERSION = 2
 ACK_LOG_FILE_NAME = "acks.log"
 SNAPSHOT_FILE_NAME = "snapshot.safetensors"
 TICKET_FILE_NAME = "ticket"
+UPLOAD_LOG_FILE_NAME = "uploads.log"
+RECOVERED_PASS_LOG_FILE_NAME = "recovered-passes.log"
 
 logger = logging.getLogger(__name__)
 
@@ -62,8 +67,11 @@ class DeviceState(ABC):
     def has_notes(self) -> bool:
         return True
 
-    def pack_step(self, seed: int) -> PackedStep | None:
-        """Return the notes that `compute_step` uses for seed, if they are known."""
+    def record_upload(self, payload_hash: bytes, step: SentStep) -> None:  # noqa: B027
+        """Call before an upload is sent."""
+
+    def find_upload(self, payload_hash: bytes) -> SentStep | None:
+        """Return the notes of an upload of the next step, also one from before a restart."""
         return None
 
     def warm_up(self) -> None:  # noqa: B027
@@ -105,6 +113,9 @@ class FrontState(DeviceState):
         marker_secret: bytes = b"",
     ) -> None:
         directory.mkdir(exist_ok=True)
+        # An interrupted snapshot leaves these. `save_file` writes to a random name first.
+        for path in [*directory.glob(".tmp*"), *directory.glob("*.tmp")]:
+            path.unlink()
         manifest = runtime.manifest
         self._directory = directory
         self._runtime = runtime
@@ -120,12 +131,20 @@ class FrontState(DeviceState):
         with contextlib.suppress(OSError):
             self.last_ticket = (directory / TICKET_FILE_NAME).read_bytes()
         self.front = self._load_snapshot() or Front(
-            manifest, runtime.base_weights_path, thread_count=runtime.thread_count
+            manifest, runtime.base_weights_file, thread_count=runtime.thread_count
         )
         self._snapshot_step_count = self.front.step_count
         self._apply_records(itertools.islice(self._log.read_records(), self.front.step_count, None))
         self.step_count = self.front.step_count
-        self.packer = NotePacker(runtime.tokenizer, manifest.device, (), directory, marker_secret)
+        self._uploads = UploadLog(directory / UPLOAD_LOG_FILE_NAME, sync_writes=options.sync_writes)
+        self._recovered_passes = RecoveredPassLog(
+            directory / RECOVERED_PASS_LOG_FILE_NAME, self.step_count, sync_writes=options.sync_writes
+        )
+        self._unstored_passes: list[Keys] = []
+        self.packer = NotePacker(
+            runtime.tokenizer, manifest.device, (), directory, marker_secret, self._unstored_passes.append
+        )
+        self.packer.record_passes(self._recovered_passes.read_keys())
         self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
         # The passes of downloaded steps are in no record's keys. Later markers cover them and what followed.
         records_since_download = itertools.dropwhile(
@@ -147,13 +166,20 @@ class FrontState(DeviceState):
         """Read new notes, and return whether any note is below the pass limit."""
         if self._notes is not None:
             self.packer.set_notes(self._notes.get_texts())
+        while self._unstored_passes:
+            self._recovered_passes.append_keys(self.step_count, self._unstored_passes[-1])
+            self._unstored_passes.pop()
         return self.packer.has_notes
 
-    def pack_step(self, seed: int) -> PackedStep | None:
-        return self.packer.pack_step(seed) if self.has_notes() else None
+    def record_upload(self, payload_hash: bytes, step: SentStep) -> None:
+        self._uploads.record_upload(payload_hash, step)
+
+    def find_upload(self, payload_hash: bytes) -> SentStep | None:
+        return self._uploads.steps.get(payload_hash)
 
     def warm_up(self) -> None:
-        self.pack_step(seed=0)
+        if self.has_notes():
+            self.packer.pack_step(seed=0)
         self._runtime.warm_up(self.front)
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:
@@ -174,11 +200,14 @@ class FrontState(DeviceState):
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""
         self._log.append_records(records)
+        self._uploads.discard_uploads()
         super().commit_records(records)
         self._apply_records(records)
         self._runtime.prepare_front(self.front)
         self.packer.record_passes(key for record in records for key in record.segment_keys)
-        self.packer.restore_passes(record.pass_marker for record in records if not record.segment_keys)
+        if markers := [record.pass_marker for record in records if not record.segment_keys]:
+            self.packer.restore_passes(markers)
+            self.has_notes()  # Stores the counts while the file still has the notes that the markers cover.
 
     def save_snapshot_if_due(self) -> str | None:
         step_count = self.front.step_count
@@ -228,7 +257,7 @@ class FrontState(DeviceState):
             prefix = itertools.islice(self._log.read_records(), metadata.step_count)
             front = Front(
                 self._runtime.manifest,
-                self._runtime.base_weights_path,
+                self._runtime.base_weights_file,
                 snapshot_path=path,
                 applied_scalars=(record.scalar for record in prefix),
                 thread_count=self._runtime.thread_count,

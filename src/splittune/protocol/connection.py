@@ -79,10 +79,12 @@ def _find_route(url: str) -> _Route:
     return _Route(url, host, port, find_proxy(host, port))
 
 
-def _resolve_route(url: str, *, is_fallback: bool) -> list[Target[_Route]]:
+def _resolve_route(url: str, timeout_seconds: float, *, is_fallback: bool) -> list[Target[_Route]]:
     route = _find_route(url)
     next_hop = route.proxy or route
-    return resolve_targets(route, next_hop.host, next_hop.port, is_fallback=is_fallback)
+    return resolve_targets(
+        route, next_hop.host, next_hop.port, is_fallback=is_fallback, timeout_seconds=timeout_seconds
+    )
 
 
 class PoolConnection:
@@ -166,7 +168,7 @@ class PoolConnection:
             return self._connection
         deadline = time.monotonic() + min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS)
         route, tcp_socket, self._round_trip_seconds = connect_first(
-            self._list_targets(),
+            self._list_targets(deadline),
             _CONNECT_INTERVAL_SECONDS,
             lambda: time.monotonic() < deadline,
             self._configure_socket,
@@ -184,13 +186,13 @@ class PoolConnection:
         self._has_saved_session = False
         return self._connection
 
-    def _list_targets(self) -> Iterator[Target[_Route]]:
+    def _list_targets(self, deadline: float) -> Iterator[Target[_Route]]:
         """Resolve each name only when its turn comes."""
-        yield from _resolve_route(self.url, is_fallback=False)
+        yield from _resolve_route(self.url, deadline - time.monotonic(), is_fallback=False)
         urls = itertools.cycle([*self.servers.list_alternatives(self.url), self.url])
         for url in itertools.islice(urls, _FALLBACK_COUNT):
             with contextlib.suppress(OSError, UnicodeError):
-                yield from _resolve_route(url, is_fallback=True)
+                yield from _resolve_route(url, _CONNECT_INTERVAL_SECONDS, is_fallback=True)
 
     def _configure_socket(self, tcp_socket: socket.socket) -> None:
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

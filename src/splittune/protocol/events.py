@@ -3,9 +3,11 @@
 Each run, and each change of job, begins with a `StartEvent`, which holds the format version and names
 the job of the rows after it. Times are the device's wall clock in Unix seconds; hashes are hexadecimal.
 A row is written before the action that it could explain (a submit before the send, an ack before its
-update), so a killed device may repeat an identical ack row but never omits one. Rows are not synced.
+update), so a killed device may repeat an identical ack row but never omits one. Rows are synced
+before an ack is logged, so a power loss drops only those since the last ack.
 """
 
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal
@@ -135,7 +137,16 @@ class EventWriter:
                 self._file.truncate(path.read_bytes().rfind(b"\n") + 1)
 
     def write_event(self, event: Event) -> None:
-        self._file.write(msgspec.json.encode(event) + b"\n")
+        row = msgspec.json.encode(event) + b"\n"
+        if (written_bytes := self._file.write(row)) < len(row):
+            self._file.truncate(self._file.tell() - written_bytes)
+            raise OSError(
+                f"{self._path}: wrote only {written_bytes} of {len(row)} bytes; the disk may be full"
+            )
+
+    def sync_events(self) -> None:
+        if self._path.is_file():  # Not a terminal or the null device.
+            os.fsync(self._file.fileno())
 
     def write_payload(self, payload_hash: str, payload: StepPayload) -> None:
         """Keep payload for deep verification. Its labels are the text of the notes."""

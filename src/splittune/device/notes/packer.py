@@ -7,7 +7,7 @@ import struct
 import unicodedata
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,7 +15,7 @@ import numpy as np
 import numpy.typing as npt
 from tokenizers import Tokenizer
 
-from splittune.device.notes.compact import BlobList, KeyCounter, TextList
+from splittune.device.notes.compact import BlobList, KeyCounter, Keys, TextList
 from splittune.device.notes.pass_markers import PassMarkers
 from splittune.device.notes.schedule import SegmentSchedule
 from splittune.job.bundle import NoteDelimiters
@@ -98,7 +98,9 @@ class NotePacker:
         texts: Iterable[str] = (),
         temporary_directory: Path | None = None,
         marker_secret: bytes = b"",
+        store_recovered_passes: Callable[[Keys], None] = lambda segment_keys: None,
     ) -> None:
+        self._store_recovered_passes = store_recovered_passes
         self._tokenizer = tokenizer
         self._settings = settings
         self._temporary_directory = temporary_directory
@@ -125,7 +127,7 @@ class NotePacker:
             self._markers.reset_progress()
         while self._indexed_count < len(texts):
             self._index_notes(min(len(texts), self._indexed_count + _INDEX_BATCH_SIZE))
-        self._markers.raise_pass_counts()
+        self._apply_markers()
 
     def pack_step(self, seed: int) -> PackedStep | None:
         """Return the next step, or None if every note has reached the pass limit.
@@ -143,6 +145,8 @@ class NotePacker:
                 break
             segments.append(segment)
             token_count += len(segment) - 1
+        while len(segments) > 1 and not self._markers.is_exact(len(segments)):
+            segments.pop()
         keys = tuple(self._schedule.keys[index] for index in indexes[: len(segments)])
         lengths = [len(segment) - 1 for segment in segments]
         get_pass_count = self._schedule.get_pass_count
@@ -164,11 +168,15 @@ class NotePacker:
     def restore_passes(self, markers: Iterable[bytes]) -> None:
         """Count the passes that the markers of earlier steps imply, now and when their notes arrive."""
         self._markers.add_markers(markers)
-        self._markers.raise_pass_counts()
+        self._apply_markers()
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:
         """Stop selecting the segments of a step that the pool rejected."""
         self._schedule.exclude_segments(segment_keys)
+
+    def _apply_markers(self) -> None:
+        if len(segment_keys := self._markers.raise_pass_counts()):
+            self._store_recovered_passes(segment_keys)
 
     def _index_notes(self, end_index: int) -> None:
         max_token_count = self._settings.max_step_tokens

@@ -1,22 +1,30 @@
-"""Eight bytes per step from which a replacement device recovers its pass counts (journal/0163).
+"""Eight bytes per step from which a replacement device recovers its pass counts (journal/0163, 0757).
 
-A marker says: none of my first n segments has a priority below this threshold. Its upper 44 bits identify
-those segments by a keyed hash, and the lower 20 bits are the threshold, rounded down. A device with the
-same segments, followed by any others, raises their pass counts to match. Other notes match no marker.
-The counts are a lower bound: no note loses a pass, and one of a step that spans two passes may gain one.
+A marker says: none of my first n segments has a priority below this threshold. Its upper bits, the
+fingerprint, identify those segments by a keyed hash, and the others are the threshold, rounded down. A device
+with the same segments, followed by any others, raises their pass counts to match. Other notes match no
+marker. The counts are exact, because a step ends only where a threshold can describe it.
 """
 
 import hashlib
+from array import array
 from collections.abc import Iterable
 
 import numpy as np
 
+from splittune.device.notes.compact import Keys
 from splittune.device.notes.schedule import PASS_COUNT_SHIFT, SegmentSchedule
 from splittune.protocol.messages import PASS_MARKER_SIZE_BYTES
 
-_THRESHOLD_BIT_COUNT = 20  # 8 of the pass count, and 12 of the position within that pass.
+_MARKER_MASK = (1 << 8 * PASS_MARKER_SIZE_BYTES) - 1
+_MAX_PASS_BIT_COUNT = 8
+_THRESHOLD_BIT_COUNT = 26  # Of the pass count, and of the position within that pass.
 _THRESHOLD_MASK = (1 << _THRESHOLD_BIT_COUNT) - 1
-_PRIORITY_SHIFT = PASS_COUNT_SHIFT - 12
+# Histories also have the first format, from releases 0.2.0 and 0.3.0. Its position has 12 bits.
+_FIRST_THRESHOLD_MASK = (1 << 20) - 1
+_FIRST_PRIORITY_SHIFT = PASS_COUNT_SHIFT - 12
+# Up to this many pairs of a fingerprint and a prefix, a false match has a probability below 1e-6.
+_MAX_TRUSTED_COMPARISON_COUNT = 2**18
 
 
 class PassMarkers:
@@ -24,45 +32,83 @@ class PassMarkers:
         """Without secret, the stored markers cannot confirm a guess of a note's text."""
         self._schedule = schedule
         self._hash_key = hashlib.sha256(secret).digest()
-        self._thresholds: dict[int, int] = {}  # The highest of the added markers, by fingerprint.
+        pass_bit_count = min(schedule.max_pass_count.bit_length(), _MAX_PASS_BIT_COUNT)
+        self._priority_shift = PASS_COUNT_SHIFT + pass_bit_count - _THRESHOLD_BIT_COUNT
+        # In the order of their steps: the highest marker of each run with one fingerprint.
+        self._markers = array("Q")
         self.reset_progress()
 
     def reset_progress(self) -> None:
         """Call after the schedule's segments were cleared."""
         self._checked_count = self._checked_key_sum = 0
+        # By index in _markers: the index of the last segment that the marker covers, and its threshold.
+        self._matches: dict[int, tuple[int, int]] = {}
 
     def create_marker(self, taken_count: int) -> bytes:
         """Return the marker that holds after a pass over the schedule's next taken_count segments."""
-        threshold = min(self._schedule.compute_threshold(taken_count) >> _PRIORITY_SHIFT, _THRESHOLD_MASK)
-        marker = self._compute_fingerprint(self._schedule.key_sum) | threshold
-        return marker.to_bytes(PASS_MARKER_SIZE_BYTES, "little")
+        threshold = min(self._compute_threshold(taken_count), _THRESHOLD_MASK)
+        marker = self._hash_segments(self._schedule.key_sum) << _THRESHOLD_BIT_COUNT | threshold
+        return (marker & _MARKER_MASK).to_bytes(PASS_MARKER_SIZE_BYTES, "little")
+
+    def is_exact(self, taken_count: int) -> bool:
+        """Return whether that marker implies the pass over each of the taken segments."""
+        last_priority = self._schedule.get_priority(taken_count - 1)
+        return last_priority >> self._priority_shift < self._compute_threshold(taken_count)
 
     def add_markers(self, markers: Iterable[bytes]) -> None:
         """Keep markers for `raise_pass_counts`. Arbitrary bytes, as in a payload hash, have no effect."""
-        max_threshold = self._schedule.max_pass_count << PASS_COUNT_SHIFT >> _PRIORITY_SHIFT
-        for marker in markers:
+        for marker in filter(None, markers):
             value = int.from_bytes(marker, "little")
-            fingerprint, threshold = value & ~_THRESHOLD_MASK, value & _THRESHOLD_MASK
-            if self._thresholds.get(fingerprint, 0) < threshold <= max_threshold:
-                self._thresholds[fingerprint] = threshold
-                self.reset_progress()
+            if self._markers and self._markers[-1] ^ value <= _THRESHOLD_MASK:
+                value = max(value, self._markers.pop())
+            self._markers.append(value)
+            self.reset_progress()
 
-    def raise_pass_counts(self) -> None:
-        """Apply the markers that match a prefix of the segments. Checks each prefix once."""
-        keys = self._schedule.keys
-        if not self._thresholds or self._checked_count == len(keys):
-            return
-        matches = {}
-        for index in range(self._checked_count, len(keys)):
-            self._checked_key_sum += keys[index]
-            if threshold := self._thresholds.get(self._compute_fingerprint(self._checked_key_sum)):
-                matches[index] = threshold << _PRIORITY_SHIFT
-        self._checked_count = len(keys)
-        if matches:
-            thresholds = np.zeros(max(matches) + 1, np.uint64)
-            thresholds[list(matches)] = list(matches.values())
-            self._schedule.raise_priorities(np.maximum.accumulate(thresholds[::-1])[::-1])
+    def raise_pass_counts(self) -> Keys:
+        """Apply the markers that match a prefix of the segments, and return a key for each added pass."""
+        if not self._find_matches() or not (matches := self._select_trusted_matches()):
+            return np.empty(0, np.uint64)
+        indexes, values = zip(*matches, strict=True)
+        thresholds = np.zeros(max(indexes) + 1, np.uint64)
+        np.maximum.at(thresholds, list(indexes), np.array(values, np.uint64))
+        return self._schedule.raise_priorities(np.maximum.accumulate(thresholds[::-1])[::-1])
 
-    def _compute_fingerprint(self, key_sum: int) -> int:
+    def _find_matches(self) -> bool:
+        """Compare the markers with each prefix that is not yet checked, and return whether any matches."""
+        keys, start_index = self._schedule.keys, self._checked_count
+        if not self._markers or start_index == len(keys):
+            return False
+        hashes = np.empty(len(keys) - start_index, np.uint64)
+        for offset in range(len(hashes)):
+            self._checked_key_sum += keys[start_index + offset]
+            hashes[offset] = self._hash_segments(self._checked_key_sum)
+        self._checked_count, match_count = len(keys), len(self._matches)
+        markers = np.array(self._markers, np.uint64)
+        for fingerprints, mask, shift in (
+            (hashes << _THRESHOLD_BIT_COUNT | _THRESHOLD_MASK, _THRESHOLD_MASK, self._priority_shift),
+            (hashes | _FIRST_THRESHOLD_MASK, _FIRST_THRESHOLD_MASK, _FIRST_PRIORITY_SHIFT),
+        ):
+            order = fingerprints.argsort()
+            offsets = order[fingerprints.searchsorted(markers | mask, sorter=order) % len(order)]
+            for index in np.flatnonzero(fingerprints[offsets] == markers | mask).tolist():
+                threshold = (self._markers[index] & mask) << shift
+                if threshold <= self._schedule.max_pass_count << PASS_COUNT_SHIFT:
+                    self._matches[index] = start_index + int(offsets[index]), threshold
+        return len(self._matches) > match_count
+
+    def _select_trusted_matches(self) -> list[tuple[int, int]]:
+        """In a long history, omit a match between two that failed. A false one would skip notes."""
+        is_history_short = len(self._markers) * self._checked_count <= _MAX_TRUSTED_COMPARISON_COUNT
+        anchors = {-1, len(self._markers), *self._matches}
+        return [
+            match
+            for index, match in self._matches.items()
+            if is_history_short or index - 1 in anchors or index + 1 in anchors
+        ]
+
+    def _compute_threshold(self, taken_count: int) -> int:
+        return self._schedule.compute_threshold(taken_count) >> self._priority_shift
+
+    def _hash_segments(self, key_sum: int) -> int:
         digest = hashlib.blake2b(key_sum.to_bytes(16, "little"), key=self._hash_key, digest_size=8).digest()
-        return int.from_bytes(digest, "little") & ~_THRESHOLD_MASK
+        return int.from_bytes(digest, "little")

@@ -66,15 +66,26 @@ def validate_note_text(text: str) -> None:
 class NotesReader:
     """Each call continues where the previous one reached the end of the file. An error ends its use."""
 
-    def __init__(self, path: Path, notes_format: NotesFormat) -> None:
+    def __init__(self, path: Path, notes_format: NotesFormat, *, reads_only_text: bool = False) -> None:
         self._path = path
         self.file_format = notes_format.select_file_format(path)
         self._is_format_explicit = notes_format.file_format is not None
         self._columns = notes_format.get_columns()
+        self._used_columns = self._columns[:1] if reads_only_text else self._columns
         self._text_reader = TextReader(path, notes_format.encoding)
-        self._csv_parser = CsvParser(path, self._columns[0], self._columns[1:], _COLUMN_HINT)
+        self._csv_parser = CsvParser(path, self._columns[0], self._used_columns[1:], _COLUMN_HINT)
         self._has_content = False
         self.is_appendable = True  # False for a JSON array, which only a rewrite can extend.
+
+    @property
+    def checksum(self) -> int:
+        """The CRC-32 of the bytes that were read."""
+        return self._text_reader.checksum
+
+    @property
+    def has_unterminated_line(self) -> bool:
+        """Whether the last line that was used has no line ending."""
+        return self._text_reader.has_unterminated_line
 
     def read_notes(self, file: BinaryIO, *, is_complete: bool) -> Iterator[Note]:
         """Yield the notes after file's position. Unless is_complete, an unfinished row is held back."""
@@ -161,7 +172,7 @@ class NotesReader:
             raise build_line_error(self._path, line_number, f"expected a JSON object; found {row!r:.60}")
         fields: dict[str, object] = {}
         for field, value in row.items():
-            if (name := normalize_field_name(field)) in fields and name in self._columns:
+            if (name := normalize_field_name(field)) in fields and name in self._used_columns:
                 raise build_line_error(self._path, line_number, f"the object repeats the field {name!r}")
             fields[name] = value
         if self._columns[0] not in fields:
@@ -174,7 +185,7 @@ class NotesReader:
         return Note(self._validate_text(line_number, text), device_id or None, site or None)
 
     def _get_value(self, line_number: int, fields: Mapping[str, object], name: str) -> str:
-        value = fields.get(name)
+        value = fields.get(name) if name in self._used_columns else None
         if isinstance(value, str):
             return value.strip()
         if value is None or (isinstance(value, float) and math.isnan(value)):

@@ -57,31 +57,44 @@ class SegmentSchedule:
 
     def get_next_indexes(self) -> list[int]:
         """Return the indexes of the next lookahead_count segments, or of all that are available."""
-        if len(self._queue) < self._lookahead_count and self._last_entry[0] < math.inf:
+        if len(self._queue) <= self._lookahead_count and self._last_entry[0] < math.inf:
             self._clear_queue()
             self._scan_segments(0)
         return [index for _, index in self._queue[: self._lookahead_count]]
 
+    def get_priority(self, position: int) -> int:
+        """Return the priority of the segment at position in `get_next_indexes`."""
+        return self._queue[position][0]
+
     def get_pass_count(self, position: int) -> int:
         """Return the pass count of the segment at position in `get_next_indexes`."""
-        return self._queue[position][0] >> PASS_COUNT_SHIFT
+        return self.get_priority(position) >> PASS_COUNT_SHIFT
 
     def compute_threshold(self, taken_count: int) -> int:
         """Return a lower bound of every priority after a pass over the next taken_count segments."""
         next_entry = self._queue[taken_count] if taken_count < len(self._queue) else self._last_entry
-        return int(min(next_entry[0], self.get_pass_count(0) + 1 << PASS_COUNT_SHIFT))
+        priorities, indexes = zip(*self._queue[:taken_count], strict=True)
+        keys = np.array([self.keys[index] for index in indexes], np.uint64)
+        raised_priority = compute_priorities(keys, (np.array(priorities) >> PASS_COUNT_SHIFT) + 1).min()
+        return int(min(next_entry[0], int(raised_priority), self.max_pass_count << PASS_COUNT_SHIFT))
 
-    def raise_priorities(self, thresholds: Keys) -> None:
-        """Count passes over the first segments, until each has a priority of at least its threshold."""
+    def raise_priorities(self, thresholds: Keys) -> Keys:
+        """Count passes over the first segments, until each has a priority of at least its threshold.
+
+        Returns a key for each added pass.
+        """
+        added_keys = [np.empty(0, np.uint64)]
         for start in range(0, len(thresholds), _SCAN_BATCH_SIZE):
             batch = thresholds[start : start + _SCAN_BATCH_SIZE]
             keys = np.frombuffer(self.keys[start : start + len(batch)], np.uint64)
             pass_counts = self._pass_counts.get_counts(keys)
             while (is_below := compute_priorities(keys, pass_counts) < batch).any():
-                self._pass_counts.add_keys(keys[is_below])
+                added_keys.append(keys[is_below])
+                self._pass_counts.add_keys(added_keys[-1])
                 pass_counts += is_below
         self._clear_queue()
         self._scan_segments(0)
+        return np.concatenate(added_keys)
 
     def record_passes(self, segment_keys: Iterable[int]) -> None:
         keys = np.fromiter(segment_keys, np.uint64)

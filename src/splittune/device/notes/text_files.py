@@ -4,6 +4,7 @@ import codecs
 import io
 import json
 import re
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -12,6 +13,7 @@ from splittune.common.errors import InvalidInputError
 
 MAX_LINE_CHARACTERS = 2**20
 _CHUNK_BYTES = 2**18
+_BYTE_ORDER_MARKS = (codecs.BOM_UTF8, codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, codecs.BOM_UTF32_BE)
 _BINARY_FORMAT_NAMES = {
     **dict.fromkeys((".xlsx", ".xlsm", ".xls"), "an Excel workbook"),
     **dict.fromkeys((".ods", ".numbers"), "a spreadsheet"),
@@ -62,6 +64,11 @@ class TextReader:
         self._line_count = 0
         self._partial_line = ""
         self._has_returned_partial_line = False
+        self.checksum = 0  # The CRC-32 of the bytes that were read.
+
+    @property
+    def has_unterminated_line(self) -> bool:
+        return self._has_returned_partial_line
 
     @property
     def is_utf16(self) -> bool:
@@ -71,6 +78,7 @@ class TextReader:
         """Yield text with "\\n" as line ending. Unless is_complete, a partial character is held back."""
         while True:
             content = file.read(_CHUNK_BYTES)
+            self.checksum = zlib.crc32(content, self.checksum)
             if text := self._decode_chunk(content, is_final=is_complete and not content):
                 yield text
             if not content:
@@ -101,8 +109,8 @@ class TextReader:
         if self._decoder is None:
             if not content:
                 return ""
-            if (marked_encoding := json.detect_encoding(content)) != "utf-8":
-                self._encoding = marked_encoding
+            if content.startswith(_BYTE_ORDER_MARKS):  # Without one, the call would guess.
+                self._encoding = json.detect_encoding(content)
             decoder = codecs.getincrementaldecoder(self._encoding)()
             self._decoder = io.IncrementalNewlineDecoder(decoder, translate=True)
         try:

@@ -10,9 +10,10 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
-from safetensors import SafetensorError, safe_open
 
+from splittune.common.checked_file import CheckedFile
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.step_rule import DECAY_INTERVAL_STEPS, StepRule
@@ -23,12 +24,19 @@ _BLOCK_ELEMENTS = 2**17  # The temporaries of larger blocks miss the cache, and 
 _MIN_BLOCK_ROWS = 128  # BLAS packs the column signs once for each block.
 # Up to this count, adding all updates to the base again costs less than the page faults of a whole front.
 _MAX_REPEATED_UPDATE_COUNT = 256
+_HEADER_OFFSET = 8  # A safetensors file starts with the size of its JSON header.
 
 
 class WeightBlock(NamedTuple):
     name: str
     rows: slice
     values: Float32Array  # Those rows of the tensor.
+
+
+class _TensorEntry(msgspec.Struct):
+    dtype: str
+    shape: tuple[int, ...]
+    data_offsets: tuple[int, int]
 
 
 class Update(NamedTuple):
@@ -45,7 +53,7 @@ class Front:
     def __init__(
         self,
         manifest: BundleManifest,
-        base_weights_path: Path,
+        base_weights: Path | CheckedFile,
         *,
         snapshot_path: Path | None = None,
         applied_scalars: Iterable[float] = (),
@@ -53,16 +61,18 @@ class Front:
     ) -> None:
         """Start from a safetensors file: the base weights, or a snapshot that includes applied_scalars.
 
-        base_weights_path is read later too, so the file must outlive this object. thread_count limits BLAS.
+        base_weights is read later too, which raises DamagedFileError if it has changed. thread_count limits
+        BLAS.
         """
         self.manifest = manifest
         self.is_intact = True  # False after an exception during an update. Reading the weights then raises.
         self.last_seed = 0  # Of the latest `apply_steps`.
-        self._base_weights_path = base_weights_path.absolute()
+        self._base_file = CheckedFile(base_weights) if isinstance(base_weights, Path) else base_weights
         self._thread_count = thread_count
         self._weights: dict[str, Float32Array] = {}
         if snapshot_path is not None:
-            self._load_weights(snapshot_path)
+            is_base = snapshot_path == self._base_file.path
+            self._load_weights(self._base_file if is_base else CheckedFile(snapshot_path))
         self._step_rule = StepRule(manifest.device)
         for scalar in applied_scalars:
             self._step_rule.compute_next_coefficient(scalar)
@@ -100,7 +110,7 @@ class Front:
                 self._updates, self._added_count = [], 0
                 if decay_fraction := rule.compute_decay_fraction():
                     self.is_intact = False
-                    for name, rows, base_values in _read_blocks(self.manifest, self._base_weights_path):
+                    for name, rows, base_values in _read_blocks(self.manifest, self._base_file):
                         decay_weights(self._weights[name][rows], base_values, decay_fraction)
                     self.is_intact = True
 
@@ -113,7 +123,7 @@ class Front:
         """Return the current weights in manifest order. After few steps, this does not allocate `weights`."""
         if self._weights or len(self._updates) > _MAX_REPEATED_UPDATE_COUNT:
             return _split_weights(self.weights)
-        return self._add_updates(_read_blocks(self.manifest, self._base_weights_path), self._updates)
+        return self._add_updates(_read_blocks(self.manifest, self._base_file), self._updates)
 
     def compute_digest(self) -> str:
         """Return the hexadecimal SHA-256 of the weights as little-endian float32, in manifest order."""
@@ -127,14 +137,14 @@ class Front:
         if not self.is_intact:
             raise SplittuneError("an update of the front was interrupted; replay it into a new Front")
         if not self._weights:
-            self._load_weights(self._base_weights_path)
+            self._load_weights(self._base_file)
         if updates := self._updates[self._added_count :]:
             self.is_intact = False
             for _ in self._add_updates(_split_weights(self._weights), updates):
                 pass
             self._added_count, self.is_intact = len(self._updates), True
 
-    def _load_weights(self, path: Path) -> None:
+    def _load_weights(self, file: CheckedFile) -> None:
         sizes = [math.prod(tensor.shape) for tensor in self.manifest.tensors]
         self._flat_weights: Float32Array = np.empty(sum(sizes), "<f4")
         views = np.split(self._flat_weights, np.cumsum(sizes)[:-1])
@@ -142,7 +152,7 @@ class Front:
             tensor.name: view.reshape(tensor.shape)
             for tensor, view in zip(self.manifest.tensors, views, strict=True)
         }
-        for name, rows, values in _read_blocks(self.manifest, path):
+        for name, rows, values in _read_blocks(self.manifest, file):
             weights[name][rows] = values
         self._weights = weights
 
@@ -187,18 +197,24 @@ def _split_weights(weights: dict[str, Float32Array]) -> Iterator[WeightBlock]:
         yield from (WeightBlock(name, rows, weight[rows]) for rows in _split_rows(weight.shape))
 
 
-def _read_blocks(manifest: BundleManifest, path: Path) -> Iterator[WeightBlock]:
-    """Yield writable copies of the blocks of a safetensors file, in manifest order."""
-    for name, expected_shape in ((tensor.name, tensor.shape) for tensor in manifest.tensors):
+def _read_blocks(manifest: BundleManifest, file: CheckedFile) -> Iterator[WeightBlock]:
+    """Yield writable copies of the blocks of a safetensors file, in manifest order.
+
+    The safetensors library maps the whole file, which takes its size of address space and verifies nothing.
+    """
+    data_offset = _HEADER_OFFSET + int.from_bytes(file.read_range(0, _HEADER_OFFSET), "little")
+    header = file.read_range(_HEADER_OFFSET, data_offset)
+    for name, shape in ((tensor.name, tensor.shape) for tensor in manifest.tensors):
         try:
-            # Mapping the file once per tensor keeps its pages from doubling the peak resident memory.
-            with safe_open(path, framework="numpy") as file:
-                tensor = file.get_slice(name)
-                dtype, shape = tensor.get_dtype(), tuple(tensor.get_shape())
-                if (dtype, shape) != ("F32", expected_shape):
-                    raise InvalidInputError(
-                        f"{path}: tensor {name} is {dtype} {shape}; expected F32 {expected_shape}"
-                    )
-                yield from (WeightBlock(name, rows, tensor[rows]) for rows in _split_rows(shape))
-        except SafetensorError as error:
-            raise InvalidInputError(f"{path}: cannot read tensor {name}: {error}") from error
+            entries = msgspec.json.decode(header, type=dict[str, msgspec.Raw])
+            entry = msgspec.json.decode(entries[name], type=_TensorEntry)
+        except (msgspec.DecodeError, UnicodeDecodeError, KeyError) as error:
+            raise InvalidInputError(f"{file.path}: cannot read tensor {name}: {error!r}") from error
+        if (entry.dtype, entry.shape) != ("F32", shape):
+            raise InvalidInputError(
+                f"{file.path}: tensor {name} is {entry.dtype} {entry.shape}; expected F32 {shape}"
+            )
+        offset, row_bytes = data_offset + entry.data_offsets[0], 4 * math.prod(shape[1:])
+        for rows in _split_rows(shape):
+            content = file.read_range(offset + rows.start * row_bytes, offset + rows.stop * row_bytes)
+            yield WeightBlock(name, rows, np.frombuffer(content, "<f4").reshape(-1, *shape[1:]))

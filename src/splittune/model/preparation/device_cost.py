@@ -5,7 +5,6 @@ import math
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.device.int8_front import MAX_UPDATE_COUNT
 from splittune.job.architecture import ActivationKind, Architecture, WeightShapes
 from splittune.job.device_settings import DeviceSettings
 from splittune.protocol.activations import get_row_size
@@ -18,7 +17,7 @@ _TOKENIZER_BYTES_PER_TOKEN = 1_200
 
 class DeviceCost(msgspec.Struct, frozen=True, kw_only=True):
     trainable_parameter_count: int
-    memory_bytes: int  # Peak, in the longest step. Memory-mapped files are evictable and excluded.
+    memory_bytes: int  # Peak, in the longest step.
     step_flop_count: int  # Both passes and the update of a step of mean length.
     mean_upload_bytes: int
     max_upload_bytes: int
@@ -45,13 +44,11 @@ def estimate_device_cost(architecture: Architecture, cut_layer: int, device: Dev
     row_count = 2 * device.max_step_tokens
     widest_layer_size = max(shape[0] for shape in shapes.values())
     activation_count = row_count * (8 * widest_layer_size + 3 * architecture.head_count * row_count)
-    factor_count = (MAX_UPDATE_COUNT + 1) * sum(sum(shape) for shape in shapes.values() if len(shape) == 2)
-    int8_bytes = 2 * parameter_count + 4 * factor_count  # Copies of the front and of the base front.
     token_upload_bytes = 2 * get_row_size(Encoding.INT8, architecture.hidden_size) + 4  # With an int32 label.
     return DeviceCost(
         trainable_parameter_count=parameter_count,
         memory_bytes=4 * (parameter_count + position_count + activation_count)
-        + (int8_bytes if has_int8_front(architecture) else 0)
+        + 4 * parameter_count  # The base front. The copies for int8 passes, which replace it, are smaller.
         + _TOKENIZER_BYTES_PER_TOKEN * architecture.vocabulary_size
         + _RUNTIME_BYTES,
         step_flop_count=parameter_count * (2 * 2 * device.mean_step_tokens + 1),

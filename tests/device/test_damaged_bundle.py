@@ -1,0 +1,90 @@
+"""A bundle that is damaged after its download, or that was never downloaded."""
+
+import shutil
+
+import pytest
+from safetensors import safe_open
+from safetensors.numpy import save_file
+
+from splittune.common.errors import InvalidInputError
+from splittune.device import Device, FrontRuntime
+from splittune.device.replay.front import replay_front
+from tests.device.conftest import NOTES
+from tests.device.test_recovery import find_file, flip_middle_bit, zero_file
+
+
+def empty_file(path):
+    path.write_bytes(b"")
+
+
+@pytest.mark.parametrize("encodings", [("float16",), ("int8",)])
+@pytest.mark.parametrize(
+    ("name", "damage_file"),
+    [
+        ("front.safetensors", flip_middle_bit),
+        ("front.safetensors", empty_file),
+        ("embedding.npy", zero_file),
+        ("embedding.npy", empty_file),
+    ],
+)
+def test_running_device_repairs_its_bundle(pool, open_device, tmp_path, name, damage_file, encodings):
+    pool.grant_fields["encodings"] = encodings
+    with open_device(snapshot_interval_steps=8) as device:
+        device.synchronize()
+        damage_file(find_file(tmp_path, name))
+
+        assert device.train(20) == len(pool.acks) == 20
+        assert device.compute_digest() == pool.compute_expected_digest()
+    assert find_file(tmp_path, name).read_bytes() == (pool.job.bundle_directory / name).read_bytes()
+
+
+def test_snapshot_that_an_earlier_release_computed_from_a_damaged_bundle_is_replaced(
+    pool, open_device, tmp_path
+):
+    with open_device(snapshot_interval_steps=4) as device:
+        device.train(5)
+    path, wrong_front = find_file(tmp_path, "snapshot.safetensors"), replay_front(pool.job.bundle_directory)
+    with safe_open(path, framework="numpy") as file:
+        metadata = file.metadata() | {"format_version": "1", "digest": wrong_front.compute_digest()}
+    save_file(wrong_front.weights, path, metadata)
+
+    with open_device() as device:
+        assert device.compute_digest() == pool.compute_expected_digest()
+
+
+@pytest.mark.parametrize("name", ["front.safetensors", "embedding.npy", "tokenizer.json", "front.onnx"])
+def test_runtime_refuses_a_damaged_bundle(pool, tmp_path, name):
+    directory = shutil.copytree(pool.job.bundle_directory, tmp_path / "bundle")
+    (zero_file if name == "front.onnx" else flip_middle_bit)(directory / name)
+
+    with pytest.raises(InvalidInputError, match="damaged"):
+        FrontRuntime(directory)
+
+
+def test_given_bundle_that_differs_from_that_of_the_pool_is_not_used(pool, tmp_path):
+    path = shutil.copytree(pool.job.bundle_directory, tmp_path / "bundle") / "bundle.json"
+    path.write_text(path.read_text().replace('"epsilon": 0.', '"epsilon": 0.1'))
+    runtime = FrontRuntime(path.parent)
+    assert runtime.manifest.device != pool.job.load_settings().device
+
+    for _ in range(2):
+        with Device(pool.urls, pool.credential, tmp_path / "state", NOTES, runtime=runtime) as device:
+            assert device.train(3) == 3
+            assert device.compute_digest() == pool.compute_expected_digest()
+
+
+def test_device_maps_no_bundle_file(pool, open_device, tmp_path, monkeypatch):
+    """Each mapping takes the file's size of address space, and a truncated one raises SIGBUS."""
+
+    def record_mappings(*arguments):
+        with open("/proc/self/maps") as file:
+            mappings.append([line for line in file if str(tmp_path) in line])
+
+    mappings = []
+    monkeypatch.setattr("splittune.device.replay.front.add_updates", record_mappings)
+    pool.grant_fields["encodings"] = ("int8",)
+    with open_device() as device:
+        device.train(2)
+
+    assert mappings
+    assert not any(mappings)

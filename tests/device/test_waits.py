@@ -1,0 +1,119 @@
+"""Timeouts, `stop` and `close` end every wait. The tests compare the order of events, not their times."""
+
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from splittune.common.errors import SplittuneError
+from splittune.device import Device, StepStatus
+from splittune.protocol.events import SubmitEvent
+from splittune.protocol.messages import RefusalCause
+from tests.device.conftest import NOTES
+from tests.device.fake_pool import pass_request, refuse_request
+
+
+class BlockedRequest:
+    def __init__(self):
+        self.has_arrived, self.is_released, self.has_expired = threading.Event(), threading.Event(), False
+
+    def __call__(self, execute):
+        self.has_arrived.set()
+        self.has_expired = not self.is_released.wait(20)
+        return execute()
+
+
+def test_calls_time_out_while_another_thread_waits_for_the_pool(pool, open_device):
+    pool.faults["submit"].append(request := BlockedRequest())
+    with open_device(min_request_timeout_seconds=60) as device, ThreadPoolExecutor() as executor:
+        training = executor.submit(device.train, 1)
+        assert request.has_arrived.wait(60)
+
+        assert device.step_count == 0
+        assert device.run_step(timeout_seconds=0.1).status is StepStatus.TIMED_OUT
+        with pytest.raises(SplittuneError, match="timed out"):
+            device.complete("pallet", timeout_seconds=0.1)
+        request.is_released.set()
+        assert training.result() == 1
+
+
+def test_close_ends_training_that_waits_for_another_call(pool, open_device):
+    pool.faults["history"].append(request := BlockedRequest())
+    with open_device() as device, ThreadPoolExecutor(3) as executor:
+        executor.submit(device.synchronize)
+        assert request.has_arrived.wait(60)
+        training = executor.submit(device.train)
+        time.sleep(0.3)
+        executor.submit(device.close)
+        time.sleep(0.3)
+        request.is_released.set()
+
+        assert training.result() == 0
+
+
+def test_stop_ends_the_retries_of_synchronize(pool, open_device):
+    with open_device() as device:
+        pool.faults["history"].extend([lambda execute: device.stop()] * 4)
+        with pytest.raises(SplittuneError, match="stopped"):
+            device.synchronize()
+
+        pool.faults["history"].clear()
+        pool.faults["history"].append(refuse_request(RefusalCause.OVERLOADED))
+        assert device.synchronize() == 0
+
+
+def test_stop_interrupts_the_download_of_a_bundle(pool, open_device):
+    with open_device() as device:
+        for path in pool.job.bundle_directory.iterdir():
+            pool.faults[f"bundle/{path.name}"].append(lambda execute: device.stop() or execute())
+
+        assert device.run_step().status is StepStatus.STOPPED
+        assert len(pool.ranges) == 1
+
+
+def test_interval_counts_from_the_end_of_a_pause(pool, open_device, events):
+    with open_device() as device, ThreadPoolExecutor() as executor:
+        device.pause()
+        training = executor.submit(device.train, 2, 1.0)
+        time.sleep(1.2)
+        resume_time = time.time()
+        device.resume()
+        assert training.result() == 2
+
+    assert [event.time for event in events if isinstance(event, SubmitEvent)][1] >= resume_time + 1.0
+
+
+def test_device_leaves_a_name_that_does_not_resolve_in_time(pool, tmp_path, monkeypatch):
+    def resolve_name(host, *arguments, resolve=socket.getaddrinfo, **options):
+        if host == "localhost":
+            lookup(lambda: None)
+        return resolve(host, *arguments, **options)
+
+    lookup = BlockedRequest()
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    urls = [pool.urls[0].replace("127.0.0.1", "localhost"), *pool.urls]
+    with Device(urls, pool.credential, tmp_path / "state", NOTES) as device:
+        assert device.train(1) == 1
+
+    assert lookup.has_arrived.is_set()
+    assert not lookup.has_expired
+    lookup.is_released.set()
+
+
+def test_first_request_leaves_a_silent_server(pool, open_device):
+    pool.faults["begin"].append(request := BlockedRequest())
+    with pool.run_server(), open_device(min_request_timeout_seconds=60) as device:
+        assert device.train(1) == 1
+        assert not request.has_expired
+        request.is_released.set()
+
+
+def test_completion_continues_after_a_refusal(pool, open_device):
+    pool.predicted_token_ids.extend([70] * 20)
+    pool.faults["predict"].extend([pass_request, refuse_request(RefusalCause.OVERLOADED)] * 3)
+    with open_device() as device:
+        assert device.complete("pallet", max_token_count=4)
+
+    assert len(pool.predict_requests) == 4
