@@ -99,3 +99,15 @@ def test_devices_of_two_shifts_come_and_go(pool, tmp_path, source_arguments):
     with pool.create_client() as client:
         assert client.get_version().step_count == summary["acked_step_count"]
         assert not verify_run(tmp_path / "run", pool.job.path, client=client).has_violation
+
+
+def test_report_of_an_earlier_run_is_not_merged(pool, tmp_path):
+    arguments = [*list_fleet_arguments(pool, tmp_path / "run"), "--devices", 2, "--shard-count", 2]
+    run_json_command(*arguments, "--shard-index", 1, "--steps", 2)
+    run_json_command(*arguments, "--shard-index", 0, "--steps", 4)
+    report_paths = sorted(tmp_path.glob("run/report-*.json"))
+    assert subprocess.run(build_command("merge-reports", *report_paths)).returncode == 1
+
+    failing_arguments = ["--shard-index", 1, "--steps", 4, "--notes", tmp_path / "missing.txt"]
+    assert subprocess.run(build_command(*arguments, *failing_arguments)).returncode == 1
+    assert not report_paths[1].exists()

@@ -98,6 +98,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.operations.verification.read_recorder import ReadRecorder
     from splittune.protocol.server_list import normalize_url
 
+    report_path = arguments.output_directory / f"report-{arguments.shard_index}.json"
     job = JobDirectory(arguments.job_directory)
     job_id = job.load_settings().job_id
     settings = FleetSettings(
@@ -119,6 +120,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         tcp_segment_bytes=arguments.tcp_segment_bytes,
         keep_payloads=arguments.keep_payloads,
     )
+    report_path.unlink(missing_ok=True)  # If this run fails, that of the previous one must not pass for it.
     interrupt_on_termination()
     credential = read_credential(SecretsDirectory(job.secrets_directory).operator_credential_path)
     with OperatorClient(settings.urls, credential) as client, contextlib.ExitStack() as stack:
@@ -135,9 +137,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 )
             )
         report = run_fleet(settings, report_progress=stack.enter_context(ProgressPrinter()).show_progress)
-    (arguments.output_directory / f"report-{settings.shard_index}.json").write_bytes(
-        msgspec.json.encode(report)
-    )
+    report_path.write_bytes(msgspec.json.encode(report))
     summary = summarize_reports([report])
     print(json.dumps(summary) if arguments.json else format_summary(summary))
     return 1 if report.errors else 0

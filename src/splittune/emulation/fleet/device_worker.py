@@ -7,6 +7,7 @@ import gc
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+from splittune.common.errors import SplittuneError
 from splittune.device import Device, DeviceOptions, FrontRuntime, StepStatus
 from splittune.device.state import DeviceState
 from splittune.emulation.fleet.settings import FleetSettings
@@ -45,6 +46,7 @@ class Slot:
         self.device.warm_up()
 
     def follow_schedule(self, start_time: float, record_ack: Callable[[], None]) -> None:
+        idle_count = 0
         for visit in self._visits:
             if visit is not self._visits[0]:
                 self.close()
@@ -57,6 +59,11 @@ class Slot:
                     )
                     if result.status is StepStatus.ACKED:
                         record_ack()
+                    idle_count += result.status is StepStatus.IDLE
+        if idle_count:
+            raise SplittuneError(
+                f"{idle_count} steps had no note below the pass limit; give the fleet more notes"
+            )
 
     def close(self) -> None:
         if hasattr(self, "device"):  # Absent if opening the next device failed.
@@ -75,16 +82,12 @@ class Slot:
         )
         directory = settings.get_data_directory(device_id)
         state = None if self._states is None else self._states[device_id]
-        notes = visit.load_notes() if state is None else ()
-        return Device(
-            visit.urls,
-            visit.credential,
-            directory,
-            notes,
-            runtime=self._runtime,
-            options=options,
-            state=state,
+        device = Device(
+            visit.urls, visit.credential, directory, runtime=self._runtime, options=options, state=state
         )
+        if state is None:
+            device.add_notes(visit.load_notes(device.step_count))
+        return device
 
 
 def run_device_worker(

@@ -40,7 +40,7 @@ def precompute_payloads(
     candidate_count = count * _CANDIDATES_PER_PAYLOAD
     candidates = list(sample_steps(runtime.tokenizer, runtime.manifest.device, texts, candidate_count, seed))
     candidates.sort(key=lambda step: step.token_count)
-    front = Front(runtime.manifest, runtime.base_weights_path)
+    front = Front(runtime.manifest, runtime.base_weights_file)
     steps = candidates[_CANDIDATES_PER_PAYLOAD // 2 :: _CANDIDATES_PER_PAYLOAD]
     return [runtime.compute_payload(front, step, index, encoding) for index, step in enumerate(steps)]
 
@@ -61,7 +61,7 @@ def run_load_worker(
     worker_index: int,
 ) -> None:
     gevent.get_hub().NOT_ERROR += (SplittuneError,)  # The shard reports it, without a traceback.
-    texts = [text for visits in slot_visits[:_SAMPLED_DEVICE_COUNT] for text in visits[0].load_notes()]
+    texts = [text for visits in slot_visits[:_SAMPLED_DEVICE_COUNT] for text in visits[0].load_notes(0)]
     payloads = precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index, Encoding.INT8)
     states = defaultdict[str, DeviceState](functools.partial(_PrecomputedState, payloads))
     record_ack = functools.partial(table.record_ack, worker_index)

@@ -57,11 +57,12 @@ def plan_slots(settings: FleetSettings, device_settings: DeviceSettings) -> list
         for visit in visits:
             step_counts[visit.device_index] += len(visit.steps)
 
-    def load_notes(device_index: int) -> list[str]:
+    def load_notes(device_index: int, earlier_step_count: int) -> list[str]:
         if assigned:
             return assigned[device_index].texts
         # The device gets enough notes to stay below the pass limit until the end of the run.
         step_count = step_counts[device_index] + 2 * (settings.step_count or 0) / slot_count
+        step_count += earlier_step_count if workload else 0
         token_count = step_count * device_settings.mean_step_tokens / device_settings.max_passes_per_note
         note_count = max(DEFAULT_NOTE_COUNT, math.ceil(token_count / _MIN_MEAN_NOTE_TOKENS))
         return generator.generate_notes(settings.first_device_index + device_index, note_count)

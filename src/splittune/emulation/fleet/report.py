@@ -101,6 +101,9 @@ class FleetIdentity(msgspec.Struct, frozen=True, kw_only=True):
     first_device_index: int
     shard_count: int
     workload: Workload | None  # None in a closed loop.
+    step_count: int | None = None  # Of a closed loop.
+    start_time: float | None = None
+    seed: int = 0
 
 
 class ShardReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -126,7 +129,7 @@ def summarize_reports(reports: Sequence[ShardReport], *, has_timeline: bool = Fa
     fleet = reports[0].fleet
     if any(report.fleet != fleet for report in reports):
         raise InvalidInputError(
-            "the reports differ in job, fleet size or workload, so they are not of one run"
+            "the reports differ in job, fleet size, workload, seed or start time, so they are not of one run"
         )
     shard_indexes = {report.shard_index for report in reports}
     if len(shard_indexes) < len(reports):

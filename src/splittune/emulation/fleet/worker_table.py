@@ -36,7 +36,7 @@ class EmulatedDevice:
 
     credential: Credential
     urls: list[str]  # Rotated, so that devices start at different servers.
-    load_notes: Callable[[], list[str]]
+    load_notes: Callable[[int], list[str]]  # Takes the number of the device's earlier steps.
     steps: list[DueStep]  # Times are relative to the start of the run.
     is_connected_early: bool
 
