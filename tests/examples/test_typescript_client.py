@@ -21,6 +21,7 @@ from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetPaused, SetRevoked
 from splittune.protocol.messages import RefusalCause
 from tests.device.fake_pool import FakePool, refuse_request
+from tests.device.test_replacement import count_passes
 from tests.support.commands import run_json_command
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import save_model_with_bos
@@ -169,3 +170,10 @@ def test_client_with_one_url_reconnects_after_unavailable(fake_pool):
     fake_pool.faults["begin"].extend([refuse_and_record_connection] * 3)
     assert run_client(*fake_pool.arguments, "--steps=1")["sequence"] == 1
     assert len(threads) == 3
+
+
+def test_each_note_gets_its_passes_when_the_file_changes(fake_pool, tmp_path):
+    for indexes, step_count in ((range(10), 3), (range(20), 5), (range(20), 100), (range(15, 30), 100)):
+        (tmp_path / "notes.txt").write_text("".join(f"pallet {index} short\n" for index in indexes))
+        run_client(*fake_pool.arguments, f"--steps={step_count}")
+    assert count_passes(fake_pool.payloads) == {4: 30}

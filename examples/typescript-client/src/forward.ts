@@ -4,7 +4,7 @@ import { Tokenizer } from "@huggingface/tokenizers";
 import type { InferenceSession, Tensor } from "onnxruntime-node";
 import type { Bundle } from "./bundle.js";
 import { encodePasses } from "./encodings.js";
-import type { Encoding, Front, Payload } from "./replay.js";
+import { computeSha256, type Encoding, type Front, type Payload } from "./replay.js";
 
 // The variable must be set before the native library loads.
 process.env.ORT_DISABLE_TELEMETRY = "1";
@@ -12,35 +12,50 @@ const { default: runtime } = await import("onnxruntime-node");
 
 /** A note, or a piece of a long one. */
 interface Note {
+  key: string; // Identifies it by its tokens and the number of equal notes before it.
   inputs: number[];
   labels: number[];
 }
 
 export type Batch = Note[];
 
-/** Tokenizes `texts` and packs them, in order, into batches with a mean of `mean_step_tokens`. */
-export function packBatches(bundle: Bundle, texts: string[]): Batch[] {
+export function tokenizeNotes(bundle: Bundle, texts: string[]): Note[] {
   const { device, end_of_text_id: endOfTextId, start_of_text_id: startOfTextId = endOfTextId } = bundle.manifest;
   // Without the special entries of added_tokens, text that spells a special token is plain text.
   const addedTokens = bundle.tokenizerJson.added_tokens.filter((token) => !token.special);
   const tokenizer = new Tokenizer({ ...bundle.tokenizerJson, added_tokens: addedTokens }, {});
-  const batches: Batch[] = [];
-  let batchTokenCount = Infinity;
-  let totalTokenCount = 0;
+  const notes: Note[] = [];
+  const occurrenceCounts = new Map<string, number>();
   for (const text of texts) {
     const tokens = [startOfTextId, ...tokenizer.encode(text, { add_special_tokens: false }).ids, endOfTextId];
     for (let start = 0; start < tokens.length - 1; start += device.max_step_tokens) {
       const piece = tokens.slice(start, start + device.max_step_tokens + 1);
-      const tokenCount = piece.length - 1;
-      const exceedsMean = totalTokenCount + tokenCount / 2 > batches.length * device.mean_step_tokens;
-      if (exceedsMean || batchTokenCount + tokenCount > device.max_step_tokens) {
-        batches.push([]);
-        batchTokenCount = 0;
-      }
-      batches[batches.length - 1].push({ inputs: piece.slice(0, -1), labels: piece.slice(1) });
-      batchTokenCount += tokenCount;
-      totalTokenCount += tokenCount;
+      const hash = computeSha256([Int32Array.from(piece)]).toString("hex", 0, 8);
+      occurrenceCounts.set(hash, (occurrenceCounts.get(hash) ?? 0) + 1);
+      notes.push({ key: `${hash}-${occurrenceCounts.get(hash)}`, inputs: piece.slice(0, -1), labels: piece.slice(1) });
     }
+  }
+  return notes;
+}
+
+/** Packs the notes that have the fewest passes, if below the limit, into batches with a mean of `mean_step_tokens`. */
+export function packBatches(bundle: Bundle, notes: Note[], passCounts: Map<string, number>): Batch[] {
+  const { device } = bundle.manifest;
+  const batches: Batch[] = [];
+  let batchTokenCount = Infinity;
+  let totalTokenCount = 0;
+  const countPasses = (note: Note) => passCounts.get(note.key) ?? 0;
+  const pass = notes.reduce((lowest, note) => Math.min(lowest, countPasses(note)), device.max_passes_per_note - 1);
+  for (const note of notes.filter((note) => countPasses(note) <= pass)) {
+    const tokenCount = note.labels.length;
+    const exceedsMean = totalTokenCount + tokenCount / 2 > batches.length * device.mean_step_tokens;
+    if (exceedsMean || batchTokenCount + tokenCount > device.max_step_tokens) {
+      batches.push([]);
+      batchTokenCount = 0;
+    }
+    batches[batches.length - 1].push(note);
+    batchTokenCount += tokenCount;
+    totalTokenCount += tokenCount;
   }
   return batches;
 }

@@ -4,9 +4,10 @@ import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { AckLog } from "./ack-log.js";
 import { loadBundle } from "./bundle.js";
-import { computePayload, createSession, packBatches } from "./forward.js";
+import { type Batch, computePayload, createSession, packBatches, tokenizeNotes } from "./forward.js";
 import { createResponseError, type Job, type Pool } from "./pool.js";
 import { type Ack, computePayloadHash, deriveSeed, extendChainHash, Front } from "./replay.js";
+import { UploadLog } from "./upload-log.js";
 
 /** Takes up to `stepCount` steps. Stops early if the token budget or the notes' passes are exhausted. */
 export async function trainFront(pool: Pool, dataDirectory: string, texts: string[], stepCount: number): Promise<Front> {
@@ -16,7 +17,9 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   const bundle = await loadBundle(pool, job, jobDirectory);
   const { job_id, base_digest, device: settings } = bundle.manifest;
   const session = await createSession(bundle);
-  const batches = packBatches(bundle, texts);
+  let notes = tokenizeNotes(bundle, texts);
+  let batches: Batch[] = []; // The rest of the current pass.
+  const uploads = new UploadLog(join(jobDirectory, "uploads.jsonl"));
   const front = new Front(settings, bundle.tensors);
   const log = new AckLog(join(jobDirectory, "acks.log"));
   for (const ack of log.recoverAcks((sequence) => deriveSeed(job_id, pool.credential.id, sequence))) front.applyAck(ack);
@@ -27,17 +30,21 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
     for (const ack of acks) front.applyAck(ack);
     // A refused submit may have committed; its ack then comes from `begin` or `history`.
     if (acks.some((ack) => ack.sequence === submittedSequence)) stepCount--;
+    if (acks.length === 1 && acks[0].sequence === submittedSequence) batches.shift();
+    else batches = [];
   }
 
   for (;;) {
     const step = { device_id: pool.credential.id, sequence: front.sequence + 1, chain_hash: front.chainHash };
     let response = await pool.sendMessage("begin", { job_id, base_digest, ...step });
+    if (batches.length === 0) batches = packBatches(bundle, notes, uploads.countPasses(front.sequence));
     // Exit only after a response that the server sends once it has checked the sequence and chain hash.
-    const isDone = stepCount === 0 || front.sequence >= batches.length * settings.max_passes_per_note;
+    const isDone = stepCount === 0 || batches.length === 0;
     if (response.type === "grant") {
       if (isDone) return front;
       if (response.upload_url) pool.switchServer(response.upload_url);
-      const batch = batches[front.sequence % batches.length];
+      const [batch] = batches;
+      uploads.appendUpload({ sequence: step.sequence, keys: batch.map((note) => note.key) });
       const encoding = response.encodings?.includes("int8") ? "int8" : "float16";
       const payload = await computePayload(session, bundle, front, batch, response.seed, encoding);
       response = await pool.sendMessage("submit", { ticket: response.ticket, payload });
@@ -57,8 +64,9 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
       return trainFront(pool, dataDirectory, texts, stepCount);
     } else if (response.type === "rejection" && response.cause === "invalid_payload") {
       console.error(`dropping the notes of sequence=${step.sequence}: ${response.message}`);
-      batches.splice(front.sequence % batches.length, 1);
-      if (batches.length === 0) throw createResponseError(response);
+      const rejectedNotes = new Set(batches.shift());
+      notes = notes.filter((note) => !rejectedNotes.has(note));
+      if (notes.length === 0) throw createResponseError(response);
     } else if (response.type !== "rejection" || response.cause !== "invalid_ticket") {
       throw createResponseError(response);
     }
