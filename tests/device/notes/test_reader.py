@@ -200,3 +200,24 @@ def test_oversized_note_is_refused_without_loading_it(name, prefix, size_bytes):
         assert tracemalloc.get_traced_memory()[1] < 8_000_000
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.tsv", "\ttext\n0\tfirst\n1\tsecond\n"),
+        ("a.csv", "id,picker,text\n1,Ann,first\nid,text,operator\n2,second,Bob\n"),
+        ("a.json", '["first", null, NaN, "second"]'),
+    ],
+)
+def test_unnamed_columns_changed_headers_and_null_rows_give_the_notes(name, content):
+    assert parse_notes(content.encode(), Path(name)) == [Note("first"), Note("second")]
+
+
+@pytest.mark.parametrize(
+    "content",
+    ['id,count,text\n17,2,"torn\n17,1,bolt 12"\n', 'id,text,comment\n1,"torn,\n2,bolt 12",\n'],
+)
+def test_stray_quote_beside_numeric_or_empty_columns_is_an_error(content):
+    with pytest.raises(InvalidInputError, match="a quote joins the rows"):
+        parse_notes(content.encode(), Path("a.csv"))

@@ -63,6 +63,10 @@ def validate_note_text(text: str) -> None:
         raise InvalidInputError(f"the note has {size_bytes:,} bytes; the limit is {MAX_NOTE_BYTES:,}")
 
 
+def _is_null(value: object) -> bool:
+    return value is None or (isinstance(value, float) and math.isnan(value))
+
+
 class NotesReader:
     """Each call continues where the previous one reached the end of the file. An error ends its use."""
 
@@ -166,6 +170,8 @@ class NotesReader:
             raise build_line_error(self._path, line_number, f"{line!r:.80} looks like {description}; {hint}")
 
     def _build_json_note(self, line_number: int, row: object) -> Note:
+        if _is_null(row):
+            return Note("")
         if isinstance(row, str):
             return Note(self._validate_text(line_number, row.strip()))
         if not isinstance(row, dict):
@@ -188,7 +194,7 @@ class NotesReader:
         value = fields.get(name) if name in self._used_columns else None
         if isinstance(value, str):
             return value.strip()
-        if value is None or (isinstance(value, float) and math.isnan(value)):
+        if _is_null(value):
             return ""
         # pandas writes the integers of a column with gaps as floats.
         if isinstance(value, float) and value.is_integer() and abs(value) < _MAX_EXACT_FLOAT:

@@ -95,7 +95,7 @@ class CsvParser:
         try:
             for row in reader:
                 line_number, line = self._row_lines[0]
-                self._reject_joined_rows()
+                self._reject_joined_rows(row)
                 self._row_lines.clear()
                 values = [_clean_value(value) for value in row]
                 if not any(values) or line in titles:
@@ -110,17 +110,17 @@ class CsvParser:
                 cause = f'invalid CSV ({detail}); enclose a value in quotes and write its own quotes as ""'
                 raise build_line_error(self._path, self._row_lines[0][0], cause) from error
 
-    def _reject_joined_rows(self) -> None:
+    def _reject_joined_rows(self, values: list[str]) -> None:
         """Raise if each line of a multi-line row is a whole row too, as when a writer escapes no quotes."""
         if len(self._row_lines) == 1 or len(self._names) == 1:
             return
         # In prose, a space or a digit follows a comma or a semicolon.
         prose_delimiter = re.compile(rf"[{re.escape(self._delimiter)}](?<!\t)(\s|$|(?<=\d,)\d)")
-        if all(
-            line.count(self._delimiter) == len(self._names) - 1 and not prose_delimiter.search(line)
-            for _, line in self._row_lines
-            if line
-        ):
+        lines = [line for _, line in self._row_lines if line]
+        has_field_delimiter = any(
+            self._delimiter in prose_delimiter.sub("", value) for value in values if "\n" in value
+        )
+        if has_field_delimiter and all(line.count(self._delimiter) == len(self._names) - 1 for line in lines):
             last_line_number = self._row_lines[-1][0]
             raise csv.Error(f"a quote joins the rows of this line to line {last_line_number} into one value")
 
@@ -139,7 +139,8 @@ class CsvParser:
             if _DIRECTIVE.match(line):
                 self._directives.add("```" if line.startswith("`") else line)
                 continue
-            for delimiter in CSV_DELIMITERS:
+            # With another delimiter, the tab beside an unnamed column would pass for whitespace.
+            for delimiter in sorted(CSV_DELIMITERS, key=line.__contains__, reverse=True):
                 if self._required_column in (names := split_field_names(line, delimiter)):
                     self._reject_data_row(len(names), delimiter)
                     # A file with one column has no delimiter, so its commas are part of the values.
@@ -161,13 +162,9 @@ class CsvParser:
             raise self._build_header_error()
 
     def _is_repeated_header(self, line: str) -> bool:
-        """Concatenated files repeat their header, possibly with reordered, added or removed columns."""
+        """Concatenated files repeat their header, possibly with reordered or other columns."""
         names, header = set(split_field_names(line, self._delimiter)) - {""}, set(self._names) - {""}
-        return names == header or (
-            self._required_column in names
-            and min(len(names), len(header)) > 1
-            and (names < header or names > header)
-        )
+        return names == header or (self._required_column in names and len(names & header) > 1)
 
     def _set_header(self, line_number: int, names: list[str]) -> None:
         for column in (self._required_column, *self._optional_columns):
