@@ -22,6 +22,7 @@ from splittune.common.durability import hash_file
 from splittune.common.secrets import create_secrets
 from splittune.job import bundle
 from splittune.job.architecture import WeightShapes
+from splittune.job.checksums import write_checksums
 from splittune.job.settings import JobDirectory
 from splittune.model.preparation.settings_files import write_settings
 from splittune.model.tensor_files import encode_header
@@ -66,6 +67,7 @@ def fill_job(template: JobDirectory, job: JobDirectory) -> None:
     write_tensors(job.back_weights_path, architecture.get_back_shapes(settings.cut_layer), bits)
     base_digest = bundle.compute_base_digest(lambda name: hash_file(job.bundle_directory / name))
     write_settings(job, msgspec.structs.replace(settings, base_digest=base_digest))
+    write_checksums(job)
 
 
 def main() -> None:

@@ -17,6 +17,7 @@ from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.full_training import FullTraining
 from splittune.evaluation.options import FullTrainingSettings
 from splittune.evaluation.service_training import ServiceTraining
+from splittune.job.checksums import write_checksums
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
@@ -33,6 +34,7 @@ def train_back(job: JobDirectory, texts: list[list[str]], path: Path, thread_cou
     result = JobDirectory(Path(shutil.copytree(job.back_weights_path.parent, path)))
     names = settings.architecture.get_back_shapes(settings.cut_layer)
     save_file({name: torch.tensor(training.weights[name]) for name in names}, result.back_weights_path)
+    write_checksums(result)
     return result
 
 

@@ -88,3 +88,10 @@ def test_device_maps_no_bundle_file(pool, open_device, tmp_path, monkeypatch):
 
     assert mappings
     assert not any(mappings)
+
+
+def test_device_downloads_from_another_server_if_one_sends_a_damaged_file(pool, open_device):
+    pool.faults["bundle/front.safetensors"].append(lambda execute: execute()[::-1])
+    with pool.run_server(), open_device() as device:
+        assert device.train(1) == 1
+        assert device.compute_digest() == pool.compute_expected_digest()

@@ -1,6 +1,7 @@
 """Timeouts, `stop` and `close` end every wait. The tests compare the order of events, not their times."""
 
 import socket
+import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ import pytest
 
 from splittune.common.errors import SplittuneError
 from splittune.device import Device, StepStatus
+from splittune.protocol.connection import PoolConnection
 from splittune.protocol.events import SubmitEvent
 from splittune.protocol.messages import RefusalCause
 from tests.device.conftest import NOTES
@@ -117,3 +119,17 @@ def test_completion_continues_after_a_refusal(pool, open_device):
         assert device.complete("pallet", max_token_count=4)
 
     assert len(pool.predict_requests) == 4
+
+
+def test_device_that_has_reached_its_pool_retries_through_a_foreign_certificate(
+    pool, open_device, monkeypatch
+):
+    def reject_certificate(*arguments):
+        monkeypatch.undo()
+        raise ssl.SSLCertVerificationError("a captive portal's certificate")
+
+    with open_device() as device:
+        device.train(1)
+    with open_device() as device:
+        monkeypatch.setattr(PoolConnection, "_open_connection", reject_certificate)
+        assert device.train(1) == 1

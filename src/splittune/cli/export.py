@@ -28,6 +28,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.secrets import SecretsDirectory
     from splittune.common.staging import check_directory_is_empty
     from splittune.device.replay.front import replay_front
+    from splittune.job.checksums import verify_job_files
     from splittune.job.settings import JobDirectory
     from splittune.model.checkpoint_files import map_checkpoint
     from splittune.model.preparation.export import write_model
@@ -41,6 +42,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     # Writing a checkpoint takes longer on a larger model, as does a round.
     timeout_seconds = 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", arguments.output_directory)
+    verify_job_files(job)
     credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
     credential = read_credential(credential_path)
     # The system's temporary directory may be in memory, and the checkpoint is as large as the model.

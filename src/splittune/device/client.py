@@ -102,6 +102,9 @@ class DeviceClient:
         self.request_name = ""
         self.sent_time = 0.0
         self.server_list_hash = 0  # Of the latest grant.
+        # Once set, a foreign certificate is a fault of the network, such as a captive portal.
+        self.has_reached_pool = False
+        self._damaged_file_urls: set[str] = set()
         self._recorder = recorder
         self._min_timeout_seconds = options.min_request_timeout_seconds
         self._ack_timeout_seconds, self._heartbeat_seconds = 0.0, math.inf  # Of the latest grant.
@@ -131,6 +134,12 @@ class DeviceClient:
             return self._decode_reply(response, bytes)  # Raises: no reply has this type.
         self._record_success()
         return response.body
+
+    def leave_damaged_server(self) -> bool:
+        """Select another server after a damaged download. Returns False once all have sent one."""
+        self._damaged_file_urls.add(self.request_url)
+        self.connection.fail_over()
+        return not self._damaged_file_urls.issuperset(self.connection.servers.urls)
 
     def begin_step(self, request: BeginRequest) -> Grant | Ack:
         response = self._send_request("begin", msgspec.msgpack.encode(request))
@@ -213,7 +222,7 @@ class DeviceClient:
             self._record_failure(TimeoutEvent, message=str(error))
             if isinstance(error.__cause__, TimeoutError):
                 self._timeout_multiplier = min(_MULTIPLIER_GROWTH * self._timeout_multiplier, _MAX_MULTIPLIER)
-            if isinstance(error, UntrustedServerError):
+            if isinstance(error, UntrustedServerError) and not self.has_reached_pool:
                 self._untrusted_urls.add(self.request_url)
                 if self._untrusted_urls.issuperset(self.connection.servers.urls):
                     raise
@@ -271,7 +280,7 @@ class DeviceClient:
         self._backoff_seconds = 0.0
         self._timeout_multiplier = max(1.0, _MULTIPLIER_DECAY * self._timeout_multiplier)
         self._unavailable_count = 0
-        self._untrusted_urls.clear()
+        self.has_reached_pool = True
 
     def _record_failure(self, event_type: type[Event], **fields: Any) -> None:
         self._recorder.record_event(

@@ -98,6 +98,7 @@ class Device:
             resources.callback(self._client.connection.close)
             if job := self._directory.load_job():
                 self._client.connection.servers.set_announced_urls(job.server_urls)
+                self._client.has_reached_pool = True
                 bundle_directory = self._directory.get_bundle_directory(job.job_id)
                 if runtime is None and not find_missing_files(job, bundle_directory):
                     runtime = FrontRuntime(bundle_directory)

@@ -52,7 +52,7 @@ def download_bundle(
             partial_path.unlink()
             message = f"the download of {file.name} does not have sha256={file.sha256}"
             # A power loss can damage a partial file, and the pool can change jobs during a download.
-            if resume_offset or client.get_job().job_id != job.job_id:
+            if resume_offset or client.get_job().job_id != job.job_id or client.leave_damaged_server():
                 client.raise_with_backoff(message)
             raise SplittuneError(f"{message}; check the job directory of {client.request_url}")
         commit_file(partial_path, directory / file.name)

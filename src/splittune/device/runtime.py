@@ -88,11 +88,7 @@ class FrontRuntime:
         directory = Path(bundle_directory)
         self.manifest = bundle.load_manifest(directory)
         self._files = {name: CheckedFile(directory / name) for name in bundle.list_file_names(directory)}
-        if bundle.compute_base_digest(lambda name: self._files[name].sha256) != self.manifest.base_digest:
-            raise DamagedFileError(
-                f"{directory} is damaged: its weights, embedding and tokenizer do not have "
-                f"base_digest={self.manifest.base_digest}; copy the job's bundle again"
-            )
+        bundle.verify_base_digest(directory, self.manifest.base_digest, lambda name: self._files[name].sha256)
         self.base_weights_file = self._files[bundle.WEIGHTS_FILE_NAME]
         self.thread_count = thread_count
         self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME

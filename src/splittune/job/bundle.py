@@ -40,6 +40,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from splittune.common.checked_file import DamagedFileError
 from splittune.common.errors import InvalidInputError
 from splittune.job.device_settings import DeviceSettings
 
@@ -59,6 +60,7 @@ BUNDLE_FILE_NAMES = (
     EMBEDDING_FILE_NAME,
     TOKENIZER_FILE_NAME,
 )
+_BASE_FILE_NAMES = (WEIGHTS_FILE_NAME, EMBEDDING_FILE_NAME, TOKENIZER_FILE_NAME)
 
 EMBEDDED_INPUT_NAME = "embedded"
 POSITIONS_INPUT_NAME = "positions"
@@ -75,8 +77,16 @@ def list_file_names(bundle_directory: Path) -> list[str]:
 
 def compute_base_digest(get_sha256: Callable[[str], str]) -> str:
     """Return `BundleManifest.base_digest`. get_sha256 gives the hexadecimal SHA-256 of a file, by name."""
-    hashes = "".join(map(get_sha256, (WEIGHTS_FILE_NAME, EMBEDDING_FILE_NAME, TOKENIZER_FILE_NAME)))
+    hashes = "".join(map(get_sha256, _BASE_FILE_NAMES))
     return hashlib.sha256(bytes.fromhex(hashes)).hexdigest()[:32]
+
+
+def verify_base_digest(bundle_directory: Path, base_digest: str, get_sha256: Callable[[str], str]) -> None:
+    if compute_base_digest(get_sha256) != base_digest:
+        raise DamagedFileError(
+            f"{bundle_directory} is damaged: {', '.join(_BASE_FILE_NAMES)} do not have "
+            f"base_digest={base_digest}; restore them from another copy of the job"
+        )
 
 
 def decode_embedding(rows: npt.NDArray[Any]) -> npt.NDArray[np.float32]:

@@ -18,6 +18,7 @@ from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.device.replay.step_rule import COEFFICIENT_QUANTUM
 from splittune.job import bundle
 from splittune.job.architecture import Architecture
+from splittune.job.checksums import write_checksums
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.setting_limits import check_setting_limits
 from splittune.job.settings import JobDirectory, JobSettings, TunableSettings, apply_overrides, validate_split
@@ -130,6 +131,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             pool=sections.pool,
         )
         write_settings(staged, settings)
+        write_checksums(staged)
         check_export(staged)
     return job
 

@@ -1,0 +1,54 @@
+"""Every command that passes a job's files on refuses a damaged copy of the job."""
+
+import json
+import subprocess
+
+import pytest
+
+from splittune.cli.main import main
+from tests.device.test_recovery import delete_file, flip_middle_bit, truncate_file
+from tests.support.commands import build_command
+from tests.support.jobs import copy_tiny_job
+
+NAMES = ["back.safetensors", "bundle/front.safetensors", "bundle/embedding.npy", "bundle/front.onnx"]
+
+
+def list_server_arguments(job):
+    arguments = [f"--job-directory={job.path}", f"--data-directory={job.path.parent / 'data'}"]
+    arguments += [f"--metadata-file={job.path.parent / 'metadata'}"]
+    return [*arguments, "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0"]
+
+
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize(
+    ("damage_file", "has_checksums"), [(flip_middle_bit, True), (truncate_file, True), (delete_file, False)]
+)
+def test_doctor_refuses_a_damaged_job(tmp_path, capsys, name, damage_file, has_checksums):
+    job = copy_tiny_job(tmp_path / "job")
+    damage_file(job.path / name)
+    if not has_checksums:
+        (job.path / "checksums.json").unlink(missing_ok=True)
+
+    assert main(["doctor", *list_server_arguments(job), "--json"]) == 1
+    [check] = [check for check in json.loads(capsys.readouterr().out)["checks"] if check["name"] == "job"]
+    assert check["severity"] == "error"
+    assert name.rpartition("/")[2] in check["message"]
+
+
+def test_server_refuses_a_damaged_graph(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    flip_middle_bit(job.bundle_directory / "front.onnx")
+
+    command = build_command("serve", *list_server_arguments(job))
+    assert (
+        "front.onnx is damaged" in subprocess.run(command, capture_output=True, text=True, timeout=120).stderr
+    )
+
+
+def test_export_refuses_a_damaged_front(tmp_path, capsys):
+    job = copy_tiny_job(tmp_path / "job")
+    flip_middle_bit(job.bundle_directory / "front.safetensors")
+
+    arguments = [f"--job-directory={job.path}", f"--output-directory={tmp_path / 'model'}"]
+    assert main(["export", *arguments, "--url=https://127.0.0.1:1"]) == 1
+    assert "is damaged" in capsys.readouterr().err
