@@ -1,6 +1,7 @@
 """A bundle that is damaged after its download, or that was never downloaded."""
 
 import shutil
+import weakref
 
 import pytest
 from safetensors import safe_open
@@ -11,6 +12,7 @@ from splittune.device import Device, FrontRuntime
 from splittune.device.replay.front import replay_front
 from tests.device.conftest import NOTES
 from tests.device.test_recovery import find_file, flip_middle_bit, zero_file
+from tests.support.jobs import copy_tiny_job
 
 
 def empty_file(path):
@@ -95,3 +97,19 @@ def test_device_downloads_from_another_server_if_one_sends_a_damaged_file(pool, 
     with pool.run_server(), open_device() as device:
         assert device.train(1) == 1
         assert device.compute_digest() == pool.compute_expected_digest()
+
+
+def test_old_runtime_is_freed_before_that_of_a_new_job_is_loaded(pool, open_device, tmp_path, monkeypatch):
+    def load_runtime(directory):
+        live_counts.append(len(runtimes))
+        runtimes.add(runtime := FrontRuntime(directory))
+        return runtime
+
+    runtimes, live_counts = weakref.WeakSet(), []
+    monkeypatch.setattr("splittune.device.device.FrontRuntime", load_runtime)
+    with open_device() as device:
+        device.train(2)
+        pool.start_job(copy_tiny_job(tmp_path / "successor", job_id="successor"))
+        device.train(1)
+
+    assert live_counts == [0, 0]

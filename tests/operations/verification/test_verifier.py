@@ -241,3 +241,10 @@ def test_frozen_back_has_equal_weights_in_all_versions(tmp_path) -> None:
     run.reads = [replace(read, checkpoint_digest="base") for read in run.reads]
     run.write_files(tmp_path)
     assert verify_run(tmp_path, job.path).is_passed
+
+
+def test_lost_step_in_a_log_without_its_start_row_is_named(run: SyntheticRun, build_report) -> None:
+    del run.events[3][0]
+    run.steps = run.steps[:-1]
+    run.summary = replace(run.summary, step_count=23, token_count=23 * 32)
+    assert_step_is_named(build_report(), "P1", 24)

@@ -17,6 +17,7 @@ from splittune.common.machine import count_usable_cores
 from splittune.protocol.events import (
     AckFields,
     DigestEvent,
+    GrantEvent,
     RefusalEvent,
     StartEvent,
     SubmitEvent,
@@ -88,8 +89,12 @@ def _load_event_log(path: Path, job_id: str) -> DeviceEvidence:
     acks: list[AckFields] = []
     digests: list[DigestEvent] = []
     refusals: list[RefusalEvent] = []
-    is_selected_job = False
+    is_selected_job: bool | None = None
     for event in read_events(path):
+        # A rotated log lacks its start row. Until the next one, a seed identifies the job.
+        if is_selected_job is None and isinstance(event, GrantEvent | AckFields):
+            seed = derive_seed(job_id, get_device_key(event.device_id), max(event.sequence, 0))
+            is_selected_job = event.seed == seed or None
         if isinstance(event, StartEvent):
             is_selected_job = event.job_id == job_id
             # Only acks are synced, so a power loss may have dropped later uploads of the same step.
