@@ -1,3 +1,4 @@
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -74,3 +75,30 @@ def test_concurrent_enrolments_are_all_registered(secrets, tmp_path):
         list(executor.map(lambda name: enroll_devices(secrets, {name: ""}, tmp_path / "output"), device_ids))
 
     assert sorted(read_enrolled_device_ids(secrets)) == device_ids
+
+
+@pytest.mark.parametrize(
+    ("missing_fields", "directory_name", "new_site"),
+    [
+        ([], "second", "south"),
+        ([], "second", ""),
+        (["device_sites"], "first", "south"),  # As release 0.3.0 wrote the list.
+        (["device_sites"], "second", "west"),
+        (["device_sites", "sites"], "first", "south"),  # As release 0.1.0 did.
+    ],
+)
+def test_device_keeps_the_site_of_its_first_credential(
+    secrets, tmp_path, missing_fields, directory_name, new_site
+):
+    device_sites = {"a": "north", "b": "south"}
+    path = enroll_devices(secrets, device_sites, tmp_path / "first")["a"]
+    content = json.loads(secrets.enrolled_devices_path.read_text())
+    secrets.enrolled_devices_path.write_text(
+        json.dumps({key: content[key] for key in content.keys() - missing_fields})
+    )
+
+    with pytest.raises(InvalidInputError, match="device_id='a' is enrolled at"):
+        enroll_devices(secrets, {"c": "north", "a": new_site}, tmp_path / directory_name)
+
+    assert (read_credential(path).site, read_enrolled_device_ids(secrets)) == ("north", ["a", "b"])
+    assert enroll_devices(secrets, device_sites, tmp_path / "third")["a"].read_bytes() == path.read_bytes()

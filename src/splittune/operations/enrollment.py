@@ -11,6 +11,7 @@ import msgspec
 
 from splittune.common.credentials import read_credential, write_credential, write_private_file
 from splittune.common.errors import InvalidInputError
+from splittune.common.names import normalize_name
 from splittune.common.secrets import SecretsDirectory
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.step_records import REHEARSAL_SITE
@@ -21,6 +22,7 @@ class _EnrolledDevices(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     device_ids: list[str]
     sites: list[str] = msgspec.field(default_factory=list)  # Release 0.1.0 recorded none.
+    device_sites: dict[str, str] = msgspec.field(default_factory=dict)  # Recorded since release 0.3.1.
 
 
 def get_credential_path(directory: Path, device_id: str) -> Path:
@@ -41,26 +43,32 @@ def enroll_devices(
             raise InvalidInputError(f"{device_id=} has {site=}, which is reserved; choose another site name")
     credentials = [secrets.issue_credential(device_id, site) for device_id, site in device_sites.items()]
     paths = {device_id: get_credential_path(output_directory, device_id) for device_id in device_sites}
+    file_sites: dict[str, str] = {}  # Of this pool's credentials in output_directory, by device id.
     for credential in credentials:
         path = paths[credential.id]
         if path.exists() and path.stat().st_size > 0:
             existing = read_credential(path)
             if (existing.role, existing.id) != (credential.role, credential.id):
                 raise InvalidInputError(f"{path} holds the credential of {existing.role} {existing.id!r}")
+            if existing.ca_certificate == credential.ca_certificate:
+                file_sites[credential.id] = existing.site
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    _register_devices(secrets, device_sites)
+    _register_devices(secrets, device_sites, file_sites)
     for credential in credentials:
         write_credential(paths[credential.id], credential)
     return paths
 
 
-def _register_devices(secrets: SecretsDirectory, device_sites: Mapping[str, str]) -> None:
+def _register_devices(
+    secrets: SecretsDirectory, device_sites: Mapping[str, str], file_sites: Mapping[str, str]
+) -> None:
     """Record the device ids and sites, unless two ids would share a device key and so a step history."""
     lock_descriptor = os.open(secrets.path, os.O_RDONLY)
     try:
         fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
         ids_by_key: dict[int, str] = {}
         previous = _read_enrolled_devices(secrets)
+        _check_sites_unchanged(previous, device_sites, file_sites)
         for device_id in (*previous.device_ids, *device_sites):
             other_id = ids_by_key.setdefault(derive_device_key(device_id), device_id)
             if other_id != device_id:
@@ -68,10 +76,38 @@ def _register_devices(secrets: SecretsDirectory, device_sites: Mapping[str, str]
                     f"device_id={device_id!r} has the same device key as {other_id!r}; choose another id"
                 )
         sites = sorted({*previous.sites, *device_sites.values()})
-        enrolled = _EnrolledDevices(format_version=1, device_ids=list(ids_by_key.values()), sites=sites)
+        enrolled = _EnrolledDevices(
+            format_version=1,
+            device_ids=list(ids_by_key.values()),
+            sites=sites,
+            device_sites={**previous.device_sites, **device_sites},
+        )
         write_private_file(secrets.enrolled_devices_path, msgspec.json.encode(enrolled), is_durable=True)
     finally:
         os.close(lock_descriptor)
+
+
+def _check_sites_unchanged(
+    previous: _EnrolledDevices, device_sites: Mapping[str, str], file_sites: Mapping[str, str]
+) -> None:
+    """Tokens do not expire, so a device with those of two sites could escape either site's pause or limit."""
+    known_sites = {**file_sites, **previous.device_sites}
+    previous_ids, previous_sites = set(previous.device_ids), set(map(normalize_name, previous.sites))
+    for device_id, site in device_sites.items():
+        if (old_site := known_sites.get(device_id)) is not None:
+            is_changed = normalize_name(old_site) != normalize_name(site)
+        else:  # An earlier release recorded only the set of all sites.
+            is_changed = (
+                device_id in previous_ids
+                and bool(previous_sites)
+                and normalize_name(site) not in previous_sites
+            )
+        if is_changed:
+            old_description = "another site" if old_site is None else f"site={old_site!r}"
+            raise InvalidInputError(
+                f"{device_id=} is enrolled at {old_description}, and that credential would escape the limits "
+                f"of {site=}; keep its site, or enroll the device under a new id and revoke the old id"
+            )
 
 
 def read_enrolled_device_ids(secrets: SecretsDirectory) -> list[str]:
