@@ -27,7 +27,7 @@ _BACKLOG = 16_384
 _MAX_AUTHENTICATED_COUNT = 16_384
 _MAX_ANONYMOUS_COUNT = 4_096
 # What all anonymous connections may have sent. The parser keeps two copies, and objects for each line.
-_MAX_ANONYMOUS_BYTES = 64 << 20
+_MAX_ANONYMOUS_BYTES = 32 << 20
 _LINE_OVERHEAD_BYTES = 128
 _RESERVED_DESCRIPTOR_COUNT = 64
 # Per iteration of the event loop, so that requests on established connections wait for few handshakes.
@@ -166,7 +166,7 @@ class HttpsListener:
                 ssl=self.context,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
                 ssl_shutdown_timeout=IDLE_TIMEOUT_SECONDS,  # A slow client still reads the response's end.
-                ssl_incoming_bio_size=4 * _TLS_RECORD_BYTES,  # One system call reads most uploads.
+                ssl_incoming_bio_size=_TLS_RECORD_BYTES,  # Anonymous connections have these buffers too.
                 ssl_outgoing_bio_size=_TLS_RECORD_BYTES,
             )
         except OSError:  # The event loop has closed the socket.
