@@ -1,10 +1,20 @@
 """Revocations, site pauses and the order of commands in the replicated state."""
 
 import dataclasses
+import random
+import tracemalloc
 
 import msgspec
+import pytest
 
-from splittune.protocol.control import SetPaused, SetRevoked, SetSiteLimit
+from splittune.protocol.control import (
+    JobControl,
+    SetPaused,
+    SetRevoked,
+    SetSiteLimit,
+    apply_command,
+    normalize_control,
+)
 from splittune.protocol.identifiers import derive_device_key
 from splittune.replication.rounds.plan import Verdict
 from splittune.replication.state.ledger import Ledger
@@ -75,3 +85,49 @@ def test_log_and_snapshot_of_the_first_release_give_one_state_with_its_site_paus
     assert ledger.control.site_steps_per_second == {"K\xf6ln": 0.0}
     commit_round(ledger, commands=[SetSiteLimit("K\xf6ln", None, after_version=1)])
     assert ledger.control.site_steps_per_second == {}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_ledger_and_its_copies_follow_apply_command(seed):
+    rng, names = random.Random(seed), ["a", "b", "Zo\xeb 1", "Zoe\u0308 1", "Zo\xeb\xa01"]
+    ledger, expected = Ledger("job", 1000), JobControl(token_budget=1000)
+    for version in range(1, 40):
+        after_version = None if version < 12 else rng.randint(version - 4, version)
+        command = rng.choice(
+            [
+                *[
+                    SetRevoked(rng.choices(names, k=3), flag, after_version=after_version)
+                    for flag in (True, False)
+                ],
+                SetSiteLimit(rng.choice(names), rng.choice([None, 0.0, 1.0]), after_version=after_version),
+            ]
+        )
+        copy, unchanged_copy = copy_ledger(ledger), copy_ledger(ledger)
+        for target in (ledger, copy):
+            commit_round(target, commands=[command])
+        commit_round(unchanged_copy)
+
+        previous, expected = expected, apply_command(expected, command, version)
+        assert ledger.control == copy.control == normalize_control(expected)
+        assert ledger.revoked_device_keys == set(map(derive_device_key, ledger.control.revoked_device_ids))
+        assert (ledger.compute_digest(), ledger.export_state()) == (
+            copy.compute_digest(),
+            copy.export_state(),
+        )
+        assert (ledger.compute_digest() == unchanged_copy.compute_digest()) == (expected == previous)
+
+
+def test_command_and_digest_do_not_copy_earlier_revocations():
+    ledger = Ledger("job", 1000)
+    commit_round(
+        ledger, commands=[SetRevoked([f"device-{index}" for index in range(50_000)], after_version=0)]
+    )
+
+    tracemalloc.start()
+    commit_round(ledger, commands=[SetRevoked(["stolen"], after_version=1), SetPaused(True, after_version=1)])
+    ledger.compute_digest()
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+
+    assert len(ledger.control.revoked_device_ids) == 50_001
+    assert peak_bytes < 200_000

@@ -8,6 +8,7 @@ import pytest
 
 from splittune.cli.main import main
 from splittune.common.credentials import read_credential
+from splittune.common.errors import SplittuneError
 from splittune.protocol.connection import PoolConnection
 from splittune.protocol.control import SetRevoked
 from splittune.protocol.messages import SubmitRequest
@@ -123,3 +124,15 @@ def test_limit_site_refuses_an_unknown_site(pool, operator, run_cli, tmp_path, c
 
     limits = operator.get_access_rules().site_steps_per_second
     assert limits.keys() & {"nowhere", "Koln", "K\xf6ln", "planned"} == {"K\xf6ln", "planned"}
+
+
+def test_long_revocation_list_takes_several_rounds_and_has_a_limit(operator):
+    device_ids, version = [f"lost-{index}" for index in range(25_000)], operator.get_version().version
+
+    assert operator.execute_command(SetRevoked(device_ids)).version >= version + 2 * 3
+
+    revoked_ids = operator.get_access_rules().revoked_device_ids
+    assert revoked_ids >= set(device_ids)
+    with pytest.raises(SplittuneError, match="980,000 new ids"):
+        operator.execute_command(SetRevoked([f"{index:x}" for index in range(980_000)]))
+    assert operator.get_access_rules().revoked_device_ids == revoked_ids

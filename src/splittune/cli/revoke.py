@@ -8,9 +8,8 @@ from splittune.cli._notes_arguments import add_device_list_arguments, get_notes_
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.common.errors import InvalidInputError
 from splittune.common.names import normalize_name
-from splittune.protocol.control import SetRevoked
+from splittune.protocol.control import REVOCATION_BATCH_SIZE, SetRevoked
 
-_DEVICES_PER_COMMAND = 20_000
 _MAX_NAMED_ID_COUNT = 10
 
 
@@ -34,8 +33,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     unseen_ids: list[str] = []
     with open_client(arguments) as client:
         version = client.get_version().version
-        for offset in range(0, len(device_ids), _DEVICES_PER_COMMAND):
-            batch = device_ids[offset : offset + _DEVICES_PER_COMMAND]
+        for offset in range(0, len(device_ids), REVOCATION_BATCH_SIZE):
+            batch = device_ids[offset : offset + REVOCATION_BATCH_SIZE]
             client.execute_command(SetRevoked(batch, is_revoked=not arguments.restore, after_version=version))
             # The pool has no list of enrolled devices, so it accepts a misspelled id.
             unseen_ids += client.find_unseen_devices(batch)

@@ -10,7 +10,7 @@ _JOINERS = re.compile("(?<=[^\x00-\x7f])[\N{ZERO WIDTH NON-JOINER}\N{ZERO WIDTH 
 
 def normalize_name(value: str) -> str:
     """Return value as an operator would type it: with composed accents and ordinary spaces."""
-    return _SPACES.sub(" ", unicodedata.normalize("NFC", value))
+    return value if value.isascii() else _SPACES.sub(" ", unicodedata.normalize("NFC", value))
 
 
 def is_printable_name(value: str) -> bool:

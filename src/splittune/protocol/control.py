@@ -6,6 +6,7 @@ however late it arrives, and a client may retry a command whose outcome is unkno
 """
 
 import math
+from collections.abc import Set
 
 import msgspec
 from msgspec.structs import replace
@@ -79,12 +80,12 @@ Command = (
 class JobControl(msgspec.Struct, frozen=True, kw_only=True):
     token_budget: int
     is_paused: bool = False
-    revoked_device_ids: frozenset[str] = frozenset()
+    revoked_device_ids: Set[str] = frozenset()
     site_steps_per_second: dict[str, float] = msgspec.field(default_factory=dict)
     pinned_checkpoint: PinnedCheckpoint | None = None
     # The revocations come from a backup or a previous job and may be incomplete, so no device is served.
     is_access_unconfirmed: bool = False
-    command_versions: dict[str, int] = msgspec.field(default_factory=dict)  # By `_get_value_keys`.
+    command_versions: dict[str, int] = msgspec.field(default_factory=dict)  # By `get_value_keys`.
     # Versions repeat after a rollback, so tickets also name this: the Unix time in nanoseconds at which the
     # last rollback was recorded. Unlike a counter, it also increases over a rollback that erases that record.
     timeline: int = 0
@@ -110,11 +111,11 @@ def apply_command(control: JobControl, command: Command, version: int) -> JobCon
     if command.after_version >= version:  # It was read from another pool, such as the one before a restore.
         return control
     command_versions = control.command_versions
-    keys = {key for key in _get_value_keys(command) if command_versions.get(key, 0) <= command.after_version}
+    keys = {key for key in get_value_keys(command) if command_versions.get(key, 0) <= command.after_version}
     if not keys:
         return control
     if isinstance(command, SetRevoked):
-        pairs = zip(command.device_ids, _get_value_keys(command), strict=True)
+        pairs = zip(command.device_ids, get_value_keys(command), strict=True)
         command = replace(command, device_ids=[device_id for device_id, key in pairs if key in keys])
     control = _set_values(normalize_control(control), command)
     return replace(control, command_versions=command_versions | dict.fromkeys(keys, version))
@@ -122,13 +123,15 @@ def apply_command(control: JobControl, command: Command, version: int) -> JobCon
 
 def is_command_in_effect(control: JobControl, command: Command) -> bool:
     """Return whether control has every value that command sets."""
+    if isinstance(command, SetRevoked):
+        return all((name in control.revoked_device_ids) == command.is_revoked for name in command.device_ids)
     return _set_values(control, command) == control
 
 
 def _record_rollback(control: JobControl, command: RecordRollback, version: int) -> JobControl:
     if command.previous_timeline not in (None, control.timeline):
         return control
-    [access_key] = _get_value_keys(SetAccessConfirmed())
+    [access_key] = get_value_keys(SetAccessConfirmed())
     return replace(
         control,
         timeline=max(command.timeline, control.timeline + 1),
@@ -138,7 +141,7 @@ def _record_rollback(control: JobControl, command: RecordRollback, version: int)
     )
 
 
-def _get_value_keys(command: Command) -> list[str]:
+def get_value_keys(command: Command) -> list[str]:
     match command:
         case SetRevoked(device_ids):
             return [f"device:{device_id}" for device_id in device_ids]
@@ -156,7 +159,9 @@ def _set_values(control: JobControl, command: Command) -> JobControl:
             return replace(control, token_budget=token_budget)
         case SetRevoked(device_ids, is_revoked):
             combine = frozenset.union if is_revoked else frozenset.difference
-            return replace(control, revoked_device_ids=combine(control.revoked_device_ids, device_ids))
+            return replace(
+                control, revoked_device_ids=combine(frozenset(control.revoked_device_ids), device_ids)
+            )
         case SetSiteLimit(site, steps_per_second):
             limits = {name: rate for name, rate in control.site_steps_per_second.items() if name != site}
             if steps_per_second is not None:

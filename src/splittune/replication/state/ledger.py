@@ -5,6 +5,7 @@ byte for byte.
 """
 
 from collections import deque
+from collections.abc import Set
 
 import msgspec
 import numpy as np
@@ -14,11 +15,12 @@ from splittune.common.buffers import Buffer
 from splittune.common.isolation import isolate_failure
 from splittune.protocol.access import AccessRules
 from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
-from splittune.protocol.control import Command, JobControl, apply_command, normalize_control
-from splittune.protocol.identifiers import derive_device_key, extend_chain_hash
+from splittune.protocol.control import Command, JobControl
+from splittune.protocol.identifiers import extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack, get_parent_versions
 from splittune.replication.formats.blob_file import compute_checksum
+from splittune.replication.state.control_state import ControlState
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
 
@@ -43,7 +45,7 @@ class _Summary(msgspec.Struct, kw_only=True):
     step_count: int = 0
     token_count: int = 0
     update_count: int = 0
-    encoded_control: bytes
+    encoded_control: bytes = b""  # Set only in an exported state.
     budget_changes: list[tuple[int, int]]
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
     generated_token_count: int = 0
@@ -70,9 +72,17 @@ class Ledger:
         self.unflushed_rounds: deque[StepRecords] = deque(maxlen=_MAX_UNFLUSHED_ROUND_COUNT)
         self.statistics = TrainingStatistics()  # Lacks the rounds since the last `update_statistics`.
         self._unobserved_rounds: list[tuple[StepRecords, list[bytes]]] = []
-        self._summary = _Summary(encoded_control=b"", budget_changes=[(0, token_budget)])
-        self._store_control(control)
+        self._summary = _Summary(budget_changes=[(0, token_budget)])
+        self._control = ControlState(msgspec.msgpack.encode(control, order="deterministic"))
         self._sessions = SessionTable()
+
+    @property
+    def control(self) -> JobControl:
+        return self._control.control
+
+    @property
+    def revoked_device_keys(self) -> Set[int]:
+        return self._control.revoked_device_keys
 
     @property
     def version(self) -> int:
@@ -161,11 +171,8 @@ class Ledger:
             summary.token_count += int(records["token_count"].sum())
             summary.generated_token_count += update.generated_token_count
             summary.update_count += 1
-        if update.commands:
-            control = self._stored_control
-            for command in update.commands:
-                control = apply_command(control, command, summary.version)
-            self._store_control(control)
+        for command in update.commands:
+            self._control.apply_command(command, summary.version)
         if self.control.token_budget != summary.budget_changes[-1][1]:
             summary.budget_changes.append((summary.version, self.control.token_budget))
         return records
@@ -181,7 +188,8 @@ class Ledger:
 
     def export_state(self) -> bytes:
         self.update_statistics()
-        state = _State(self._summary, self._sessions.get_bytes())
+        summary = msgspec.structs.replace(self._summary, encoded_control=self._control.encode_control())
+        state = _State(summary, self._sessions.get_bytes())
         with isolate_failure("exporting the training statistics"):
             state.statistics = self.statistics.export_state()
         return msgspec.msgpack.encode(state)
@@ -192,7 +200,7 @@ class Ledger:
         self._summary, self.statistics, self._unobserved_rounds = decoded.summary, TrainingStatistics(), []
         with isolate_failure("importing the training statistics"):
             self.statistics = TrainingStatistics(decoded.statistics)
-        self._store_control(msgspec.msgpack.decode(self._summary.encoded_control, type=JobControl))
+        self._control, self._summary.encoded_control = ControlState(self._summary.encoded_control), b""
         sessions = np.frombuffer(decoded.sessions, SESSION_DTYPE)
         self._sessions = SessionTable()
         self._sessions.store_sessions(sessions)
@@ -205,11 +213,4 @@ class Ledger:
 
     def compute_digest(self) -> bytes:
         summary = msgspec.msgpack.encode(self._summary)
-        return compute_checksum(summary + self._sessions.compute_digest())
-
-    def _store_control(self, control: JobControl) -> None:
-        # Release 0.1.0 stored names as given, and replaying its log must give the state in its snapshots.
-        self._stored_control = control
-        self._summary.encoded_control = msgspec.msgpack.encode(control, order="deterministic")
-        self.control = normalize_control(control)
-        self.revoked_device_keys = frozenset(map(derive_device_key, self.control.revoked_device_ids))
+        return compute_checksum(summary + self._control.compute_digest() + self._sessions.compute_digest())

@@ -26,7 +26,7 @@ class BackupApi:
         control = self._services.member.ledger.control
         rules = AccessRules(
             source_job_id=self._services.settings.job_id,
-            revoked_device_ids=control.revoked_device_ids,
+            revoked_device_ids=frozenset(control.revoked_device_ids),
             site_steps_per_second=control.site_steps_per_second,
             is_confirmed=not control.is_access_unconfirmed,
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -13,12 +14,14 @@ from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import parse_name
 from splittune.protocol.control import (
+    REVOCATION_BATCH_SIZE,
     Command,
     RecordRollback,
     SetPinnedCheckpoint,
     SetRevoked,
     SetSiteLimit,
     SetTokenBudget,
+    get_value_keys,
     is_command_in_effect,
 )
 from splittune.protocol.identifiers import derive_device_key
@@ -52,6 +55,11 @@ from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)
 _Query = TypeVar("_Query")
+# Every snapshot encodes each id that a command has named. A short list is accepted even beyond this.
+_MAX_NAMED_DEVICE_COUNT = 1_000_000
+_SHORT_LIST_ID_COUNT = 100
+# It parses lists of devices. Rounds use the event loop's default threads, and must not queue behind those.
+_EXECUTOR = ThreadPoolExecutor(1, "device-ids")
 _MAX_INTEGER = 2**53
 _MAX_SITE_STEPS_PER_SECOND = 1e9
 _RECENT_ACK_COUNT = 20
@@ -282,10 +290,11 @@ class OperatorApi:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
             body = await read_body(request, MAX_COMMAND_BYTES)
         device_ids = _decode_body(body, DeviceList, "a list of devices").device_ids
-        keys = await asyncio.to_thread(
+        keys = await asyncio.get_running_loop().run_in_executor(
+            _EXECUTOR,
             lambda: np.array(
                 [derive_device_key(parse_name("device_id", name)) for name in device_ids], np.uint64
-            )
+            ),
         )
         await self._services.member.wait_until_current()
         sequences = self._services.member.ledger.get_sessions(keys)["record"]["sequence"]
@@ -293,12 +302,40 @@ class OperatorApi:
         return encode_response(DeviceList(unseen_ids), is_json=True)
 
     async def _execute_command(self, request: web.Request) -> web.Response:
-        async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
-            command = decode_command(await read_body(request, MAX_COMMAND_BYTES))
-            await self._services.member.execute_command(command)
-        if not is_command_in_effect(self._services.member.ledger.control, command):
+        member, timeout_seconds = (
+            self._services.member,
+            self._services.settings.pool.get_request_timeout_seconds(),
+        )
+        async with asyncio.timeout(timeout_seconds):
+            body = await read_body(request, MAX_COMMAND_BYTES)
+        command = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, decode_command, body)
+        is_in_effect = True
+        for batch in await self._split_revocation(command) if isinstance(command, SetRevoked) else [command]:
+            async with asyncio.timeout(timeout_seconds):
+                await member.execute_command(batch)
+            is_in_effect &= is_command_in_effect(member.ledger.control, batch)
+        if not is_in_effect:
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(command.after_version))
         return await self._get_version(request)
+
+    async def _split_revocation(self, command: SetRevoked) -> list[Command]:
+        """Return a command for each batch. Raises InvalidInputError if the ledger cannot hold the ids."""
+        device_ids = command.device_ids
+        if len(device_ids) <= _SHORT_LIST_ID_COUNT:
+            return [command]
+        batches: list[Command] = []
+        versions, new_count = self._services.member.ledger.control.command_versions, 0
+        for offset in range(0, len(device_ids), REVOCATION_BATCH_SIZE):
+            batch_ids = device_ids[offset : offset + REVOCATION_BATCH_SIZE]
+            batches.append(msgspec.structs.replace(command, device_ids=batch_ids))
+            new_count += len({key for key in get_value_keys(batches[-1]) if key not in versions})
+            await asyncio.sleep(0)
+        if new_count > _SHORT_LIST_ID_COUNT and len(versions) + new_count > _MAX_NAMED_DEVICE_COUNT:
+            raise InvalidInputError(
+                f"device_ids has {new_count:,} new ids; beyond a total of {_MAX_NAMED_DEVICE_COUNT:,}, "
+                f"a command may add at most {_SHORT_LIST_ID_COUNT}"
+            )
+        return batches
 
     async def _shrink_pool(self, request: web.Request) -> web.Response:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
