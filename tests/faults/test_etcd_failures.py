@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splittune.protocol.events import RefusalEvent
 from tests.support.faults.deployment import TIMEOUT_SECONDS, Deployment
 
@@ -65,7 +67,8 @@ def test_servers_refuse_to_run_on_an_old_etcd_backup(deployment: Deployment, tmp
     for index in range(3):
         deployment.pool.start_server(index)
     assert_servers_exit()
-    assert deployment.read_record() == old_record
+    record = deployment.read_record()
+    assert record.fenced_by and record == replace(old_record, fenced_by=record.fenced_by)
 
     deployment.etcd.restore_backup(tmp_path / "current.db")
     deployment.start_servers()

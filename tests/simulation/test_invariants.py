@@ -254,7 +254,7 @@ def test_pool_refuses_a_metadata_store_that_is_behind_or_foreign(change, is_rest
 
     with pytest.raises(PoolMismatchError):
         simulation.run(replace_metadata)
-    assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 3
+    assert [isinstance(error, PoolMismatchError) for error in simulation.errors] == [True] * 3
 
 
 def test_pool_refuses_a_backup_that_lacks_only_a_confirmed_command():

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from splittune.operations.recovery.commit_record import recover_record, select_last_round
+from splittune.protocol.control import SetAccessConfirmed
 from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.interface import PoolMismatchError
 from tests.operations.recovery.test_simulated_recovery import (
@@ -60,7 +61,7 @@ def test_stale_servers_do_not_continue_from_a_store_that_another_server_proved_o
         await start_servers(simulation, CURRENT_NAMES if order == "stale first" else STALE_NAMES)
         await asyncio.sleep(40)
         assert simulation.record.version == version
-        assert [type(error) for error in simulation.errors] == [PoolMismatchError] * 4, simulation.errors
+        assert [isinstance(error, PoolMismatchError) for error in simulation.errors] == [True] * 4
 
         simulation.errors.clear()
         reports = await build_reports(simulation, [])
@@ -103,6 +104,9 @@ def test_server_with_lost_steps_does_not_join_a_pool_that_has_passed_its_version
         assert isinstance(error, PoolMismatchError) and "differs from the pool's" in str(error)
         assert simulation.disks["s2"].files | {"marker": b""} == files | {"marker": b""}  # The disk probe.
         simulation.errors.clear()
+        member = simulation.processes["s0"].member
+        assert "member_id='s2'" in member.ledger.control.rollback_evidence
+        await member.execute_command(SetAccessConfirmed())
         await simulation.wait_for_acks()
         assert not any(device.done() for device in devices)
 

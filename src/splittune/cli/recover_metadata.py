@@ -21,7 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--allow-possible-loss",
         action="store_true",
-        help="accept several lost members; steps are lost if those continued without the others",
+        help="accept several lost members, or give up the commits of another history of the job",
     )
     parser.add_argument("--json", action="store_true", help="print the new record as JSON")
     add_metadata_arguments(parser)
@@ -35,8 +35,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.job.settings import JobDirectory
     from splittune.operations.recovery.commit_record import recover_record, select_last_round
     from splittune.operations.recovery.log_report import LogReport
+    from splittune.operations.recovery.previous_pools import open_previous_pools
     from splittune.replication.adapters.metadata.stores import open_metadata_store
-    from splittune.replication.formats.pool_record import PoolRecord
+    from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_intact_record
+    from splittune.server.shared_settings import encode_shared_settings
 
     job = JobDirectory(arguments.job_directory)
     settings = job.load_settings()
@@ -49,17 +51,33 @@ def run_command(arguments: argparse.Namespace) -> int:
             raise InvalidInputError(f"{path} is not a report of `splittune inspect-log`: {error}") from error
         job.check_job_id(reports[-1].job_id)
     tile_sizes = [tile.size for tile in build_tiles(settings.architecture, settings.cut_layer)]
-    manifest = select_last_round(
-        reports, tile_sizes, arguments.lost_member, allows_loss=arguments.allow_possible_loss
-    )
+    lost_ids, allows_loss = arguments.lost_member, arguments.allow_possible_loss
     with contextlib.closing(load_engine(job, thread_count=1)) as engine:
         base_digest = engine.compute_digest()
 
     async def store_record() -> PoolRecord:
-        async with open_metadata_store(metadata_settings) as metadata:
-            return await recover_record(metadata, reports, manifest, base_digest, tile_sizes)
+        async with (
+            open_metadata_store(metadata_settings) as metadata,
+            open_previous_pools(metadata_settings, settings.job_id) as previous_pools,
+        ):
+            stored = decode_intact_record(await metadata.get(POOL_KEY))
+            return await recover_record(
+                metadata,
+                reports,
+                select_last_round(reports, tile_sizes, lost_ids, allows_loss=allows_loss, stored=stored),
+                base_digest,
+                tile_sizes,
+                lost_ids,
+                allows_loss=allows_loss,
+                previous_pools=previous_pools,
+                default_settings=encode_shared_settings(settings),
+            )
 
     record = asyncio.run(store_record())
     text = f"Recovered version {record.version} ({record.step_count:,} steps). Start the servers."
+    if rollback := record.pending_rollback:
+        text += "\nThe commits of another history are lost, so repeat its revocations and site limits."
+        if rollback.suspends_access:
+            text += " No device is served until you run `splittune confirm-access`."
     print_result(arguments, record, text)
     return 0

@@ -24,16 +24,18 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.operations.recovery.backup import BackupManifest, read_backup_manifest
     from splittune.replication.adapters.metadata.stores import open_metadata_store
 
-    settings = build_metadata_settings(arguments, read_backup_manifest(arguments.backup_directory).job_id)
+    job_id = read_backup_manifest(arguments.backup_directory).job_id
+    settings = build_metadata_settings(arguments, job_id)
 
+    from splittune.operations.recovery.previous_pools import open_previous_pools
     from splittune.operations.recovery.restore import (
         restore_backup,  # Imports Numba, so it follows validation.
     )
 
     async def restore_pool() -> BackupManifest:
-        async with open_metadata_store(settings) as metadata:
+        async with open_metadata_store(settings) as metadata, open_previous_pools(settings, job_id) as pools:
             return await restore_backup(
-                arguments.backup_directory, arguments.data_directory, arguments.member_id, metadata
+                arguments.backup_directory, arguments.data_directory, arguments.member_id, metadata, pools
             )
 
     manifest = asyncio.run(restore_pool())

@@ -23,6 +23,7 @@ from splittune.job.settings import JobDirectory
 from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_default_prefix
 from splittune.replication.adapters.metadata.stores import open_metadata_store
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
+from splittune.replication.ports import MetadataStore
 
 MARKER_NAME = "pool.json"
 _MARKER_KEY = "creation"
@@ -64,7 +65,7 @@ async def store_first_record(job_id: str, settings: EtcdSettings | Path) -> Pool
     """Create a pool without reading or writing markers. Its first server adds the base digest."""
     record = PoolRecord(pool_id=secrets.token_hex(8), job_id=job_id, base_digest=b"")
     async with open_metadata_store(_extend_timeout(settings)) as metadata:
-        if not await metadata.compare_and_swap(POOL_KEY, None, encode_record(record)):
+        if not await _create_key(metadata, POOL_KEY, encode_record(record)):
             raise InvalidInputError(f"{_describe_store(settings)} already holds a pool")
     return PoolMarker(pool_id=record.pool_id, metadata_options=_describe_store(settings))
 
@@ -104,10 +105,15 @@ async def _write_markers(job: JobDirectory, settings: EtcdSettings | Path, marke
     content = msgspec.json.encode(marker)
     if isinstance(settings, EtcdSettings):
         async with open_metadata_store(_extend_timeout(_select_default_prefix(job, settings))) as metadata:
-            await metadata.compare_and_swap(_MARKER_KEY, None, content)
+            await _create_key(metadata, _MARKER_KEY, content)
     temporary_path = job.path / f".{MARKER_NAME}.tmp"
     temporary_path.write_bytes(content)
     commit_file(temporary_path, job.path / MARKER_NAME)
+
+
+async def _create_key(metadata: MetadataStore, key: str, value: bytes) -> bool:
+    """Return False if key exists. A write goes to one etcd member only, and the read finds a working one."""
+    return await metadata.get(key) is None and await metadata.compare_and_swap(key, None, value)
 
 
 async def _read_record(settings: EtcdSettings | Path) -> PoolRecord | None:

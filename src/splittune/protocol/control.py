@@ -52,6 +52,7 @@ class RecordRollback(_Command, frozen=True, kw_only=True, tag="record_rollback")
     previous_timeline: int | None  # It has no effect in another timeline, unless this is None.
     timeline: int  # Raised if needed, so that timelines increase.
     evidence: str = ""  # Empty for a rollback that an operator requested.
+    suspends_access: bool = True
 
 
 # The ledger's digest covers this encoding, so a pin of release 0.2.0 must keep its bytes.
@@ -136,7 +137,7 @@ def _record_rollback(control: JobControl, command: RecordRollback, version: int)
         control,
         timeline=max(command.timeline, control.timeline + 1),
         rollback_evidence=command.evidence,
-        is_access_unconfirmed=True,
+        is_access_unconfirmed=command.suspends_access or control.is_access_unconfirmed,
         command_versions=control.command_versions | {access_key: version},
     )
 

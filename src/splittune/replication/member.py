@@ -4,13 +4,15 @@ import asyncio
 import errno
 import logging
 import random
-from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
+
+from msgspec.structs import replace
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
 from splittune.engine.interface import Trainer
 from splittune.job.pool_settings import get_max_logged_round_count
-from splittune.protocol.control import Command
+from splittune.protocol.control import Command, RecordRollback
 from splittune.protocol.messages import Ack, Rejection
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.activity import ActivityMonitor
@@ -21,9 +23,10 @@ from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import Heartbeat
-from splittune.replication.formats.pool_record import PoolRecord
+from splittune.replication.formats.pool_record import LostCommitError, PoolRecord
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.formats.spilled_tiles import SpilledTiles
+from splittune.replication.formats.start_files import StartFiles
 from splittune.replication.interface import (
     MemberInfo,
     MemberSettings,
@@ -40,7 +43,12 @@ from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailable
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.recovery.rescue import VersionRescue
 from splittune.replication.recovery.roll_forward import roll_record_forward
-from splittune.replication.recovery.startup import check_member_id_unused, fence_restored_store, open_pool
+from splittune.replication.recovery.startup import (
+    check_member_id_unused,
+    fence_restored_store,
+    open_pool,
+    repair_record,
+)
 from splittune.replication.recovery.state_export import HeldState, hold_state
 from splittune.replication.rounds.runner import EpochRunner
 from splittune.replication.state.committed_log import CommittedLog
@@ -79,8 +87,11 @@ class Member:
         disk = MonitoredDisk(disk, info.incarnation, write_timeout_seconds, signal)
         log = RoundLog(disk)
         self._history_files = HistoryFiles(disk)
+        self._start_files = StartFiles(disk)
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
-        self.history = StepHistory(self._history_files, self.ledger, peers, info, lambda: self.holds_copies)
+        self.history = StepHistory(
+            self._history_files, self.ledger, peers, info, lambda: self.holds_copies, self._has_all_copies
+        )
         replica = Replica(trainer, self.ledger, signal)
         committed_log = CommittedLog(log, info.member_id, trainer.tile_sizes)
         self._context = MemberContext(
@@ -108,6 +119,7 @@ class Member:
             history=self.history,
         )
         self._metadata = metadata
+        self._shared_settings = b""
         self._rescue = VersionRescue(self._context, self._count_copies)
         self._transfer = StateTransfer(self._context)
         self._runner = EpochRunner(self._context, self._transfer)
@@ -125,17 +137,30 @@ class Member:
         """See `MonitoredDisk.holds_copies`."""
         return self._context.disk.holds_copies
 
-    async def run(self) -> None:
-        """Take part in the pool until `leave` completes. Raises PoolMismatchError."""
+    @property
+    def history_id(self) -> str:
+        """See `PoolRecord.history_id`. Empty until this member has read the record."""
+        return self._context.view.record.history_id
+
+    def get_pending_rollback(self) -> RecordRollback | None:
+        """Return the command that the record requires before this member serves any device."""
+        command = self._context.view.record.pending_rollback
+        return command if command and command.timeline > self.ledger.control.timeline else None
+
+    async def run(self, check_settings: Callable[[], Awaitable[bytes]] | None = None) -> None:
+        """Take part in the pool until `leave` completes. Raises PoolMismatchError.
+
+        check_settings runs once the pool is found. It returns the settings that disks and backups keep.
+        """
         try:
-            await run_until_first(self._run_tasks(), self._hand_over_copies())
+            await run_until_first(self._run_tasks(check_settings), self._hand_over_copies())
             await self._secure_version()
             if not self._is_holder():
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
-        except PoolMismatchError:
-            with suppress(MetadataUnavailableError, OSError):
-                await fence_restored_store(self._context.info.member_id, self._metadata, self._context.log)
+        except PoolMismatchError as error:
+            if isinstance(error, LostCommitError):
+                await self._report_lost_commit(error)
             await self._secure_version()
             raise
         finally:
@@ -258,7 +283,7 @@ class Member:
     async def hold_state(self) -> AsyncIterator[HeldState]:
         """See `state_export.hold_state`. The state includes every step acked before the call."""
         await self.wait_until_current()
-        async with hold_state(self._context, self.hold_version()) as state:
+        async with hold_state(self._context, self.hold_version(), self._shared_settings) as state:
             yield state
 
     async def shrink_pool(self, request: ShrinkRequest) -> PoolSize:
@@ -272,8 +297,33 @@ class Member:
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
         return version
 
-    async def _run_tasks(self) -> None:
+    async def _report_lost_commit(self, error: LostCommitError) -> None:
+        context = self._context
+        with suppress(MetadataUnavailableError, OSError):
+            await fence_restored_store(
+                context.info.member_id,
+                self._metadata,
+                context.log,
+                self._history_files,
+                context.view.record,
+                error,
+            )
+
+    async def _commit_rollbacks_forever(self) -> None:
+        while True:
+            await self._context.signal.wait_until(self.get_pending_rollback)
+            if command := self.get_pending_rollback():
+                with suppress(PoolUnavailableError):
+                    await self.execute_command(
+                        replace(command, previous_timeline=self.ledger.control.timeline)
+                    )
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    async def _run_tasks(self, check_settings: Callable[[], Awaitable[bytes]] | None) -> None:
         await self._open_pool()
+        self._shared_settings = await check_settings() if check_settings else b""
+        with suppress(OSError):  # A full disk must still be read. A recovery then counts it as lost.
+            await self._start_files.record_start(self._context.info.incarnation, self._shared_settings)
         await self.history.store.load_coverage()
         await run_until_first(
             self._context.view.poll_forever(self._supervisor.get_connectivity),
@@ -283,6 +333,7 @@ class Member:
             self.history_repair.repair_forever(),
             self._flush_history_forever(),
             self._truncate_log_forever(),
+            self._commit_rollbacks_forever(),
             self._context.log_writer.write_forever(),
             scrub_log_forever(
                 self._context.log, self._context.committed_log, lambda: self._context.view.record
@@ -322,6 +373,7 @@ class Member:
         while True:
             try:
                 context.view.predecessor = await check_member_id_unused(context.info, self._metadata)
+                await repair_record(self._metadata)
                 await roll_record_forward(
                     context.info.member_id,
                     self._metadata,

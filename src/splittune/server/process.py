@@ -167,8 +167,7 @@ def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:
 
 
 async def _run_member(services: Services) -> None:
-    await check_shared_settings(services.settings, services.metadata)
-    await services.member.run()
+    await services.member.run(partial(check_shared_settings, services.settings, services.metadata))
 
 
 async def _collect_garbage_after_aborts(member: Member) -> None:

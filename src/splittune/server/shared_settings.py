@@ -14,19 +14,46 @@ _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.5
 
 
-async def check_shared_settings(settings: JobSettings, metadata: MetadataStore) -> None:
-    """Record the settings at the job's first start, and afterwards raise PoolMismatchError if they differ."""
-    key, encoded = f"settings/{settings.job_id}", msgspec.json.encode(_select_shared_values(settings))
+async def check_shared_settings(settings: JobSettings, metadata: MetadataStore) -> bytes:
+    """Record each setting that the store lacks, and return all. Raises PoolMismatchError if one differs."""
+    key, values = _get_key(settings.job_id), msgspec.json.decode(encode_shared_settings(settings))
     while True:
         try:
-            if (stored := await metadata.get(key)) is not None:
-                break
-            await metadata.compare_and_swap(key, None, encoded)
+            expected_values = _decode_values(key, stored := await metadata.get(key))
+            _compare_values(values, expected_values)
+            encoded = msgspec.json.encode(values | expected_values)
+            if values.keys() <= expected_values.keys() or await metadata.compare_and_swap(
+                key, stored, encoded
+            ):
+                return encoded
         except MetadataUnavailableError as error:
             _logger.warning("%s", error)
             await asyncio.sleep(_RETRY_SECONDS)
-    expected_values = msgspec.json.decode(stored)
-    for name, value in msgspec.json.decode(encoded).items():
+
+
+def encode_shared_settings(settings: JobSettings) -> bytes:
+    return msgspec.json.encode(_select_shared_values(settings))
+
+
+async def store_shared_settings(job_id: str, encoded_settings: bytes, metadata: MetadataStore) -> None:
+    await metadata.put(_get_key(job_id), encoded_settings)
+
+
+def _get_key(job_id: str) -> str:
+    return f"settings/{job_id}"
+
+
+def _decode_values(key: str, stored: bytes | None) -> dict[str, Any]:
+    try:
+        return msgspec.json.decode(stored or b"{}", type=dict[str, Any])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise PoolMismatchError(
+            f"the metadata store's {key=} is damaged ({error}); run `splittune recover-metadata`"
+        ) from error
+
+
+def _compare_values(values: dict[str, Any], expected_values: dict[str, Any]) -> None:
+    for name, value in values.items():
         if value != (expected := expected_values.get(name, value)):
             remedy = "use `splittune extend`" if name == "training.token_budget" else "prepare a new job"
             raise PoolMismatchError(

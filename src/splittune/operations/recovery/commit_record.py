@@ -3,31 +3,40 @@
 A round commits only after a quorum of its members has logged it, and starts only after its parent has
 committed. So the last committed round is the latest logged one, or that round's parent. Committing a
 round that was never acked is harmless: its devices get their acks when they retry. The latest round is
-therefore adopted whenever its data is complete.
+therefore adopted whenever its data is complete. Rounds are ordered by their ancestry.
 """
 
 import functools
+import secrets
+import time
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
+from datetime import UTC, datetime, timedelta
 
 import msgspec
 
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.operations.recovery.log_report import LogReport
+from splittune.operations.recovery.previous_pools import PreviousPool, check_pools_stopped, retire_pools
+from splittune.protocol.control import RecordRollback
+from splittune.replication.formats.ancestry import Ancestry
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     POOL_KEY,
     Manifest,
     PoolRecord,
-    decode_record,
+    Recovery,
+    decode_intact_record,
     encode_record,
     get_part_blob_name,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.ports import MetadataStore
+from splittune.server.shared_settings import store_shared_settings
 
 # An epoch without a round leaves no trace in the logs, and its number must not be used again.
 _EPOCH_MARGIN = 1000
+_MAX_REPORT_AGE = timedelta(days=1)
 
 
 class InsufficientEvidenceError(SplittuneError):
@@ -40,42 +49,136 @@ async def recover_record(
     manifest: Manifest,
     base_digest: bytes,
     tile_sizes: Sequence[int],
+    lost_member_ids: Collection[str] = (),
+    *,
+    allows_loss: bool = False,
+    previous_pools: Sequence[PreviousPool] = (),
+    default_settings: bytes = b"",
 ) -> PoolRecord:
-    """Store and return a record that commits manifest, the result of `select_last_round`."""
-    pool_id = reports[0].pool_id
-    epoch = max(item.entry.epoch for report in reports for item in report.entries)
-    if (value := await metadata.get(POOL_KEY)) is not None:
-        stored = decode_record(value)
-        epoch = max(epoch, stored.epoch)
-        # A pool that was created after the store's data was lost may be replaced until it has acked a step.
-        if stored.pool_id != pool_id and stored.step_count:
-            raise InvalidInputError(
-                f"the metadata store holds pool_id={stored.pool_id} with step_count={stored.step_count}, "
-                f"but the reports are of pool_id={pool_id}; recover with a new --etcd-prefix"
-            )
-        stored_round = (stored.commit_epoch, stored.version)
-        # No server acks a round that lacks copies, and the reports prove that it never had them all.
-        is_unacked_child = stored.lacks_copies is True and stored.version == manifest.version + 1
-        is_ahead = stored_round > (manifest.epoch, manifest.version) and not is_unacked_child
-        if stored.pool_id == pool_id and is_ahead:
-            raise InsufficientEvidenceError(
-                f"the metadata store has committed (epoch, version)={stored_round}, which is later than "
-                f"{manifest.epoch, manifest.version} in the reports; they are old or incomplete"
-            )
+    """Store and return a record that commits manifest, the result of `select_last_round`.
+
+    default_settings become the pool's shared settings if neither the reports nor the store have any.
+    """
+    stored = decode_intact_record(value := await metadata.get(POOL_KEY))
+    old_records = [*filter(None, [stored]), *(pool.record for pool in previous_pools)]
+    epochs = [item.entry.epoch for report in reports for item in report.entries]
+    epoch = max(epochs + [old.epoch for old in old_records]) + _EPOCH_MARGIN
+    unacked_rounds = _find_unacked_rounds(stored, reports, tile_sizes)
+    reports = [r for r in _omit_rounds(reports, unacked_rounds) if _includes_report(manifest, r)]
     record = PoolRecord(
-        pool_id=pool_id, job_id=reports[0].job_id, base_digest=base_digest, epoch=epoch + _EPOCH_MARGIN
+        pool_id=reports[0].pool_id, job_id=reports[0].job_id, base_digest=base_digest, epoch=epoch
     )
-    manifests = _count_manifests(reports)
-    manifests_by_hash = {candidate.compute_hash(): candidate for candidate in manifests}
+    manifests_by_hash = {candidate.compute_hash(): candidate for candidate in _count_manifests(reports)}
     chain = [manifest]
     while chain[-1].version > manifest.snapshot_version and chain[-1].parent_hash in manifests_by_hash:
         chain.append(manifests_by_hash[chain[-1].parent_hash])
     record = functools.reduce(PoolRecord.commit_round, reversed(chain), record)
     if not _may_have_quorum(manifest, reports, tile_sizes, counts_damaged=False):
         record = msgspec.structs.replace(record, lacks_copies=True)
+
+    _check_job(record, reports, old_records, allows_loss=allows_loss)
+    abandoned = [old for old in old_records if _has_lost_commits(old, record, reports, tile_sizes)]
+    for old in abandoned:
+        prefix = next((pool.prefix for pool in previous_pools if pool.record is old), None)
+        _check_replacement(old, prefix, record, allows_loss=allows_loss)
+    recovery = Recovery(
+        recovery_id=secrets.token_hex(4),
+        epoch=epoch,
+        is_deliberate=allows_loss or bool(abandoned) or any(map(_has_uncommitted_choice, old_records)),
+        lost_member_ids=tuple(sorted(set(lost_member_ids))),
+        unacked_rounds=unacked_rounds,
+    )
+    rollback = _build_rollback(record, old_records, abandoned)
+    record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
+    await check_pools_stopped(previous_pools)
+    await retire_pools(previous_pools, record)
+    settings = max((report.shared_settings for report in reports), key=len)
+    if settings := settings or (b"" if stored else default_settings):
+        await store_shared_settings(record.job_id, settings, metadata)
     if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
         raise SplittuneError("the pool record changed during the recovery; stop every server first")
     return record
+
+
+def _check_job(
+    record: PoolRecord, reports: Sequence[LogReport], old_records: Sequence[PoolRecord], *, allows_loss: bool
+) -> None:
+    if any(report.base_digest not in (b"", record.base_digest) for report in reports):
+        raise InvalidInputError("the base weights in --job-directory differ from those that the pool ran")
+    job_ids = {old.job_id for old in old_records if old.pool_id == record.pool_id}
+    if other_ids := job_ids - {record.job_id}:
+        raise InvalidInputError(f"the pool runs job_id={min(other_ids)}, not job_id={record.job_id}")
+    if record.step_count and not (job_ids or allows_loss or any(r.is_job_verified for r in reports)):
+        raise InsufficientEvidenceError(
+            f"no report shows that pool_id={record.pool_id} ran job_id={record.job_id}; check "
+            "--job-directory, and pass --allow-possible-loss"
+        )
+
+
+def _has_lost_commits(
+    old: PoolRecord, record: PoolRecord, reports: Sequence[LogReport], tile_sizes: Sequence[int]
+) -> bool:
+    """Return whether old may have acked a round that record lacks."""
+    if old.pool_id != record.pool_id:
+        # A pool that was created after the store's data was lost may be replaced until it has acked a step.
+        return old.step_count > 0
+    if not _is_dropped_child(old, record):
+        return not record.contains_record(old)
+    # No server acks a round that lacks copies. But the store may be restored from before it had them all.
+    entry = old.get_round_entry(old.version)
+    lacking_ids = {r.member_id for r in reports if all(item.entry != entry for item in r.entries)}
+    ranks = [rank for rank, holder in enumerate(old.holders) if holder.member_id not in lacking_ids]
+    return old.get_placement(tile_sizes).is_quorum(ranks)
+
+
+def _is_dropped_child(old: PoolRecord, record: PoolRecord) -> bool:
+    return bool(old.lacks_copies) and old.version == record.version + 1 and old.contains_record(record)
+
+
+def _check_replacement(old: PoolRecord, prefix: str | None, record: PoolRecord, *, allows_loss: bool) -> None:
+    """Raise unless an operator has chosen to give up old's commits. prefix is None for the target store."""
+    is_same_pool = old.pool_id == record.pool_id
+    is_descendant = is_same_pool and old.contains_record(record)
+    if old.has_unconfirmed_rollback and not is_descendant:  # The reports are of its later disks.
+        return
+    if allows_loss and (
+        prefix is not None or (is_same_pool and not is_descendant) or _is_dropped_child(old, record)
+    ):
+        return
+    if prefix is not None:
+        raise InsufficientEvidenceError(
+            f"the pool with --etcd-prefix {prefix} has commits up to version={old.version} that the reports "
+            "lack; make new reports, or pass --allow-possible-loss to give up those commits"
+        )
+    if not is_same_pool:
+        raise InvalidInputError(
+            f"the metadata store holds pool_id={old.pool_id} with step_count={old.step_count}, "
+            f"but the reports are of pool_id={record.pool_id}; recover with a new --etcd-prefix"
+        )
+    raise InsufficientEvidenceError(
+        f"the metadata store has committed (epoch, version)={old.commit_epoch, old.version}, which "
+        f"{record.commit_epoch, record.version} in the reports does not include; they are old or incomplete"
+        + ("" if is_descendant else ", or of another history, which --allow-possible-loss selects")
+    )
+
+
+def _has_uncommitted_choice(old: PoolRecord) -> bool:
+    """Return whether old is the result of a deliberate recovery that no log shows yet."""
+    return bool(old.recovery and old.recovery.is_deliberate and old.commit_epoch < old.recovery.epoch)
+
+
+def _build_rollback(
+    record: PoolRecord, old_records: Sequence[PoolRecord], abandoned: Sequence[PoolRecord]
+) -> RecordRollback | None:
+    """Return the command that makes the tickets of abandoned records no evidence of a further loss.
+
+    A recovery that knows of no loss keeps the timeline, so that a ticket still reveals outdated reports.
+    """
+    if not abandoned:
+        return next((old.pending_rollback for old in old_records if old.pending_rollback), None)
+    timeline = max(time.time_ns(), *((old.timeline or 0) + 1 for old in (record, *abandoned)))
+    suspends_access = not all(old.has_unconfirmed_rollback for old in abandoned)
+    return RecordRollback(previous_timeline=None, timeline=timeline, suspends_access=suspends_access)
 
 
 def select_last_round(
@@ -84,11 +187,12 @@ def select_last_round(
     lost_member_ids: Collection[str] = (),
     *,
     allows_loss: bool = False,
+    stored: PoolRecord | None = None,
 ) -> Manifest:
     """Return a round that includes every committed one. Raises InsufficientEvidenceError.
 
     Every server of the pool must be in reports or in lost_member_ids. allows_loss accepts the risk that
-    several lost members continued without the others.
+    several lost members continued without the others. stored is the record in the metadata store.
     """
     _check_reports(reports, lost_member_ids)
     if len(set(lost_member_ids)) > 1 and not allows_loss:
@@ -96,13 +200,19 @@ def select_last_round(
             f"the lost members {sorted(lost_member_ids)} could have committed rounds without the others; "
             "pass --allow-possible-loss to recover the last round that the others know"
         )
-    counts = _count_manifests(reports)
-    manifests = {manifest.compute_hash(): manifest for manifest in counts}
-    if not manifests:
-        raise InsufficientEvidenceError("no report contains an intact round")
-    latest = max(counts, key=lambda manifest: (_get_round_entry(manifest), counts[manifest]))
+    reports = _omit_rounds(reports, _find_unacked_rounds(stored, reports, tile_sizes))
+    current_reports = _omit_abandoned_reports(reports)
+    latest = _select_latest_manifest(reports, current_reports)
+    reports = [report for report in reports if _includes_report(latest, report)]
+    manifests = {manifest.compute_hash(): manifest for manifest in _count_manifests(reports)}
     known_ids = {*(report.member_id for report in reports), *lost_member_ids}
     parent = manifests.get(latest.parent_hash)
+    if outdated_ids := sorted(r.member_id for r in reports if _is_outdated(r, latest, parent)):
+        raise InsufficientEvidenceError(
+            f"the reports of {outdated_ids} are older than version={latest.version}, or of other disks than "
+            "those that took part in it; make new reports, or delete them and name those members with "
+            "--lost-member"
+        )
     holders = (*latest.holders, *(parent.holders if parent else ()))
     if unknown_ids := sorted({holder.member_id for holder in holders} - known_ids):
         raise InsufficientEvidenceError(
@@ -118,7 +228,7 @@ def select_last_round(
             f"version={selected.version} may have been committed, but none of {sorted(holder_ids)} reports "
             f"an intact {name} in {entry.file_name}"
         )
-    for report in reports:
+    for report in current_reports:
         # An entry for version v + 1 proves that version v was committed.
         if report.last_step_number > selected.step_count or any(
             item.entry.version > selected.version + 1 for item in report.entries
@@ -128,6 +238,91 @@ def select_last_round(
                 "the last one whose data is complete"
             )
     return selected
+
+
+def _omit_abandoned_reports(reports: Sequence[LogReport]) -> list[LogReport]:
+    """Omit the reports that precede an operator's choice of a history, which another report shows."""
+    manifests = [report.find_last_manifest() for report in reports]
+    ancestries = [manifest.ancestry if manifest else Ancestry(b"", 0) for manifest in manifests]
+    return [
+        report
+        for report, own in zip(reports, ancestries, strict=True)
+        if not any(other.has_abandoned(own) and not own.has_abandoned(other) for other in ancestries)
+    ]
+
+
+def _select_latest_manifest(reports: Sequence[LogReport], current_reports: Sequence[LogReport]) -> Manifest:
+    """Return the latest logged round that includes every commit that current_reports prove."""
+    counts = _count_manifests(reports)
+    if not counts:
+        raise InsufficientEvidenceError("no report contains an intact round")
+    manifests = sorted(counts, key=lambda m: (_get_round_entry(m), counts[m]), reverse=True)
+    for manifest in manifests:
+        if all(_includes_report(manifest, report) for report in current_reports):
+            return manifest
+    groups: dict[bool, list[str]] = {True: [], False: []}
+    for report in current_reports:
+        description = f"{report.member_id} ({report.last_step_number} steps)"
+        groups[_includes_report(manifests[0], report)].append(description)
+    raise InsufficientEvidenceError(
+        f"the reports are of different histories, which cannot be merged: that of {', '.join(groups[True])} "
+        f"lacks commits of {', '.join(groups[False])}; delete the reports of the history that you give up"
+    )
+
+
+def _includes_report(manifest: Manifest, report: LogReport) -> bool:
+    """Return whether manifest includes the last commit that report's rounds prove."""
+    if (last := report.find_last_manifest()) is None:
+        return True
+    if not last.branches and _get_round_entry(last) > _get_round_entry(manifest):
+        return False
+    if last.version == manifest.version + 1:
+        return last.parent_hash == manifest.compute_hash()
+    if last.version == manifest.version:
+        return last.parent_hash == manifest.parent_hash
+    return manifest.ancestry.contains_commit(last.get_parent_commit())
+
+
+def _is_outdated(report: LogReport, latest: Manifest, parent: Manifest | None) -> bool:
+    """Return whether report does not know the process that was its member in one of those rounds."""
+    return any(
+        manifest.start_ids[rank] not in report.start_ids
+        if manifest.start_ids
+        else manifest is parent and not report.entries
+        for manifest in filter(None, (latest, parent))
+        for rank, holder in enumerate(manifest.holders)
+        if holder.member_id == report.member_id
+    )
+
+
+def _find_unacked_rounds(
+    stored: PoolRecord | None, reports: Sequence[LogReport], tile_sizes: Sequence[int]
+) -> tuple[tuple[int, int], ...]:
+    """Return the uncommitted attempts to follow a round that lacks copies, if that round is incomplete.
+
+    Their entries prove only a commit that no server has acked.
+    """
+    if stored is None or stored.pool_id != reports[0].pool_id:
+        return ()
+    rounds = set(stored.recovery.unacked_rounds if stored.recovery else ())
+    if stored.lacks_copies and not any(
+        not any(_find_missing_blobs(manifest, reports, tile_sizes))
+        or _may_have_quorum(manifest, reports, tile_sizes, counts_damaged=True)
+        for manifest in _count_manifests(reports)
+        if manifest.version >= stored.version
+    ):
+        entries = (item.entry for report in reports for item in report.entries)
+        rounds |= {(entry.epoch, entry.version) for entry in entries if entry.version == stored.version + 1}
+    return tuple(sorted(rounds))
+
+
+def _omit_rounds(reports: Sequence[LogReport], rounds: Collection[tuple[int, int]]) -> list[LogReport]:
+    return [
+        msgspec.structs.replace(
+            report, entries=[i for i in report.entries if (i.entry.epoch, i.entry.version) not in rounds]
+        )
+        for report in reports
+    ]
 
 
 def _count_manifests(reports: Sequence[LogReport]) -> Counter[Manifest]:
@@ -167,6 +362,11 @@ def _check_reports(reports: Sequence[LogReport], lost_member_ids: Collection[str
     for report in reports:
         if member_ids.count(report.member_id) > 1:
             raise InvalidInputError(f"member_id={report.member_id} is given more than once")
+        if report.created_at < datetime.now(UTC) - _MAX_REPORT_AGE:
+            raise InsufficientEvidenceError(
+                f"the report of member_id={report.member_id} is from {report.created_at:%F %H:%M} UTC, "
+                "which is more than a day ago; make a new one"
+            )
         if report.pool_id != reports[0].pool_id:
             raise InvalidInputError(
                 f"member_id={report.member_id} has pool_id={report.pool_id}, but "

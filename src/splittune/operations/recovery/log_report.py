@@ -1,6 +1,7 @@
 """A summary of the intact data in a stopped server's data directory."""
 
-from typing import Literal
+from datetime import UTC, datetime
+from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
 from splittune.replication.formats.spilled_tiles import SpilledTiles
+from splittune.replication.formats.start_files import StartFiles
 from splittune.replication.ports import Disk
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions
@@ -31,12 +33,23 @@ class EntryReport(msgspec.Struct, frozen=True):
 
 
 class LogReport(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[2] = 2
+    format_version: Literal[3] = 3
     member_id: str
     pool_id: str
     job_id: str
     last_step_number: int  # The history holds only committed steps.
     entries: list[EntryReport]
+    created_at: Annotated[datetime, msgspec.Meta(tz=True)] = msgspec.field(
+        default_factory=lambda: datetime.now(UTC)
+    )
+    is_job_verified: bool = True  # Whether the disk shows that it belongs to job_id.
+    base_digest: bytes = b""  # Releases before 0.3.1 wrote none of these three to their disks.
+    start_ids: frozenset[bytes] = frozenset()
+    shared_settings: bytes = b""
+
+    def find_last_manifest(self) -> Manifest | None:
+        manifests = (item.manifest for item in self.entries if item.manifest)
+        return max(manifests, key=lambda manifest: (manifest.epoch, manifest.version), default=None)
 
 
 async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: int) -> LogReport:
@@ -46,6 +59,11 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
         raise InvalidInputError(
             f"the data directory of member_id={member_id} belongs to no pool; if its disk was replaced, "
             "name it with `splittune recover-metadata --lost-member`"
+        )
+    disk_job_id, base_digest = await log.read_job() or (None, b"")
+    if disk_job_id not in (None, job_id):
+        raise InvalidInputError(
+            f"the data directory does not belong to job_id={job_id}, but to job_id={disk_job_id}"
         )
     names = [get_part_blob_name(part) for part in range(LEDGER_PART, tile_count)]
     entries, logged_sessions = [], []
@@ -67,13 +85,17 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
                 ledger.import_state(content)
             else:
                 logged_sessions.append(msgspec.msgpack.decode(content, type=LedgerUpdate).sessions)
-    await _check_job_id(ledger, np.frombuffer(b"".join(logged_sessions), SESSION_DTYPE), history)
+    sessions, start_files = np.frombuffer(b"".join(logged_sessions), SESSION_DTYPE), StartFiles(disk)
     return LogReport(
         member_id=member_id,
         pool_id=pool_id,
         job_id=job_id,
         last_step_number=await history.get_last_step_number(),
         entries=entries,
+        is_job_verified=disk_job_id is not None or await _check_job_id(ledger, sessions, history),
+        base_digest=base_digest,
+        start_ids=await start_files.read_start_ids(),
+        shared_settings=await start_files.read_shared_settings(),
     )
 
 
@@ -83,9 +105,10 @@ async def _list_spilled_names(disk: Disk, manifest: Manifest, tile_count: int) -
     return frozenset(map(get_part_blob_name, indexes))
 
 
-async def _check_job_id(ledger: Ledger, sessions: Sessions, history: HistoryFiles) -> None:
-    """A disk does not name its job, but each device's chain hash covers seeds derived from the job_id.
+async def _check_job_id(ledger: Ledger, sessions: Sessions, history: HistoryFiles) -> bool:
+    """Return False if the disk has too few steps for the check.
 
+    Before release 0.3.1, a disk did not name its job. But a chain hash covers seeds derived from the job_id.
     ledger is that of a snapshot, and sessions are those of the logged rounds.
     """
     previous = ledger.get_sessions(sessions["record"]["device_key"])
@@ -100,10 +123,11 @@ async def _check_job_id(ledger: Ledger, sessions: Sessions, history: HistoryFile
         [session] = ledger.get_sessions(np.array([records[0]["device_key"]]))
         while step_number := int(records[-1]["previous_step_number"]):
             if not len(earlier_records := await history.read_records(step_number, 1)):
-                return  # Other servers hold that segment.
+                return False  # Other servers hold that segment.
             records.append(earlier_records[0])
     else:
-        return
+        return False
     acks = [build_ack(ledger.job_id, record) for record in reversed(records)]
     if hash_steps(chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != session["chain_hash"].tobytes():
         raise InvalidInputError(f"the data directory does not belong to job_id={ledger.job_id}")
+    return True

@@ -16,7 +16,7 @@ import numpy as np
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import run_all
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
+from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, get_parent_versions
 from splittune.replication.cluster import history_store
 from splittune.replication.cluster.history_store import HistoryStore, split_range
 from splittune.replication.cluster.history_survey import HistoryInventory, HistorySurvey, pack_indexes
@@ -29,7 +29,8 @@ from splittune.replication.formats.peer_messages import (
     FetchHistoryInventory,
     HistoryQuery,
 )
-from splittune.replication.interface import MemberInfo, PoolMismatchError, PoolUnavailableError
+from splittune.replication.formats.pool_record import DivergedStepsError
+from splittune.replication.interface import MemberInfo, PoolUnavailableError
 from splittune.replication.state.ledger import Ledger
 
 _LINKED_RECORD_COUNT = 256  # Writes to the file wait for this many random reads.
@@ -45,8 +46,9 @@ class StepHistory:
         peers: Peers,
         info: MemberInfo,
         holds_copies: Callable[[], bool],
+        has_all_copies: Callable[[], bool] = lambda: True,
     ) -> None:
-        """holds_copies returns `MonitoredDisk.holds_copies`."""
+        """holds_copies returns `MonitoredDisk.holds_copies`, and has_all_copies `Member._has_all_copies`."""
         self.store = HistoryStore(files)
         # Set once this disk's records are known to be the pool's. Until then it sends and repairs none.
         self.is_verified = asyncio.Event()
@@ -60,6 +62,7 @@ class StepHistory:
         self._peers = peers
         self._info = info
         self._holds_copies = holds_copies
+        self._has_all_copies = has_all_copies
         self._flush_lock = asyncio.Lock()
 
     @property
@@ -74,7 +77,18 @@ class StepHistory:
 
     @property
     def is_flushed(self) -> bool:
-        return not self._ledger.unflushed_rounds
+        if not (rounds := self._ledger.unflushed_rounds):
+            return True
+        return self._get_flushable_step_count() <= min(
+            self.flushed_step_count, int(rounds[0]["step_number"][0]) - 1
+        )
+
+    def _get_flushable_step_count(self) -> int:
+        """A stored record proves an ack, so it waits while a recovery may still drop its round."""
+        ledger = self._ledger
+        if self._has_all_copies() or ledger.version - 1 not in get_parent_versions(ledger.last_records[:1]):
+            return ledger.step_count
+        return self.earlier_step_count
 
     async def flush_records(self) -> None:
         """Make the records of the ledger's last rounds durable."""
@@ -83,10 +97,9 @@ class StepHistory:
         async with self._flush_lock:
             if self.is_flushed:
                 return
-            rounds, step_count = self._ledger.unflushed_rounds, self._ledger.step_count
-            await self.store.append_records(
-                np.frombuffer(b"".join(map(np.ndarray.tobytes, rounds)), STEP_RECORD_DTYPE)
-            )
+            rounds, step_count = self._ledger.unflushed_rounds, self._get_flushable_step_count()
+            if content := b"".join(r.tobytes() for r in rounds if r["step_number"][-1] <= step_count):
+                await self.store.append_records(np.frombuffer(content, STEP_RECORD_DTYPE))
             self.flushed_step_count = step_count
             while rounds and rounds[0]["step_number"][-1] <= step_count:
                 rounds.popleft()
@@ -96,7 +109,7 @@ class StepHistory:
     async def compare_last_records(self, *, accepts_absence: bool) -> bool:
         """Return whether a peer has this disk's last records, or, with accepts_absence, none has them.
 
-        Raises PoolMismatchError if the peer has other records with the same step numbers.
+        Raises DivergedStepsError if the peer has other records with the same step numbers.
         """
         files = self.store.files
         first = max(1, await files.get_last_step_number() - _COMPARED_RECORD_COUNT + 1)
@@ -113,7 +126,7 @@ class StepHistory:
                 elif answer.tobytes() == last_record.tobytes():
                     return True
                 else:
-                    raise PoolMismatchError(
+                    raise DivergedStepsError(
                         f"this server's record of {step_number=} differs from the pool's: the pool continued "
                         "from an earlier state, as after a restore of its metadata store. This data "
                         "directory may hold acked steps that the pool lacks; to join, use an empty one"

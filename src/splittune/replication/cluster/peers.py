@@ -12,6 +12,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all
 from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.pool_view import PoolView
+from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.peer_messages import (
     Envelope,
     Heartbeat,
@@ -72,7 +73,7 @@ class Peers:
         self._mailboxes: dict[tuple[int, int], Mailbox] = {}
         self._oldest_position = (0, 0)
         self._requests: asyncio.Queue[Request] = asyncio.Queue(_REQUEST_QUEUE_SIZE)
-        self._replies: dict[str, asyncio.Future[Buffer | None]] = {}
+        self._replies: dict[str, asyncio.Future[tuple[Buffer, CommitId] | None]] = {}
         self._request_count = 0
         network.set_receiver(self._receive_message)
         network.set_failure_handler(self._expire_heartbeats)
@@ -91,7 +92,9 @@ class Peers:
     def send_message(
         self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"", priority: int = 0
     ) -> None:
-        header = msgspec.msgpack.encode(Envelope(self._view.record.pool_id, message))
+        record = self._view.record
+        envelope = Envelope(record.history_id, record.ancestry.get_last_commit(), message)
+        header = msgspec.msgpack.encode(envelope)
         for address in addresses:
             if address == self._info.peer_address:
                 self._dispatch_message(message, body)
@@ -109,7 +112,7 @@ class Peers:
         self._mailboxes = {key: box for key, box in self._mailboxes.items() if key >= self._oldest_position}
 
     async def send_request(self, peer: MemberInfo, query: Query) -> Buffer | None:
-        """Return the peer's answer, or None if it has none, fails or times out."""
+        """Return the peer's answer, or None if it has none, fails, times out or is of another history."""
         self._request_count += 1
         request_id = f"{self._info.incarnation}/{self._request_count}"
         reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
@@ -121,7 +124,8 @@ class Peers:
                 if heartbeat is None or heartbeat.info != peer:
                     break
                 await asyncio.wait([reply], timeout=self._settings.peer_timeout_seconds / 4)
-            return reply.result() if reply.done() else None
+            answer = reply.result() if reply.done() else None
+            return answer[0] if answer and await self._view.confirm_commit(answer[1]) else None
         finally:
             del self._replies[request_id]
 
@@ -145,8 +149,9 @@ class Peers:
         is_new = now - time >= self._settings.peer_timeout_seconds
         if is_new:
             self._heartbeats = {key: self._heartbeats[key] for key in self.get_heartbeats()}
-        elif heartbeat.info.peer_address != previous.info.peer_address and self._view.is_registered(
-            previous.info
+        elif heartbeat.info.peer_address != previous.info.peer_address and (
+            self._view.is_registered(previous.info)
+            or (previous.info in self._view.record.members and previous.epoch > heartbeat.epoch)
         ):
             return  # A replaced process that cannot reach the metadata store does not know that it must exit.
         self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
@@ -170,8 +175,15 @@ class Peers:
         except msgspec.DecodeError as error:
             _logger.warning("ignoring a peer message from an incompatible release: %s", error)
             return
-        if envelope.pool_id == self._view.record.pool_id:
-            self._dispatch_message(envelope.message, body)
+        if envelope.history_id != self._view.record.history_id:
+            return
+        match message := envelope.message:
+            case Heartbeat() if self._view.is_of_other_history(message.info, envelope.last_commit):
+                pass
+            case Reply() if (reply := self._replies.get(message.request_id)) and not reply.done():
+                reply.set_result((body, envelope.last_commit) if message.is_found else None)
+            case _:
+                self._dispatch_message(message, body)
 
     def _dispatch_message(self, message: PeerMessage, body: Buffer) -> None:
         match message:
@@ -186,5 +198,3 @@ class Peers:
                 self._view.observe_epoch(message.epoch)
             case Request() if not self._requests.full():
                 self._requests.put_nowait(message)
-            case Reply() if (reply := self._replies.get(message.request_id)) and not reply.done():
-                reply.set_result(body if message.is_found else None)

@@ -7,6 +7,8 @@ A registration belongs to one process, and changes only by compare-and-swap. A s
 from a silent predecessor. If that one was only paused, it finds the successor's registration and exits.
 """
 
+import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Callable
@@ -15,10 +17,12 @@ from dataclasses import dataclass
 import msgspec
 
 from splittune.common.concurrency import ChangeSignal, get_time
+from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.pool_record import (
     POOL_KEY,
     PROBE_PREFIX,
     REGISTRY_PREFIX,
+    LostCommitError,
     PoolRecord,
     decode_record,
     encode_record,
@@ -83,6 +87,9 @@ class PoolView:
         self._next_publish_time = -math.inf
         self._probe: bytes | None = None
         self._registration: bytes | None = None  # The last value that this process wrote.
+        # A commit that a peer has named and the record lacks, with the poll count at that time.
+        self._unconfirmed_commits: dict[MemberInfo, tuple[CommitId, int]] = {}
+        self._confirmation_lock = asyncio.Lock()
 
     @property
     def has_polled(self) -> bool:
@@ -123,9 +130,39 @@ class PoolView:
     def observe_record(self, record: PoolRecord) -> None:
         """Accept a record that the store is known to have held. Raises PoolMismatchError."""
         record.check_not_fenced()
+        if record.history_id != self.record.history_id:
+            raise PoolMismatchError("a recovery has replaced the pool record; start this server again")
+        if record.position >= self.record.position and not record.contains_record(self.record):
+            raise LostCommitError(
+                f"this server's version={self.record.version} differs from the pool's: the pool continued "
+                "from an earlier state, as after a restore of its metadata store"
+            )
         if record.position > self.record.position:
             self.record = record
+            self._unconfirmed_commits = {
+                peer: item
+                for peer, item in self._unconfirmed_commits.items()
+                if item[0].version > record.version
+            }
             self._signal.notify()
+
+    async def confirm_commit(self, commit: CommitId) -> bool:
+        """Return whether the store shows that a peer's commit is in this pool's history."""
+        if commit.version > self.record.version:
+            with contextlib.suppress(
+                MetadataUnavailableError, PoolMismatchError
+            ):  # The next poll reports it.
+                async with self._confirmation_lock:
+                    if commit.version > self.record.version and self.is_connected:
+                        await self._poll_record()
+        return self.record.ancestry.contains_commit(commit)
+
+    def is_of_other_history(self, peer: MemberInfo, commit: CommitId) -> bool:
+        """Return whether the record contradicts peer's commit, or several polls have not reached it."""
+        if commit.version <= self.record.version:
+            return not self.record.ancestry.contains_commit(commit)
+        _, poll_count = self._unconfirmed_commits.setdefault(peer, (commit, self._poll_count))
+        return self._poll_count - poll_count >= _SETTLED_POLL_COUNT
 
     def observe_epoch(self, epoch: int) -> None:
         """Schedule an immediate read if a peer reports a later epoch."""
@@ -141,7 +178,7 @@ class PoolView:
         if record is None or record.pool_id != known.pool_id:
             raise PoolMismatchError(f"the metadata store no longer holds pool_id={known.pool_id}")
         if record.epoch < known.epoch or record.version < known.version:
-            raise PoolMismatchError(
+            raise LostCommitError(
                 f"the metadata store is behind this server: it went from (epoch, version)={known.position} "
                 f"back to {record.position}"
             )

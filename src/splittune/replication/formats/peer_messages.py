@@ -8,6 +8,7 @@ import msgspec
 from splittune.engine.interface import RoundProgress
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.control import Command
+from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.interface import MemberInfo
 
@@ -166,5 +167,6 @@ PeerMessage = Heartbeat | RoundMessage | Request | Reply | LinkProbe | Replaceme
 
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True):
-    pool_id: str
+    history_id: str
+    last_commit: CommitId  # Of the sender's record. The sender holds nothing later.
     message: PeerMessage

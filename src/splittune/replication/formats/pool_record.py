@@ -5,12 +5,15 @@ from collections.abc import Sequence
 
 import msgspec
 
+from splittune.protocol.control import RecordRollback
+from splittune.replication.formats.ancestry import BRANCH_ID_BYTES, Ancestry, CommitId
+from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.placement import COPY_COUNT, Placement, build_placement
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PoolMismatchError
 
 # A server refuses a later version, so it cannot join or fence a pool that has been upgraded.
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 POOL_KEY = "pool/record"
 REGISTRY_PREFIX = "pool/members/"
 PROBE_PREFIX = "pool/probes/"  # A change of a member's key asks it to publish its registration.
@@ -24,6 +27,24 @@ MANIFEST_BLOB = "manifest"
 # From this size on, a pool survives two failures and still has COPY_COUNT members (journal/0112).
 _LARGE_POOL_MEMBER_COUNT = 5
 _ROUND_CHECKSUM_BYTES = 4
+_FIRST_CHECKSUMMED_FORMAT_VERSION = 4
+_CHECKSUM_SUFFIX = b',"checksum":"%s"}'
+_CHECKSUM_SUFFIX_BYTES = len(_CHECKSUM_SUFFIX % compute_checksum(b"").hex().encode())
+
+
+class DamagedRecordError(PoolMismatchError):
+    def __init__(self, cause: str) -> None:
+        super().__init__(
+            f"the pool record in the metadata store is damaged ({cause}); run `splittune recover-metadata`"
+        )
+
+
+class LostCommitError(PoolMismatchError):
+    """This server knows a commit that the pool's record lacks."""
+
+
+class DivergedStepsError(LostCommitError):
+    """The pool has another record for one of the steps on this server's disk."""
 
 
 def get_part_blob_name(part: int) -> str:
@@ -38,6 +59,16 @@ def get_optimizer_blob_name(tile_index: int) -> str:
 class Holder(msgspec.Struct, frozen=True, array_like=True):
     member_id: str
     zone: str
+
+
+class Recovery(msgspec.Struct, frozen=True, kw_only=True):
+    """The last reconstruction of a record from the servers' logs."""
+
+    recovery_id: str
+    epoch: int  # Above every earlier one.
+    is_deliberate: bool  # See `Branch`.
+    lost_member_ids: tuple[str, ...]
+    unacked_rounds: tuple[tuple[int, int], ...]  # Each (epoch, version) whose parent the recovery dropped.
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,9 +90,24 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # Each (epoch, its last version) before epoch whose entries are still needed. They had the same holders.
     earlier_epochs: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
     is_empty: bool | msgspec.UnsetType = msgspec.UNSET  # The round changes only the version number.
+    # Releases before 0.3.1 wrote none of the following.
+    branches: bytes | msgspec.UnsetType = msgspec.UNSET  # See `Ancestry`.
+    start_ids: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET  # Of the holders' processes.
+    timeline: int | msgspec.UnsetType = msgspec.UNSET  # This and the next describe the parent's `JobControl`.
+    is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def ancestry(self) -> Ancestry:
+        return Ancestry(self.branches or b"", self.version)
+
+    def get_parent_commit(self) -> CommitId:
+        """Return the commit that a log entry with this manifest proves."""
+        return self.ancestry._replace(version=self.version - 1).get_last_commit()
 
     def compute_hash(self) -> bytes:
-        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
+        # A struct's map header depends on the number of its declared fields, and a dict's does not.
+        fields = {k: v for k, v in msgspec.structs.asdict(self).items() if v is not msgspec.UNSET}
+        return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
 
     def get_placement(self, tile_sizes: Sequence[int]) -> Placement:
         return _get_placement(self, tile_sizes)
@@ -99,6 +145,31 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     # A prefix of the manifest hash of each round up to version. A log with holes cannot follow the chain.
     round_checksums: bytes | msgspec.UnsetType = msgspec.UNSET
     last_change_hash: bytes | msgspec.UnsetType = msgspec.UNSET  # See `get_content_id`.
+    branches: bytes | msgspec.UnsetType = msgspec.UNSET  # See `Manifest` for these three.
+    timeline: int | msgspec.UnsetType = msgspec.UNSET
+    is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
+    # The members must commit it, and serve no device before.
+    pending_rollback: RecordRollback | msgspec.UnsetType = msgspec.UNSET
+    recovery: Recovery | msgspec.UnsetType = msgspec.UNSET
+    # The history_id of a record in another store. No server uses this record any longer.
+    replaced_by: str | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def history_id(self) -> str:
+        """Changes with each restore and each recovery. A process belongs to one, and ignores all others."""
+        return f"{self.pool_id}-{self.recovery.recovery_id}" if self.recovery else self.pool_id
+
+    @property
+    def ancestry(self) -> Ancestry:
+        return Ancestry(self.branches or b"", self.version)
+
+    @property
+    def has_checksum(self) -> bool:
+        return self.format_version >= _FIRST_CHECKSUMMED_FORMAT_VERSION
+
+    @property
+    def has_unconfirmed_rollback(self) -> bool:
+        return bool(self.is_rolled_back or (self.pending_rollback and self.pending_rollback.evidence))
 
     @property
     def position(self) -> tuple[int, int]:
@@ -128,7 +199,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.last_change_hash or self.manifest_hash
 
     def get_next_watermark(self) -> int:
-        return self.durable_snapshot_version or self.snapshot_version
+        return (self.has_checksum and self.durable_snapshot_version) or self.snapshot_version
 
     def matches_round(self, version: int, manifest_hash: bytes) -> bool:
         """Return False if this record shows that the committed round of version has another manifest."""
@@ -138,7 +209,33 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         offset = len(checksums) - (self.version - version + 1) * _ROUND_CHECKSUM_BYTES
         return offset < 0 or manifest_hash.startswith(checksums[offset : offset + _ROUND_CHECKSUM_BYTES])
 
+    def contains_commit(self, commit: CommitId, manifest_hash: bytes) -> bool:
+        """Return False if this record shows that it does not include commit."""
+        return self.ancestry.contains_commit(commit) and self.matches_round(commit.version, manifest_hash)
+
+    def contains_record(self, other: "PoolRecord") -> bool:
+        return other.commit_epoch <= self.commit_epoch and self.contains_commit(
+            other.ancestry.get_last_commit(), other.manifest_hash
+        )
+
+    def build_next_branches(self, timeline: int, *, is_rolled_back: bool) -> bytes:
+        """Return the branches of the next round, whose manifest has those two values."""
+        # An earlier release recorded its rollbacks only in the ledger.
+        is_deliberate = bool(self.is_rolled_back if self.branches else timeline) and not is_rolled_back
+        if self.recovery and self.commit_epoch < self.recovery.epoch:
+            is_deliberate |= self.recovery.is_deliberate
+        if self.branches and self.commit_epoch == self.epoch and not is_deliberate:
+            return self.branches
+        origin = self.history_id, self.position, [member.incarnation for member in self.members]
+        branch_id = compute_checksum(msgspec.msgpack.encode(origin))[:BRANCH_ID_BYTES]
+        return self.ancestry.start_branch(branch_id, is_deliberate=is_deliberate)
+
     def check_not_fenced(self) -> None:
+        if self.replaced_by:
+            raise PoolMismatchError(
+                f"a restore or a recovery has replaced this pool with history_id={self.replaced_by}; "
+                "start this server with that pool's --etcd-prefix"
+            )
         if self.fenced_by is not msgspec.UNSET:
             raise PoolMismatchError(
                 f"the metadata store is behind the log of member_id={self.fenced_by}, as in an old backup; "
@@ -163,6 +260,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         manifest_hash = manifest.compute_hash()
         checksums = (self.round_checksums or b"") + manifest_hash[:_ROUND_CHECKSUM_BYTES]
         round_count = manifest.version - manifest.snapshot_version + 1
+        pending = self.pending_rollback
+        is_still_pending = pending and pending.timeline > (manifest.timeline or 0)
         has_same_content = manifest.is_empty and manifest.parent_hash == self.manifest_hash
         return msgspec.structs.replace(
             self,
@@ -180,6 +279,10 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             durable_snapshot_version=max(self.get_next_watermark(), manifest.snapshot_version),
             round_checksums=checksums[-round_count * _ROUND_CHECKSUM_BYTES :],
             last_change_hash=self.get_content_id() if has_same_content else msgspec.UNSET,
+            branches=manifest.branches,
+            timeline=manifest.timeline,
+            is_rolled_back=manifest.is_rolled_back,
+            pending_rollback=pending if is_still_pending else msgspec.UNSET,
         )
 
     def add_snapshot(self, version: int) -> "PoolRecord":
@@ -194,6 +297,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             epoch=self.epoch + 1,
             members=members,
             peak_member_count=peak_count,
+            durable_snapshot_version=self.get_next_watermark(),
         )
 
     def shrink_pool(self, member_count: int) -> "PoolRecord":
@@ -209,6 +313,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def is_entry_obsolete(self, entry: LogEntry) -> bool:
         """Return whether entry is below the watermark or belongs to an aborted round."""
+        if not self.has_checksum:  # A damaged watermark would delete the only snapshot.
+            return False
         return not self.is_entry_needed(entry) and (entry.epoch, entry.version) <= self.position
 
 
@@ -218,13 +324,48 @@ def _get_placement(source: Manifest | PoolRecord, tile_sizes: Sequence[int]) -> 
 
 
 def encode_record(record: PoolRecord) -> bytes:
-    return msgspec.json.encode(record)
+    """Return JSON whose last field is the checksum of the bytes before it."""
+    value = msgspec.json.encode(record)
+    return _append_checksum(value[:-1]) if record.has_checksum else value
 
 
 def decode_record(value: bytes) -> PoolRecord:
-    format_version = msgspec.json.decode(value).get("format_version")
-    if format_version not in range(1, FORMAT_VERSION + 1):
-        raise PoolMismatchError(
-            f"the pool record has format_version={format_version}; this release reads 1 to {FORMAT_VERSION}"
-        )
-    return msgspec.json.decode(value, type=PoolRecord)
+    """Raises DamagedRecordError, or PoolMismatchError for a record of a later release."""
+    try:
+        fields = msgspec.json.decode(value, type=dict[str, msgspec.Raw])
+        format_version = msgspec.json.decode(fields.get("format_version", b"0"), type=int)
+        if format_version not in range(1, _FIRST_CHECKSUMMED_FORMAT_VERSION) and not _is_intact(value):
+            raise DamagedRecordError("its checksum differs")
+        if format_version > FORMAT_VERSION:
+            raise PoolMismatchError(
+                f"the pool record has {format_version=}; this release reads 1 to {FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(value, type=PoolRecord)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise DamagedRecordError(str(error)) from error
+
+
+def decode_intact_record(value: bytes | None) -> PoolRecord | None:
+    """Return None if value is absent or damaged."""
+    try:
+        return None if value is None else decode_record(value)
+    except DamagedRecordError:
+        return None
+
+
+def correct_flipped_bit(value: bytes) -> bytes | None:
+    """Return the encoded record with a valid checksum that differs from value in one bit, if there is one."""
+    candidates = (
+        value[:index] + bytes([byte ^ 1 << bit]) + value[index + 1 :]
+        for index, byte in enumerate(value)
+        for bit in range(8)
+    )
+    return next(filter(_is_intact, candidates), None)
+
+
+def _append_checksum(content: bytes) -> bytes:
+    return content + _CHECKSUM_SUFFIX % compute_checksum(content).hex().encode()
+
+
+def _is_intact(value: bytes) -> bool:
+    return value == _append_checksum(value[:-_CHECKSUM_SUFFIX_BYTES])

@@ -112,8 +112,15 @@ class RoundLog:
         pool_id = await (await BlobFile.open(self._disk, _IDENTITY_NAME)).read_blob("pool_id")
         return None if pool_id is None else pool_id.decode()
 
-    async def write_pool_id(self, pool_id: str) -> None:
-        await write_blob_file(self._disk, _IDENTITY_NAME, {"pool_id": pool_id.encode()})
+    async def read_job(self) -> tuple[str, bytes] | None:
+        """Return the job_id and base_digest of this disk's pool. Releases before 0.3.1 wrote neither."""
+        file = await BlobFile.open(self._disk, _IDENTITY_NAME)
+        job_id, base_digest = await file.read_blob("job_id"), await file.read_blob("base_digest")
+        return (job_id.decode(), base_digest) if job_id and base_digest else None
+
+    async def write_pool_id(self, pool_id: str, job_id: str, base_digest: bytes) -> None:
+        blobs = {"pool_id": pool_id.encode(), "job_id": job_id.encode(), "base_digest": base_digest}
+        await write_blob_file(self._disk, _IDENTITY_NAME, blobs)
 
     async def sync_pool_id(self) -> None:
         await sync_blob_file(self._disk, _IDENTITY_NAME)

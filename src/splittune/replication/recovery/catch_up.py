@@ -134,6 +134,13 @@ class StateTransfer:
                 or await context.history.compare_last_records(
                     accepts_absence=context.view.has_grace_period_elapsed
                 )
+                # If every disk has only a snapshot, no peer can confirm another. `open_pool` has compared
+                # the log's ancestry with the record.
+                or (
+                    context.view.has_grace_period_elapsed
+                    and not context.history.list_current_peers()
+                    and context.committed_log.get_coverage(record).snapshot_version >= record.version
+                )
             )
         except OSError as error:
             _logger.warning("cannot read the step history: %s", error)

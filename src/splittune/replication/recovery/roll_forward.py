@@ -17,19 +17,25 @@ from splittune.common.concurrency import get_time
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.pool_record import (
-    MANIFEST_BLOB,
     POOL_KEY,
     REGISTRY_PREFIX,
     VOTE_PREFIX,
+    LostCommitError,
     Manifest,
     PoolRecord,
     decode_record,
     encode_record,
+    get_part_blob_name,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.ports import MetadataStore
-from splittune.replication.recovery.startup import is_entry_ahead
+from splittune.replication.recovery.lost_commits import (
+    Relation,
+    is_entry_ahead,
+    read_commit_evidence,
+    read_manifest,
+)
 
 _VOTE_TIMEOUT_SECONDS = 20.0  # Restarts with each new vote.
 _logger = logging.getLogger(__name__)
@@ -61,38 +67,67 @@ async def roll_record_forward(
     pool_id = await log.read_pool_id()
     if pool_id not in (None, record.pool_id) or all(m.member_id != member_id for m in record.members):
         return
-    entries = await log.list_entries()
-    has_later_entry = any(entry.version > record.version + 1 for entry in entries)
-    has_later_step = await history_files.get_last_step_number() > record.step_count
-    manifest = await _sync_open_round(record, log)
-    vote = _Vote(hashlib.sha256(value).digest(), manifest, pool_id is None, has_later_entry or has_later_step)
+    evidence = await read_commit_evidence(log, history_files, record, member_id)
+    if (relation := evidence.compare_with(record)) not in (Relation.CONTAINED, Relation.AHEAD):
+        return
+    manifest, is_foreign = await _sync_open_round(member_id, record, log, tile_sizes)
+    is_disk_lost = pool_id is None or is_foreign
+    vote = _Vote(hashlib.sha256(value).digest(), manifest, is_disk_lost, relation is Relation.AHEAD)
     await metadata.put(VOTE_PREFIX + member_id, msgspec.json.encode(vote))
+    if any(is_entry_ahead(entry, record) for entry in evidence.entries):
+        return  # The store may lack several commits, and `open_pool` refuses it.
     # A server whose disk was too slow for the round must not abort it while others wait to commit it.
-    votes = filter(None, (_decode_vote(v, value) for v in (await metadata.get_prefix(VOTE_PREFIX)).values()))
-    manifest = manifest or next((other.manifest for other in votes if other.manifest), None)
-    # Otherwise the store may lack several commits, and `open_pool` refuses it.
-    if manifest and not any(is_entry_ahead(entry, record) for entry in entries):
+    if manifest := manifest or await _find_voted_manifest(metadata, value, vote):
         _logger.info("waiting for the other members of the uncommitted version %d", manifest.version)
         await _collect_votes(metadata, value, manifest, tile_sizes)
 
 
+async def _find_voted_manifest(
+    metadata: MetadataStore, encoded_record: bytes, own_vote: _Vote
+) -> Manifest | None:
+    """Return another voter's manifest. Wait for one if a voter proves that the round was committed."""
+    deadline = get_time() + _VOTE_TIMEOUT_SECONDS
+    while True:
+        values = (await metadata.get_prefix(VOTE_PREFIX)).values()
+        votes = [own_vote, *filter(None, (_decode_vote(value, encoded_record) for value in values))]
+        manifest = next((vote.manifest for vote in votes if vote.manifest), None)
+        if manifest or not any(vote.is_store_behind for vote in votes):
+            return manifest
+        if await metadata.get(POOL_KEY) != encoded_record:
+            return None
+        if get_time() >= deadline:
+            raise LostCommitError(
+                "the metadata store is behind a server's disk, and no member has confirmed the next round; "
+                "run `splittune recover-metadata`"
+            )
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
 def _decode_vote(value: bytes | None, encoded_record: bytes) -> _Vote | None:
-    vote = msgspec.json.decode(value, type=_Vote) if value else None
-    return vote if vote and vote.record_hash == hashlib.sha256(encoded_record).digest() else None
+    try:
+        vote = msgspec.json.decode(value or b"", type=_Vote)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    return vote if vote.record_hash == hashlib.sha256(encoded_record).digest() else None
 
 
-async def _sync_open_round(record: PoolRecord, log: RoundLog) -> Manifest | None:
-    """Return the manifest of the round after record.version, if its entry is intact and durable."""
+async def _sync_open_round(
+    member_id: str, record: PoolRecord, log: RoundLog, tile_sizes: Sequence[int]
+) -> tuple[Manifest | None, bool]:
+    """Return the manifest of the round after record.version, if its entry is intact and durable.
+
+    The second result says whether the entry is another member's instead, as in a copied data directory.
+    """
     entry = LogEntry(EntryKind.ROUND, record.epoch, record.version + 1)
-    file = await log.open_entry(entry)
-    encoded_manifest = await file.read_blob(MANIFEST_BLOB)
-    if encoded_manifest is None:
-        return None
-    manifest = msgspec.msgpack.decode(encoded_manifest, type=Manifest)
-    if manifest.parent_hash != record.manifest_hash:
-        return None
+    manifest = await read_manifest(log, entry)
+    if manifest is None or manifest.parent_hash != record.manifest_hash:
+        return None, False
+    file, holder_ids = await log.open_entry(entry), [holder.member_id for holder in manifest.holders]
+    held_tiles = dict(zip(holder_ids, manifest.get_placement(tile_sizes).held_tiles, strict=True))
+    if any(get_part_blob_name(index) not in file.blob_names for index in held_tiles.get(member_id, ())):
+        return None, True
     await log.sync_entry(entry)  # The previous process may have ended between its write and its sync.
-    return manifest if await file.verify_blobs() else None
+    return manifest if await file.verify_blobs() else None, False
 
 
 async def _collect_votes(

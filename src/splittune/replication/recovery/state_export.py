@@ -35,6 +35,8 @@ class StateHeader(msgspec.Struct, frozen=True, kw_only=True):
     state_digest: bytes
     tile_count: int
     pinned_checkpoint: PinnedCheckpoint | None
+    history_id: str = ""  # This and the next are absent before release 0.3.1.
+    shared_settings: bytes = b""
 
 
 class StoredPart(NamedTuple):
@@ -60,7 +62,7 @@ class HeldState:
 
 @asynccontextmanager
 async def hold_state(
-    context: MemberContext, version_hold: AbstractAsyncContextManager[int]
+    context: MemberContext, version_hold: AbstractAsyncContextManager[int], shared_settings: bytes
 ) -> AsyncIterator[HeldState]:
     """Yield the version that version_hold yields. Rounds continue; see `Trainer.hold_version`."""
     replica = context.replica
@@ -74,6 +76,8 @@ async def hold_state(
                 state_digest=await replica.compute_digest(),
                 tile_count=len(replica.trainer.tile_sizes),
                 pinned_checkpoint=replica.ledger.control.pinned_checkpoint,
+                history_id=context.view.record.history_id,
+                shared_settings=shared_settings,
             )
             ledger = await replica.export_part(LEDGER_PART)
             tiles = await stack.enter_async_context(replica.trainer.hold_version())

@@ -28,6 +28,7 @@ from splittune.replication.formats.pool_record import (
     get_part_blob_name,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.formats.start_files import derive_start_id
 from splittune.replication.rounds.channel import RoundChannel
 
 
@@ -130,6 +131,8 @@ class RoundCommit:
         checksums = await compute_checksums([result.updates[part] for part in sorted(result.updates)])
         watermark = record.get_next_watermark() if self._has_same_holders else version
         epochs = record.list_logged_epochs() if self._has_same_holders else ()
+        control = self._context.replica.ledger.control
+        is_rolled_back = bool(control.rollback_evidence)
         return Manifest(
             parent_hash=record.manifest_hash,
             epoch=record.epoch,
@@ -142,6 +145,10 @@ class RoundCommit:
             tiles_checksum=compute_checksum(b"".join(checksums[1:])),
             peak_member_count=max(record.get_peak_member_count(), len(record.members)),
             holder_count=HOLDER_COUNT,
+            branches=record.build_next_branches(control.timeline, is_rolled_back=is_rolled_back),
+            start_ids=tuple(derive_start_id(member.incarnation) for member in record.members),
+            timeline=control.timeline,
+            is_rolled_back=is_rolled_back,
             earlier_epochs=tuple(
                 (e, last) for e, last in epochs if e < record.epoch and last + 1 >= watermark
             ),

@@ -31,7 +31,9 @@ class RollbackDetector:
 
     @property
     def has_uncommitted_evidence(self) -> bool:
-        """Whether the pool has yet to record a rollback that this server found. It must serve no device."""
+        """Whether the pool has yet to record a rollback that this server knows. It must serve no device."""
+        if self._member.get_pending_rollback():
+            return True
         return self._reported_timeline == self._member.ledger.control.timeline
 
     async def check_ticket(self, device_id: str, ticket: Ticket, *, is_diverged: bool) -> None:

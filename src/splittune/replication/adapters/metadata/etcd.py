@@ -177,6 +177,14 @@ class EtcdMetadataStore:
         entries = (await self._send_read("range", request, self._compute_deadline())).kvs
         return {entry.key.decode().removeprefix(self._settings.prefix): entry.value for entry in entries}
 
+    async def list_prefixes(self, key: str) -> list[str]:
+        """Return every prefix under which this etcd has key."""
+        entries = (
+            await self._send_read("range", _ALL_KEYS | {"keys_only": True}, self._compute_deadline())
+        ).kvs
+        suffix = key.encode()
+        return [entry.key.removesuffix(suffix).decode() for entry in entries if entry.key.endswith(suffix)]
+
     async def put(self, key: str, value: bytes) -> None:
         await self._send_write("put", {"key": self._encode_key(key), "value": value})
 

@@ -1,0 +1,92 @@
+"""Compares the commits that one server can prove with the pool's record (journal/0500)."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import Enum, auto
+
+import msgspec
+
+from splittune.replication.formats.ancestry import Ancestry
+from splittune.replication.formats.history_files import HistoryFiles
+from splittune.replication.formats.pool_record import MANIFEST_BLOB, Manifest, PoolRecord
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
+
+
+class Relation(Enum):
+    """How a server's state relates to the pool's record."""
+
+    CONTAINED = auto()
+    AHEAD = auto()  # The record is its ancestor, so a recovery from the logs loses nothing.
+    DIVERGED = auto()  # Each has commits that the other lacks.
+    ABANDONED = auto()  # An operator has given up its commits that the record lacks.
+
+
+@dataclass(frozen=True, kw_only=True)
+class CommitEvidence:
+    member_id: str = ""
+    entries: Sequence[LogEntry]
+    last_manifest: Manifest | None
+    last_step_number: int
+    known_record: PoolRecord | None = None  # The last one that a running server has seen.
+    has_other_steps: bool = False  # A peer has another record for one of this disk's steps.
+
+    def compare_with(self, record: PoolRecord) -> Relation:
+        """record must have been read after this evidence was written."""
+        manifest, known = self.last_manifest, self.known_record
+        proven_commits = [(manifest.get_parent_commit(), manifest.parent_hash)] if manifest else []
+        proven_commits += [(known.ancestry.get_last_commit(), known.manifest_hash)] if known else []
+        lost_commits = [pair[0] for pair in proven_commits if not record.contains_commit(*pair)]
+        if not (
+            lost_commits
+            or self.has_other_steps
+            or self.last_step_number > record.step_count
+            or any(is_entry_ahead(entry, record) for entry in self.entries)
+        ):
+            return Relation.CONTAINED
+
+        ancestry, epoch = Ancestry(b"", 0), max((entry.epoch for entry in self.entries), default=0)
+        if known:
+            ancestry, epoch = known.ancestry, known.epoch
+        elif manifest:
+            ancestry = manifest.ancestry
+        if record.ancestry.has_abandoned(ancestry) or (
+            (recovery := record.recovery)
+            and epoch < recovery.epoch
+            and (recovery.is_deliberate or self.member_id in recovery.lost_member_ids)
+        ):
+            return Relation.ABANDONED
+        is_descendant = (
+            epoch >= record.commit_epoch
+            and ancestry.get_branch_id(record.version) == record.ancestry.get_last_commit().branch_id
+            and all(commit.version > record.version for commit in lost_commits)
+            and not self.has_other_steps
+        )
+        return Relation.AHEAD if is_descendant else Relation.DIVERGED
+
+
+async def read_commit_evidence(
+    log: RoundLog, history_files: HistoryFiles, record: PoolRecord, member_id: str = ""
+) -> CommitEvidence:
+    """Omit the entries of which the recovery of record has shown that they follow no acked round."""
+    unacked_rounds = record.recovery.unacked_rounds if record.recovery else ()
+    entries = [e for e in await log.list_entries() if (e.epoch, e.version) not in unacked_rounds]
+    manifest = None
+    for entry in sorted((entry for entry in entries if entry.kind is EntryKind.ROUND), reverse=True):
+        if manifest := await read_manifest(log, entry):
+            break
+    return CommitEvidence(
+        member_id=member_id,
+        entries=entries,
+        last_manifest=manifest,
+        last_step_number=await history_files.get_last_step_number(),
+    )
+
+
+async def read_manifest(log: RoundLog, entry: LogEntry) -> Manifest | None:
+    encoded_manifest = await (await log.open_entry(entry)).read_blob(MANIFEST_BLOB)
+    return msgspec.msgpack.decode(encoded_manifest, type=Manifest) if encoded_manifest else None
+
+
+def is_entry_ahead(entry: LogEntry, record: PoolRecord) -> bool:
+    # An entry for version v + 1 proves that version v was committed.
+    return entry.epoch > record.epoch or entry.version > record.version + 1
