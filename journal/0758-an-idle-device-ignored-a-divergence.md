@@ -10,4 +10,4 @@
 
 **Test.** `tests/device/test_idle.py`: `test_idle_device_notices_divergence`.
 
-**Cost.** An idle device sends `history` instead of `job` every 5 minutes.
+**Cost.** An idle device sends `history` as well as `job` every 5 minutes.

@@ -52,6 +52,8 @@ def test_snapshot_that_an_earlier_release_computed_from_a_damaged_bundle_is_repl
 
     with open_device() as device:
         assert device.compute_digest() == pool.compute_expected_digest()
+    with safe_open(path, framework="numpy") as file:
+        assert file.metadata()["digest"] == pool.compute_expected_digest()
 
 
 @pytest.mark.parametrize("name", ["front.safetensors", "embedding.npy", "tokenizer.json", "front.onnx"])

@@ -69,3 +69,11 @@ def test_damaged_server_list_is_ignored(pool, open_device, tmp_path):
 
     with open_device() as device:
         assert device.train(1) == 1
+
+
+def test_idle_device_learns_new_servers(pool, open_device, tmp_path):
+    with open_device(notes=["only note"]) as device:
+        device.train(2)
+        with pool.run_server() as url:
+            assert device.train(1) == 0
+    assert url in find_file(tmp_path, "job.json").read_text()

@@ -7,6 +7,7 @@ import pytest
 from splittune.device import StepStatus
 from splittune.protocol.messages import RefusalCause
 from tests.device.fake_pool import refuse_request
+from tests.device.test_recovery import find_file, zero_file
 
 OLD_NOTES = [f"pallet {index} short" for index in range(40)]
 NEW_NOTES = [f"label {index} torn" for index in range(20)]
@@ -105,3 +106,11 @@ def test_missed_ack_counts_for_the_notes_that_were_uploaded(pool, open_device, l
         device.train(1000)
 
     assert count_passes(pool.payloads) == {PASS_COUNT: len(later_notes)}
+
+
+def test_damaged_log_repeats_no_note(pool, open_device, tmp_path):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+    zero_file(find_file(tmp_path, "acks.log"))
+    with open_device(notes=OLD_NOTES) as device:
+        assert device.train(1000) == 0

@@ -133,3 +133,14 @@ def test_device_that_has_reached_its_pool_retries_through_a_foreign_certificate(
     with open_device() as device:
         monkeypatch.setattr(PoolConnection, "_open_connection", reject_certificate)
         assert device.train(1) == 1
+
+
+def test_slow_resolver_gets_the_timeout_of_the_request(pool, monkeypatch):
+    def resolve_slowly(host, *arguments, resolve=socket.getaddrinfo, **options):
+        time.sleep(4.5)
+        return resolve("127.0.0.1", *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_slowly)
+    connection = PoolConnection([pool.urls[0].replace("127.0.0.1", "localhost")], pool.credential)
+    assert connection.send_request("GET", "/v1/job", timeout_seconds=60).status == 200
+    connection.close()

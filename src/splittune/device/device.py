@@ -85,7 +85,7 @@ class Device:
         self._lock = threading.RLock()  # Held during each attempt.
         self._is_paused = self._is_stopped = self._is_closed = self._has_job_changed = False
         self._next_job_poll_time = 0.0
-        self._server_list_hash = 0
+        self._server_list_hash: int | None = 0  # Of the saved list; None if it may be outdated.
         self._attempt_start_time = 0.0  # Of the latest attempt of a step.
         self._session: JobSession | None = None
         with contextlib.ExitStack() as resources:
@@ -343,6 +343,8 @@ class Device:
             try:
                 self._run_attempt(JobSession.restore_acks, time.time(), deadline, should_continue)
                 self._next_job_poll_time = time.monotonic() + _JOB_POLL_SECONDS
+                self._server_list_hash = None
+                self._refresh_server_list()
                 return True
             except RetryableError as error:
                 if error.cause not in (None, RefusalCause.UNAVAILABLE):

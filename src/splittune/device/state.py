@@ -146,11 +146,9 @@ class FrontState(DeviceState):
         )
         self.packer.record_passes(self._recovered_passes.read_keys())
         self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
-        # The passes of downloaded steps are in no record's keys. Later markers cover them and what followed.
-        records_since_download = itertools.dropwhile(
-            lambda record: record.segment_keys, self._log.read_records()
-        )
-        self.packer.restore_passes(record.pass_marker for record in records_since_download)
+        self.packer.restore_passes(_select_markers(self._log.read_records()))
+        if self.step_count and not self._snapshot_step_count and (directory / SNAPSHOT_FILE_NAME).exists():
+            self._save_snapshot()  # Replaces the ignored one, which an idle device would keep.
 
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
         if (step := self.packer.pack_step(seed)) is None:
@@ -205,7 +203,7 @@ class FrontState(DeviceState):
         self._apply_records(records)
         self._runtime.prepare_front(self.front)
         self.packer.record_passes(key for record in records for key in record.segment_keys)
-        if markers := [record.pass_marker for record in records if not record.segment_keys]:
+        if markers := list(_select_markers(records)):
             self.packer.restore_passes(markers)
             self.has_notes()  # Stores the counts while the file still has the notes that the markers cover.
 
@@ -214,7 +212,10 @@ class FrontState(DeviceState):
         interval_steps = self._snapshot_interval_steps
         if interval_steps is None or step_count - self._snapshot_step_count < interval_steps:
             return None
-        self._snapshot_step_count = step_count
+        return self._save_snapshot()
+
+    def _save_snapshot(self) -> str:
+        self._snapshot_step_count = step_count = self.front.step_count
         metadata = _SnapshotMetadata(
             format_version=SNAPSHOT_FORMAT_VERSION,
             step_count=step_count,
@@ -250,7 +251,9 @@ class FrontState(DeviceState):
             with safe_open(path, framework="numpy") as file:
                 metadata = msgspec.convert(file.metadata(), _SnapshotMetadata, strict=False)
             if metadata.format_version != SNAPSHOT_FORMAT_VERSION:
-                raise InvalidInputError(f"format_version={metadata.format_version} is not supported")
+                raise InvalidInputError(
+                    f"format_version={metadata.format_version} is not {SNAPSHOT_FORMAT_VERSION}"
+                )
             prefix = itertools.islice(self._log.read_records(), metadata.step_count)
             if _hash_records(EMPTY_CHAIN_HASH, prefix).hex() != metadata.chain_hash:
                 raise InvalidInputError(f"its {metadata.step_count} steps are not a prefix of the ack log")
@@ -268,6 +271,11 @@ class FrontState(DeviceState):
             logger.warning("Ignoring %s: %s", path, error)
             return None
         return front
+
+
+def _select_markers(records: Iterable[AckRecord]) -> Iterable[bytes]:
+    """The passes of downloaded steps are in no record's keys. Later markers cover them and what followed."""
+    return (record.pass_marker for record in itertools.dropwhile(lambda record: record.segment_keys, records))
 
 
 def _hash_records(chain_hash: bytes, records: Iterable[AckRecord]) -> bytes:

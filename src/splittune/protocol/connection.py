@@ -166,9 +166,10 @@ class PoolConnection:
         self.request_url = self.url
         if self._connection is not None:
             return self._connection
+        targets = _resolve_route(self.url, timeout_seconds, is_fallback=False)
         deadline = time.monotonic() + min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS)
         route, tcp_socket, self._round_trip_seconds = connect_first(
-            self._list_targets(deadline),
+            self._list_targets(targets),
             _CONNECT_INTERVAL_SECONDS,
             lambda: time.monotonic() < deadline,
             self._configure_socket,
@@ -186,9 +187,9 @@ class PoolConnection:
         self._has_saved_session = False
         return self._connection
 
-    def _list_targets(self, deadline: float) -> Iterator[Target[_Route]]:
+    def _list_targets(self, first_targets: list[Target[_Route]]) -> Iterator[Target[_Route]]:
         """Resolve each name only when its turn comes."""
-        yield from _resolve_route(self.url, deadline - time.monotonic(), is_fallback=False)
+        yield from first_targets
         urls = itertools.cycle([*self.servers.list_alternatives(self.url), self.url])
         for url in itertools.islice(urls, _FALLBACK_COUNT):
             with contextlib.suppress(OSError, UnicodeError):

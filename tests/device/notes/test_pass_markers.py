@@ -1,5 +1,4 @@
 import hashlib
-import itertools
 import random
 from collections import Counter
 
@@ -51,15 +50,20 @@ def test_replacement_with_many_notes_continues_with_the_next_note(create_packer)
         assert replacement.pack_step(0).segment_keys == packer.pack_step(0).segment_keys
 
 
-def test_markers_of_earlier_releases_count_unless_they_match_by_chance(create_packer):
-    texts = [f"bin {index}" for index in range(100)]
+@pytest.mark.parametrize(
+    ("earlier_count", "later_count", "new_note_count", "is_trusted"),
+    [(9000, 9000, 1, True), (400_000, 0, 1, True), (200_000, 200_000, 0, True), (200_000, 200_000, 1, False)],
+)
+def test_marker_of_an_earlier_release_counts_unless_it_may_match_by_chance(
+    create_packer, earlier_count, later_count, new_note_count, is_trusted
+):
+    texts, generator = [f"bin {index}" for index in range(100)], random.Random(0)
     keys = {key for step in pack_all_steps(create_packer(texts)) for key in step.segment_keys}
-    marker = create_first_format_marker(sum(keys), 4)
-    other_markers = [create_first_format_marker(key_sum, 4) for key_sum in range(10_000)]
-    replacement, unrelated_packer = create_packer(texts), create_packer(texts)
+    markers = [generator.randbytes(8) for _ in range(earlier_count + later_count)]
+    markers.insert(earlier_count, create_first_format_marker(sum(keys), 4))
+    replacement = create_packer(texts + ["new"] * new_note_count)
 
-    replacement.restore_passes([*other_markers, marker])
-    unrelated_packer.restore_passes(itertools.chain(other_markers[:5000], [marker], other_markers[5000:]))
+    replacement.restore_passes(markers)
 
-    assert not replacement.has_notes
-    assert sum(len(step.segment_keys) for step in pack_all_steps(unrelated_packer)) == 4 * len(texts)
+    pass_count = sum(len(step.segment_keys) for step in pack_all_steps(replacement))
+    assert pass_count == 4 * (new_note_count + (0 if is_trusted else len(texts)))

@@ -23,8 +23,8 @@ _THRESHOLD_MASK = (1 << _THRESHOLD_BIT_COUNT) - 1
 # Histories also have the first format, from releases 0.2.0 and 0.3.0. Its position has 12 bits.
 _FIRST_THRESHOLD_MASK = (1 << 20) - 1
 _FIRST_PRIORITY_SHIFT = PASS_COUNT_SHIFT - 12
-# Up to this many pairs of a fingerprint and a prefix, a false match has a probability below 1e-6.
-_MAX_TRUSTED_COMPARISON_COUNT = 2**18
+# Up to this many pairs of a fingerprint and a prefix, a false match has a probability of about 1e-4.
+_MAX_TRUSTED_COMPARISON_COUNT = 2**25
 
 
 class PassMarkers:
@@ -97,13 +97,16 @@ class PassMarkers:
         return len(self._matches) > match_count
 
     def _select_trusted_matches(self) -> list[tuple[int, int]]:
-        """In a long history, omit a match between two that failed. A false one would skip notes."""
+        """In a long history, omit a partial match between two that failed. A false one would skip notes."""
         is_history_short = len(self._markers) * self._checked_count <= _MAX_TRUSTED_COMPARISON_COUNT
         anchors = {-1, len(self._markers), *self._matches}
         return [
             match
             for index, match in self._matches.items()
-            if is_history_short or index - 1 in anchors or index + 1 in anchors
+            if is_history_short
+            or match[0] == self._checked_count - 1
+            or index - 1 in anchors
+            or index + 1 in anchors
         ]
 
     def _compute_threshold(self, taken_count: int) -> int:
