@@ -41,7 +41,7 @@ from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 
 _VOCABULARY_SIZE = 4096
 _MAX_VOCABULARY_NOTE_COUNT = 450_000  # A larger corpus is sampled at equal intervals.
-# A server of one or two threads then has the spare capacity that rehearsal needs.
+# A server of one or two threads then has spare capacity.
 _POOL_SETTINGS = {"target_round_seconds": 4, "min_round_seconds": 0.1}
 _CONTROL_SUFFIX = "-control"  # Of the run without the faulty device.
 
@@ -73,14 +73,15 @@ def prepare_runner(name: str, arguments: argparse.Namespace) -> CaseRunner:
     """Cases with the same model and corpora share a job, whose vocabulary is trimmed on those corpora."""
     case = CASES[name]
     site_names = sorted(site.name for site in case.sites)
-    job = JobDirectory(arguments.output_directory / "jobs" / "-".join([Path(case.model).name, *site_names]))
+    job_name = name if case.overrides else "-".join([Path(case.model).name, *site_names])
+    job = JobDirectory(arguments.output_directory / "jobs" / job_name)
     if not job.settings_path.exists():
         notes = read_sites(arguments.data_directory, list(map(SiteCorpus, site_names)), "train")
         options = PrepareOptions(
             model=case.model,
             vocabulary_size=_VOCABULARY_SIZE,
             texts=[note.text for note in notes[:: math.ceil(len(notes) / _MAX_VOCABULARY_NOTE_COUNT)]],
-            overrides={"pool": _POOL_SETTINGS} | arguments.settings,
+            overrides={"pool": _POOL_SETTINGS} | case.overrides | arguments.settings,
         )
         prepare_job(options, job.path)
     return CaseRunner(name, case, job, arguments.data_directory, arguments.seed)

@@ -1,6 +1,6 @@
 """The cases of the quality table. Each is one training run, with default training settings."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from benchmarks.training_quality.corpora import SiteCorpus
@@ -29,6 +29,9 @@ class Case:
     core_count: int = 2
     # Device 0 uploads random labels, and must be named. The reference is then the same run without the fault.
     has_faulty_device: bool = False
+    overrides: dict[str, dict[str, float]] = field(default_factory=dict)  # Of the job's settings.
+    server_thread_count: int | None = None  # Default: half of core_count.
+    restart_token_counts: tuple[int, ...] = ()  # The devices' tokens at which the server is killed.
 
 
 # The longest come first, so that parallel runs end together.
@@ -72,6 +75,23 @@ CASES = {
     ),
     "first-site-stops": Case(
         sites=(_MAINTNORM, _BANKING77), read_token_counts=(400_000,), max_gaps=(4, 2), site_turn_count=1
+    ),
+    "saturated-pool": Case(
+        sites=(_MAINTNORM, _BANKING77),
+        read_token_counts=(400_000,),
+        max_gaps=(4, 2),
+        site_turn_count=1,
+        core_count=5,
+        server_thread_count=1,
+        overrides={"pool": {"target_round_seconds": 0.7}},
+    ),
+    "budget-and-restarts": Case(
+        sites=(_MAINTNORM, _BANKING77),
+        read_token_counts=(400_000,),
+        max_gaps=(4, 2),
+        site_turn_count=1,
+        overrides={"training": {"token_budget": 410_000}},  # With room for the steps in flight.
+        restart_token_counts=(220_000, 300_000),
     ),
     # In these two, note_fraction gives the second site the last 30% of the tokens.
     "late-maintnorm": Case(

@@ -11,6 +11,7 @@ from pathlib import Path
 import safetensors.numpy
 
 from benchmarks.quality_monitoring import FaultyRuntime
+from benchmarks.training_quality.cases import Case
 from splittune.common.credentials import Credential
 from splittune.device import Device, DeviceOptions, FrontRuntime
 from splittune.device.notes.reader import Note
@@ -35,6 +36,7 @@ class PoolTraining:
 
     def __init__(self, pool, client, devices: Sequence[Sequence[Note]], process_count, faulty_device_id):
         self.client = client
+        self.restart_token_counts: list[int] = []
         self._pool = pool
         self._process_count = process_count
         self._context = multiprocessing.get_context("spawn")
@@ -62,6 +64,11 @@ class PoolTraining:
 
     def train_until(self, token_count: int, site: str | None = None) -> None:
         """Start the devices of site, or all, and stop them once token_count tokens are acked."""
+        while self.restart_token_counts and self.restart_token_counts[0] < token_count:
+            self.train_until(self.restart_token_counts.pop(0), site)
+            self._pool.kill_server(0)
+            self._pool.start_server(0)
+            self._pool.wait_until_ready()
         if self.token_count >= token_count:
             return
         plans, count = (
@@ -82,17 +89,21 @@ class PoolTraining:
 
 @contextmanager
 def start_pool_training(
-    job: JobDirectory, devices: Sequence[Sequence[Note]], core_count: int, faulty_device_id: str | None
+    job: JobDirectory, devices: Sequence[Sequence[Note]], case: Case, faulty_device_id: str | None
 ) -> Iterator[PoolTraining]:
-    """The server and the devices each get half of core_count. faulty_device_id uploads random labels."""
-    thread_count = max(core_count // 2, 1)
+    """The server and the devices share the case's cores. faulty_device_id uploads random labels."""
+    thread_count = case.server_thread_count or max(case.core_count // 2, 1)
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalPool(job, Path(directory), server_count=1, thread_count=thread_count, is_temporary=True) as pool,
     ):
         pool.start_servers()
         with pool.create_client() as client:
-            yield PoolTraining(pool, client, devices, max(core_count - thread_count, 1), faulty_device_id)
+            training = PoolTraining(
+                pool, client, devices, max(case.core_count - thread_count, 1), faulty_device_id
+            )
+            training.restart_token_counts += case.restart_token_counts
+            yield training
 
 
 def _initialize_worker(token_count, start_barrier) -> None:

@@ -128,7 +128,7 @@ class CaseRunner:
         notes = assign_devices(notes, case.device_count, case.first_device_share, self.seed)
         devices = divide_notes(notes, None, self.seed)
         if case.run_kind is RunKind.POOL:
-            return start_pool_training(job, devices, case.core_count, self.faulty_device_id)
+            return start_pool_training(job, devices, case, self.faulty_device_id)
         return closing(
             ServiceTraining(
                 job,

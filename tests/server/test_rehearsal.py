@@ -1,18 +1,22 @@
 """Rehearsal with real server processes and real devices, and its failures."""
 
 import asyncio
+import contextlib
 import platform
 import random
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import psutil
 import pytest
 
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.engine.rehearsal.teacher import StepOrigin
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.server_cost import estimate_server_cost
 from splittune.job.training_settings import TrainingSettings
@@ -21,10 +25,14 @@ from splittune.operations.verification.pool_evidence import fetch_pool_evidence
 from splittune.operations.verification.report import PromiseOutcome
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import SetRevoked, SetSiteLimit
+from splittune.protocol.messages import RefusalCause
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
+from splittune.server.admission.device_states import DeviceAdmission
 from splittune.server.admission.scheduler import StepScheduler
-from splittune.server.rehearsal import RehearsalService, count_missing_bytes
+from splittune.server.interface import RequestError
+from splittune.server.rehearsal import RehearsalService
+from splittune.server.teacher_store import count_missing_bytes
 from tests.engine.rehearsal.test_planner import FakeTeacher
 from tests.support.instruction_levels import build_level_environment
 from tests.support.jobs import copy_tiny_job
@@ -71,6 +79,9 @@ def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repe
         pool.wait_until_ready()
         earlier_count = len(train_site("night", 1))
         assert any(len(set(train_site("night", 30)[earlier_count:]["member_rank"])) == 2 for _ in range(40))
+        steps = train_site("night", 1)
+        origins = map(StepOrigin.from_bytes, steps["payload_hash"][steps["member_rank"] == 1].tolist())
+        assert len({origin.version for origin in origins}) == 1  # The restart has kept the teacher.
         assert client.get_status().device_count == 4
         report = verify_run(tmp_path, job.path, client=client, is_deep=True)
 
@@ -78,7 +89,7 @@ def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repe
 
 
 @pytest.mark.parametrize("has_defect", [False, True])
-def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(caplog, has_defect):
+def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(tmp_path, caplog, has_defect):
     # A member learns of its eviction from the record before its supervisor makes it stop serving.
     status = SimpleNamespace(member_id="evicted", members=[SimpleNamespace(member_id="other")])
     member = SimpleNamespace(
@@ -93,7 +104,11 @@ def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(caplog, 
     settings = SimpleNamespace(training=TrainingSettings(rehearsal_ratio=1))
 
     async def report_round():
-        task = asyncio.create_task(RehearsalService(None, settings, member, None, scheduler).submit_steps())
+        task = asyncio.create_task(
+            RehearsalService(
+                SimpleNamespace(settings=settings), tmp_path, member, None, scheduler
+            ).submit_steps()
+        )
         scheduler.round_observers[0](SimpleNamespace(local_token_count=0, records=member.ledger.last_records))
         await asyncio.wait([task], timeout=0.05)
         assert task.cancel(), task.exception()
@@ -104,44 +119,83 @@ def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(caplog, 
 
 
 class StubTeacher(FakeTeacher):
-    def take_step(self):
-        return SimpleNamespace(to_bytes=bytes), super().take_step()[1]
+    is_ready = True
+
+    def poll_step(self, timeout_seconds):
+        return (StepOrigin(self.version, 0, 0), self.take_step()[1]) if self.is_ready else None
 
 
-def count_generated_steps(monkeypatch, commands, day_loss, round_fill):
-    """Return the steps that one of two members submits after the site `day` stops and commands commit."""
+class FakeServer:
+    """One of two members, whose rounds never take its generated steps. It is also its own `PoolReader`."""
+
+    weight_bytes = 16
+
+    def __init__(self, directory):
+        self.directory, self.ledger, self.last_record = directory, Ledger("job", 10**9), np.arange(8)
+        self.settings = copy_tiny_job(directory / "job").load_settings()
+
+    @contextlib.asynccontextmanager
+    async def hold_latest(self):
+        weights = {"head": np.full(4, self.ledger.version, np.float32)}
+        yield self.ledger, SimpleNamespace(shapes={"head": (4,)}, get_weights=lambda _: weights)
+
+    async def read_weights(self):
+        return SimpleNamespace(pool_version=self.ledger, weights={})
+
+    async def read_steps(self, *_, skip_missing):
+        return self.last_record
+
+    def run_process(self, day_round_count=40, commands=(), day_loss=3.0, round_fill=0.3):
+        """Commit rounds of two sites, then commands, then 20 rounds of one site.
+
+        Return the teacher's version of each generated step.
+        """
+        ledger = self.ledger
+        status = SimpleNamespace(member_id="0", members=[SimpleNamespace(member_id=name) for name in "01"])
+        member = SimpleNamespace(is_serving=True, ledger=ledger, get_status=lambda: status)
+        day, night = (
+            [ScoredStep(f"{site}-{index}", site, loss) for index in range(20)]
+            for site, loss in (("day", day_loss), ("night", 3.0))
+        )
+
+        async def run_rounds():
+            get_time = asyncio.get_running_loop().time
+            scheduler = self.scheduler = StepScheduler(PoolSettings(), 32, "", random.Random(0), get_time)
+            scheduler.capacity.round_token_budget = 10 * 32 / round_fill
+            front = SimpleNamespace(settings=self.settings)
+            task = asyncio.create_task(
+                RehearsalService(front, self.directory, member, self, scheduler).submit_steps()
+            )
+            for round_index in range(day_round_count + 20):
+                if round_index == day_round_count:
+                    ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", list(commands))))
+                    scheduler.sites.set_limits(ledger.control.site_steps_per_second)
+                commit_round(ledger, night + day * (round_index < day_round_count))
+                scheduler.round_observers[0](
+                    SimpleNamespace(local_token_count=0, records=ledger.last_records)
+                )
+                for _ in range(50):
+                    await asyncio.sleep(0)
+            task.cancel()
+            return [
+                StepOrigin.from_bytes(step.payload_hash).version for step in scheduler.queue.pop_steps(10**9)
+            ]
+
+        with contextlib.closing(asyncio.new_event_loop()) as loop:
+            loop.time = lambda: 1000.0
+            return loop.run_until_complete(run_rounds())
+
+
+@pytest.fixture
+def server(monkeypatch, tmp_path, caplog):
+    async def call_function(function, *arguments):
+        return function(*arguments)
+
     monkeypatch.setattr("splittune.engine.rehearsal.planner.Teacher", StubTeacher)
-    monkeypatch.setattr("splittune.server.rehearsal.count_missing_bytes", lambda *_: 0)
-    monkeypatch.setattr(
-        asyncio, "to_thread", lambda function, *arguments: asyncio.sleep(0, function(*arguments))
-    )
-    ledger = Ledger("job", 10**9)
-    status = SimpleNamespace(member_id="0", members=[SimpleNamespace(member_id=name) for name in "01"])
-    member = SimpleNamespace(is_serving=True, ledger=ledger, get_status=lambda: status)
-    back = SimpleNamespace(pool_version=ledger, weights={})
-    reader = SimpleNamespace(weight_bytes=0, read_weights=lambda: asyncio.sleep(0, back))
-    job, settings = None, SimpleNamespace(training=TrainingSettings())
-    day, night = (
-        [ScoredStep(f"{site}-{index}", site, loss) for index in range(20)]
-        for site, loss in (("day", day_loss), ("night", 3.0))
-    )
-
-    async def run_rounds():
-        scheduler = StepScheduler(PoolSettings(), 32, "", random.Random(0), asyncio.get_running_loop().time)
-        scheduler.capacity = SimpleNamespace(round_token_budget=10 * 32 / round_fill)
-        task = asyncio.create_task(RehearsalService(job, settings, member, reader, scheduler).submit_steps())
-        for round_index in range(60):
-            if round_index == 40:
-                ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", commands)))
-                scheduler.sites.set_limits(ledger.control.site_steps_per_second)
-            commit_round(ledger, night + day * (round_index < 40))
-            scheduler.round_observers[0](SimpleNamespace(local_token_count=0, records=ledger.last_records))
-            for _ in range(30):
-                await asyncio.sleep(0)
-        task.cancel()
-        return len(scheduler.queue)
-
-    return asyncio.run(run_rounds())
+    monkeypatch.setattr("splittune.server.rehearsal._DEVICES_PER_MEMBER", 64)
+    monkeypatch.setattr(asyncio, "to_thread", call_function)
+    yield FakeServer(tmp_path)
+    assert not any("rehearsal failed" in record.message for record in caplog.get_records("call"))
 
 
 @pytest.mark.parametrize(
@@ -154,15 +208,57 @@ def count_generated_steps(monkeypatch, commands, day_loss, round_fill):
         ([], 12.0, 0.3, 0),
         ([SetSiteLimit(REHEARSAL_SITE, 0)], 3.0, 0.3, 0),
         ([SetSiteLimit(REHEARSAL_SITE, 0.001)], 3.0, 0.3, 2),
-        ([], 3.0, 0.75, 0),
+        ([], 3.0, 1.0, 64),
     ],
-    ids=["absent", "limited", "paused", "revoked", "outlying", "all-paused", "all-limited", "near-peak"],
+    ids=["absent", "limited", "paused", "revoked", "outlying", "all-paused", "all-limited", "peak"],
 )
-def test_rehearsal_follows_operator_commands_and_load(
-    monkeypatch, caplog, commands, day_loss, round_fill, expected_count
+def test_rehearsal_follows_operator_commands_and_load(server, commands, day_loss, round_fill, expected_count):
+    assert len(server.run_process(40, commands, day_loss, round_fill)) == expected_count
+
+
+@pytest.mark.parametrize(("memory_bytes", "disk_bytes"), [(0, 10**12), (10**12, 0)])
+def test_rehearsal_needs_either_spare_memory_or_disk_space(server, monkeypatch, memory_bytes, disk_bytes):
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=memory_bytes))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=disk_bytes))
+
+    assert len(server.run_process()) == 64
+
+
+@pytest.mark.parametrize("commands", [[], [SetSiteLimit(REHEARSAL_SITE, 1)]], ids=["default", "limited"])
+def test_devices_are_deferred_while_the_teacher_lags_unless_rehearsal_is_limited(
+    server, monkeypatch, commands
 ):
-    assert count_generated_steps(monkeypatch, commands, day_loss, round_fill) == expected_count
-    assert "rehearsal failed" not in caplog.text
+    monkeypatch.setattr(StubTeacher, "is_ready", False)
+    server.run_process(commands=commands)
+    device = DeviceAdmission(device_id="night-0", device_key=1, site="night")
+
+    assert server.scheduler.can_admit_next_step(device) == bool(commands)
+    with contextlib.nullcontext() if commands else pytest.raises(RequestError) as raised:
+        server.scheduler.admit_step(device, 1, 0)
+    assert commands or raised.value.reply.cause is RefusalCause.OVERLOADED
+
+
+def test_restart_keeps_the_teacher_until_its_site_returns(server):
+    [version] = set(server.run_process())
+
+    assert server.run_process(day_round_count=0) == [version] * 64
+
+    server.run_process(day_round_count=40, commands=[SetSiteLimit("day", 0)])
+    assert list((server.directory / "rehearsal").iterdir()) == []
+
+
+@pytest.mark.parametrize("fault", ["other_history", "damaged_weights", "damaged_index"])
+def test_restart_replaces_a_teacher_that_it_cannot_trust(server, fault):
+    [version] = set(server.run_process())
+    [path] = server.directory.glob("rehearsal/*.safetensors")
+    if fault == "other_history":
+        server.last_record += 1
+    else:
+        damaged_path = path if fault == "damaged_weights" else path.with_name("teachers.json")
+        damaged_path.write_bytes(damaged_path.read_bytes()[:-1] + b"\xff")
+
+    assert min(server.run_process(day_round_count=0)) > version
+    assert not path.exists()
 
 
 def test_teacher_leaves_the_memory_that_a_lightly_loaded_server_has_not_used_yet(monkeypatch, tmp_path):

@@ -1,8 +1,10 @@
 """Calls of Linux and glibc that the standard library lacks. Each does nothing on another system."""
 
+import contextlib
 import ctypes
 import signal
 import threading
+from pathlib import Path
 
 import numpy as np
 
@@ -20,6 +22,12 @@ def _call_libc(name: str, *arguments: int) -> None:
 def exit_with_parent() -> None:
     """Make the kernel kill this process, even a stopped one, when the thread that started it ends."""
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def maximize_oom_score() -> None:
+    """Make the kernel kill this process first if memory runs out."""
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("1000")
 
 
 def release_free_memory() -> None:

@@ -30,7 +30,8 @@ class BackgroundProcess(Generic[_Request, _Result]):
     """Starts at the first request. Methods block, and raise PROCESS_ERRORS if the process has ended.
 
     load_function must be picklable, and weights must not change. Call close() when done. A caller whose own
-    work waits for the results must set keeps_priority: the lowest priority gets 1% of a busy core.
+    work waits for the results must set keeps_priority: the lowest priority gets 1% of a busy core. With
+    has_compute_priority, the process instead competes equally with a compute thread.
     """
 
     def __init__(
@@ -39,13 +40,14 @@ class BackgroundProcess(Generic[_Request, _Result]):
         weights: WeightSource,
         *,
         keeps_priority: bool = False,
+        has_compute_priority: bool = False,
     ) -> None:
         self._keeps_priority = keeps_priority
         self._load_function = load_function
         self._weights: dict[str, npt.ArrayLike] | None = dict(weights)
         context = multiprocessing.get_context("spawn")
         self._connection, self._child_connection = context.Pipe()
-        arguments = self._child_connection, keeps_priority
+        arguments = self._child_connection, keeps_priority or has_compute_priority
         self._process = context.Process(target=_serve_requests, args=arguments, daemon=True)
         self._lock = threading.Lock()  # Orders the start and close().
 
@@ -66,6 +68,10 @@ class BackgroundProcess(Generic[_Request, _Result]):
             self._weights = None
             self._start_process(weights)
         self._connection.send(request)
+
+    def wait_for_result(self, timeout_seconds: float) -> bool:
+        """Return whether receive_result would not block."""
+        return self._connection.poll(timeout_seconds)
 
     def receive_result(self) -> _Result:
         """Return the result of the oldest unanswered request."""

@@ -141,5 +141,5 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         return UNLIMITED_TOKEN_BUDGET if self.token_budget is UNSET else self.token_budget
 
     def get_rehearsal_ratio(self) -> float:
-        """Generated steps would spend a budget, so a job that has one does not rehearse."""
-        return self.rehearsal_ratio if self.token_budget is UNSET else 0.0
+        """The linear schedule keeps no average, and generated tokens would advance its decay."""
+        return 0.0 if self.schedule is Schedule.LINEAR else self.rehearsal_ratio

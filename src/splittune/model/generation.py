@@ -3,8 +3,6 @@
 With one BLAS thread, on one CPU type, the results are a pure function of the weights and the seed.
 """
 
-import math
-
 import numpy as np
 
 from splittune.device.notes.packer import TokenIds
@@ -67,12 +65,11 @@ def sample_notes(settings: JobSettings, weights: WeightSource, note_count: int, 
 
 
 def estimate_generation_bytes(settings: JobSettings) -> int:
-    """Return the memory that `generate_steps` needs besides the back: the front, caches and logits."""
+    """Return the memory that `generate_steps` needs besides the weights: the caches and logits."""
     architecture = settings.architecture
-    front_shapes = architecture.get_block_shapes(range(settings.cut_layer)).values()
-    value_count = architecture.vocabulary_size * (architecture.hidden_size + 4 * _MAX_BATCH_NOTE_COUNT)
+    value_count = 4 * _MAX_BATCH_NOTE_COUNT * architecture.vocabulary_size
     cache_bytes = _count_batch_notes(architecture) * _get_note_cache_bytes(architecture)
-    return _FLOAT_BYTES * (sum(map(math.prod, front_shapes)) + value_count) + cache_bytes
+    return _FLOAT_BYTES * value_count + cache_bytes
 
 
 def _get_note_cache_bytes(architecture: Architecture) -> int:

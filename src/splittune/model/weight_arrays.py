@@ -3,16 +3,17 @@
 import hashlib
 import io
 from collections import ChainMap
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 import numpy.typing as npt
 import safetensors.numpy
 
 from splittune.common.checked_file import DamagedFileError
+from splittune.common.durability import hash_file
 from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME, compute_base_digest, decode_embedding
 from splittune.job.settings import JobDirectory, JobSettings
-from splittune.model.tensor_files import TensorReader
+from splittune.model.tensor_files import TensorReader, map_tensors
 
 WeightArrays = dict[str, npt.NDArray[np.float32]]
 WeightSource = Mapping[str, npt.ArrayLike]  # Arrays, or PyTorch tensors that require no gradient.
@@ -36,15 +37,31 @@ class FrontLoader:
             contents[name] = (self._bundle_directory / name).read_bytes()
             return hashlib.sha256(contents[name]).hexdigest()
 
-        if compute_base_digest(read_and_hash) != self.settings.base_digest:
-            raise DamagedFileError(
-                f"{self._bundle_directory} is damaged: {', '.join(contents)} do not have "
-                f"base_digest={self.settings.base_digest}; restore them from another copy of the job"
-            )
+        self._verify_hashes(read_and_hash)
         weights = safetensors.numpy.load(contents.pop(WEIGHTS_FILE_NAME))
         embedding = np.load(io.BytesIO(contents.pop(EMBEDDING_FILE_NAME)))
         weights["embedding.weight"] = decode_embedding(embedding) if decodes_embedding else embedding
         return weights | self._position_weights
+
+    def map_arrays(self) -> WeightArrays:
+        """Return views of the files, with the embedding not decoded.
+
+        A truncation ends the process with SIGBUS, and a result is valid only if verify_files passes after it.
+        """
+        weights, _ = map_tensors(self._bundle_directory / WEIGHTS_FILE_NAME)
+        weights["embedding.weight"] = np.load(self._bundle_directory / EMBEDDING_FILE_NAME, mmap_mode="r")
+        return weights | self._position_weights
+
+    def verify_files(self) -> None:
+        """Raises DamagedFileError."""
+        self._verify_hashes(lambda name: hash_file(self._bundle_directory / name))
+
+    def _verify_hashes(self, get_sha256: Callable[[str], str]) -> None:
+        if compute_base_digest(get_sha256) != self.settings.base_digest:
+            raise DamagedFileError(
+                f"{self._bundle_directory} is damaged: {WEIGHTS_FILE_NAME}, {EMBEDDING_FILE_NAME} and the "
+                f"tokenizer lack base_digest={self.settings.base_digest}; restore them from a copy of the job"
+            )
 
 
 def load_front_arrays(job: JobDirectory) -> WeightArrays:

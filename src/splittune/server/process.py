@@ -22,6 +22,7 @@ from splittune.common.linux import reserve_heap, retain_free_memory
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
 from splittune.job.server_cost import estimate_server_cost
+from splittune.model.weight_arrays import FrontLoader
 from splittune.replication.member import Member
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
@@ -96,7 +97,11 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             services.checkpoints.maintain_files(),
             run_isolated("the automatic pin", AutomaticPin(services).maintain_pin),
             RehearsalService(
-                config.job, settings, services.member, services.reader, services.scheduler
+                FrontLoader(config.job),
+                config.data_directory,
+                services.member,
+                services.reader,
+                services.scheduler,
             ).submit_steps(),
             run_isolated("publishing the server record", services.status.publish_server_record),
             run_isolated(

@@ -5,7 +5,7 @@ import pytest
 
 from splittune.engine.rehearsal import planner as rehearsal_module
 from splittune.engine.rehearsal.planner import Rehearsal, SiteShares
-from splittune.job.training_settings import TrainingSettings
+from splittune.job.training_settings import Schedule, TrainingSettings
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.step_records import REHEARSAL_SITE
 
@@ -81,9 +81,15 @@ def test_a_third_teacher_replaces_one_and_takes_its_sites(run_turns):
     assert last[1] < 0.1 * last[4]
 
 
-@pytest.mark.parametrize("settings", [{"token_budget": 10**9}, {"rehearsal_ratio": 0}])
+@pytest.mark.parametrize(
+    "settings", [{"schedule": Schedule.LINEAR, "token_budget": 10**9}, {"rehearsal_ratio": 0}]
+)
 def test_rehearsal_is_disabled(run_turns, settings):
     assert run_turns("ab", **settings) == [{}, {}]
+
+
+def test_job_with_a_budget_rehearses_like_one_without(run_turns):
+    assert run_turns("ab", token_budget=200_000) == run_turns("ab") != [{}, {}]
 
 
 def test_teacher_continues_for_its_other_sites_when_one_returns(monkeypatch):

@@ -1,17 +1,18 @@
 """Decides when and how much to train on generated notes, so that the back keeps a site that is absent.
 
 When a site's steps stop, the averaged weights still know its text. A frozen copy of them then generates
-notes in its place. No upload is kept, and nothing here is durable (journal/0166).
+notes in its place. No upload is kept (journal/0166, 0650).
 """
 
 import math
 import random
 from collections.abc import Collection, Mapping
+from pathlib import Path
 
 from splittune.engine.rehearsal.teacher import StepOrigin, Teacher
-from splittune.job.settings import JobDirectory
+from splittune.engine.schedule import get_average_window_tokens
 from splittune.job.training_settings import TrainingSettings
-from splittune.model.weight_arrays import WeightSource
+from splittune.model.weight_arrays import FrontLoader, WeightSource
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.step_records import REHEARSAL_SITE
 
@@ -26,6 +27,9 @@ _MIN_EXPECTED_TOKENS = 400  # In one window. With fewer, chance alone would make
 _ABSENT_SHARE_RATIO, _PRESENT_SHARE_RATIO = 0.25, 0.5
 _MIN_TEACHER_SHARE = 0.02
 _MAX_TEACHER_COUNT = 2
+# Rehearsal is overdue if it lags by this fraction of the average's window, and expires at a multiple of that.
+_OVERDUE_WINDOW_FRACTION = 0.25
+_EXPIRY_FACTOR = 4
 
 
 class SiteShares:
@@ -76,13 +80,19 @@ class SiteShares:
                 self.absent_shares[site] = share
         return new_count
 
+    def mark_absent(self, sites: Collection[str]) -> None:
+        """Call after the first update_counts, which has no recent tokens to compare with."""
+        for site in sites:
+            if share := self._recent_shares.get(site):
+                self.absent_shares[site], self._recent_shares[site] = share, 0.0
+
 
 class Rehearsal:
     """One member's part. Not thread-safe, except that close() interrupts take_step. Call it when done."""
 
     def __init__(
         self,
-        job: JobDirectory,
+        front: FrontLoader,
         settings: TrainingSettings,
         rng: random.Random,
         *,
@@ -91,7 +101,10 @@ class Rehearsal:
         """Set keeps_priority if rounds wait for take_step; see `BackgroundProcess`."""
         self._keeps_priority = keeps_priority
         self.due_token_count = 0.0
-        self._job = job
+        self.token_ratio = 0.0  # Generated tokens for each token of a device, over the whole pool.
+        self._overdue_token_count = 0.0
+        self._front = front
+        self._settings = settings
         self._max_ratio = settings.get_rehearsal_ratio()
         self._rng = rng
         self._shares = SiteShares(settings.average_window_tokens)
@@ -101,6 +114,11 @@ class Rehearsal:
     def needs_teacher(self) -> bool:
         """Whether the caller should pass the averaged weights to add_teacher, before they forget."""
         return self._max_ratio > 0 and self._sum_shares(self._find_uncovered_sites()) >= _MIN_TEACHER_SHARE
+
+    @property
+    def is_overdue(self) -> bool:
+        """Whether further steps of devices would make the average forget the absent sites."""
+        return self.due_token_count > self._overdue_token_count
 
     @property
     def teacher_count(self) -> int:
@@ -123,26 +141,46 @@ class Rehearsal:
             if self._sum_shares(sites) < _MIN_TEACHER_SHARE / 2:
                 self._remove_teacher(teacher)
         share = sum(map(self._sum_shares, self._teachers.values()))
-        ratio = min(share / (1 - share), self._max_ratio) / member_count
-        # Tokens for which the pool had no capacity expire.
-        max_count = ratio * max(self._shares.window_tokens, new_count)
+        self.token_ratio = min(share / (1 - share) if share < 1 else math.inf, self._max_ratio)
+        ratio = self.token_ratio / member_count
+        window_tokens = get_average_window_tokens(sum(site_token_counts.values()), self._settings)
+        self._overdue_token_count = ratio * max(_MIN_WINDOW_TOKENS, _OVERDUE_WINDOW_FRACTION * window_tokens)
+        max_count = max(_EXPIRY_FACTOR * self._overdue_token_count, ratio * new_count)
         self.due_token_count = min(self.due_token_count + ratio * new_count, max_count)
 
-    def add_teacher(self, version: int, back: WeightSource) -> None:
+    def list_teachers(self) -> list[tuple[int, frozenset[str]]]:
+        """Return each teacher's version and sites."""
+        return [(teacher.version, frozenset(sites)) for teacher, sites in self._teachers.items()]
+
+    def restore_teacher(self, version: int, back: Path, sites: Collection[str]) -> None:
+        """Continue with a teacher of an earlier process. Call after the first update_counts."""
+        self._shares.mark_absent(sites)
+        self.add_teacher(version, back)
+
+    def add_teacher(self, version: int, back: WeightSource | Path) -> None:
         sites = self._find_uncovered_sites()
         if len(self._teachers) == _MAX_TEACHER_COUNT:
             # The new teacher knows the sites of the one that it replaces from their rehearsal.
             replaced = min(self._teachers, key=lambda teacher: self._sum_shares(self._teachers[teacher]))
             sites |= self._teachers[replaced]
             self._remove_teacher(replaced)
-        self._teachers[Teacher(self._job, version, back, self._rng, self._keeps_priority)] = sites
+        self._teachers[Teacher(self._front, version, back, self._rng, self._keeps_priority)] = sites
 
     def take_step(self) -> tuple[StepOrigin, StepPayload]:
         """Block until a step is generated. Requires due_token_count > 0."""
-        shares = list(map(self._sum_shares, self._teachers.values()))
-        origin, payload = self._rng.choices(list(self._teachers), shares)[0].take_step()
+        origin, payload = self._select_teacher().take_step()
         self.due_token_count -= payload.token_count
         return origin, payload
+
+    def poll_step(self, timeout_seconds: float) -> tuple[StepOrigin, StepPayload] | None:
+        """Like take_step; see `Teacher.poll_step`."""
+        if step := self._select_teacher().poll_step(timeout_seconds):
+            self.due_token_count -= step[1].token_count
+        return step
+
+    def _select_teacher(self) -> Teacher:
+        shares = list(map(self._sum_shares, self._teachers.values()))
+        return self._rng.choices(list(self._teachers), shares)[0]
 
     def _find_uncovered_sites(self) -> set[str]:
         return set(self._shares.absent_shares).difference(*self._teachers.values())

@@ -116,6 +116,9 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
     add_sample("committed_steps", "Committed steps", status.step_count)
     add_sample("committed_tokens", "Tokens of committed steps", status.token_count)
     if status.token_budget != UNLIMITED_TOKEN_BUDGET:
+        add_sample(
+            "generated_tokens", "Committed tokens that do not spend the budget", status.generated_token_count
+        )
         add_sample("token_budget", "Tokens after which the job finishes", status.token_budget)
     add_sample("devices", "Devices with an acked step", status.device_count)
     add_sample("revoked_devices", "Revoked devices", status.revoked_device_count)
