@@ -2,7 +2,7 @@
 
     python benchmarks/scalar_fidelity.py --job-directory job --training-steps 0 3000
 
-Payloads are the device runtime's int8 uploads. The true derivative comes from autograd on the unsplit model.
+Payloads are the device runtime's uploads. The true derivative comes from autograd on the unsplit model.
 """
 
 import argparse
@@ -111,7 +111,9 @@ def main() -> None:
         "float32": dataclasses.replace(settings, precision="float32"),
         "midpoint_gradient": dataclasses.replace(settings, uses_midpoint_gradient=True),
     }
-    sample = StepSample(job, texts[::2], arguments.steps, thread_count, Encoding.INT8)
+    sample = StepSample(
+        job, texts[::2], arguments.steps, thread_count, job.load_settings().pool.get_upload_encoding()
+    )
     for step_count in arguments.training_steps:
         weights: Weights = load_base_weights(job)
         if step_count:

@@ -45,7 +45,9 @@ def build_settings(job, variant):
     name, *exceptions = variant.split("-")
     settings = EngineSettings.from_job(job.load_settings(), THREAD_COUNT)
     precision = {"all": "int8", "dense": "auto", "unsampled": "auto"}.get(name, name)
-    types = dataclasses.replace(settings, precision=precision, uses_sampled_gradients=True).product_types
+    types = dataclasses.replace(
+        settings, precision=precision, uses_int8_passes=True, uses_sampled_gradients=True
+    ).product_types
     if name == "dense":
         types = dataclasses.replace(types, has_sparse_head=False)
     if name == "unsampled":

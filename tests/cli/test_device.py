@@ -166,5 +166,5 @@ def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(po
     events = list(read_events(event_path))
     acks = [event for event in events if isinstance(event, AckEvent)]
     grants = [event for event in events if isinstance(event, GrantEvent)]
-    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {Encoding.INT8}
+    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {Encoding.FLOAT16}
     assert {grant.sent_time for grant in grants} & {ack.sent_time for ack in acks}

@@ -38,7 +38,7 @@ from tests.support.engines import (
         ("float32", 2e-5, 1e-4),
         ("bfloat16", 0.1, 0.1),
         ("int8", 0.2, 0.346),
-        ("auto", 0.2, 0.346),
+        ("auto", 0.2, 1e-4),
     ],
 )
 def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
@@ -79,17 +79,19 @@ def compute_swap_errors(precision, step_count):
     return np.reshape([score.scalar for score in scores], (2, -1)).sum(axis=0)
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.02)])
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.02), ("auto", 2e-5)])
 def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
     """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
     assert np.abs(compute_swap_errors(precision, 20)).max() <= tolerance
 
 
 def test_swapping_plus_and_minus_negates_int8_scalars_within_their_noise():
-    """The errors have heavy tails, so the largest one depends mostly on the seed (journal/0350)."""
+    """A scalar is a mean over its tokens, so its error falls with the root of their number (journal/0660)."""
     errors = compute_swap_errors("int8", 2000)
     assert errors.std() < 0.0275
     assert abs(errors.mean()) < 0.003
+    token_counts = [step.token_count for step in generate_payloads(ARCHITECTURES["neox"], 2000)]
+    assert (np.abs(errors) * np.sqrt(token_counts)).max() < 0.45
 
 
 @pytest.mark.parametrize("precision", ["bfloat16", "int8", "auto"])
@@ -128,8 +130,12 @@ def test_each_product_can_have_its_own_type(product, monkeypatch):
         assert (gradients[name] - expected).norm() <= 0.06 * expected.norm(), name
 
 
-def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default():
-    settings, weights = build_settings("llama"), generate_weights(ARCHITECTURES["llama"])
+@pytest.mark.parametrize("uses_int8_passes", [False, True])
+def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default(uses_int8_passes):
+    settings, weights = (
+        build_settings("llama", uses_int8_passes=uses_int8_passes),
+        generate_weights(ARCHITECTURES["llama"]),
+    )
     for layer in (1, 2):  # This scales one activation of each MLP without changing the MLP's output.
         weights[f"blocks.{layer}.mlp_input.weight"][settings.architecture.mlp_size] *= 1024
         weights[f"blocks.{layer}.mlp_output.weight"][:, 0] /= 1024
@@ -143,8 +149,12 @@ def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default():
 
 
 @pytest.mark.parametrize("magnitude", [30, 100, -30])
-def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnitude):
-    settings, weights = build_settings("llama", start_token_id=5), generate_weights(ARCHITECTURES["llama"])
+@pytest.mark.parametrize("uses_int8_passes", [False, True])
+def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnitude, uses_int8_passes):
+    settings, weights = (
+        build_settings("llama", start_token_id=5, uses_int8_passes=uses_int8_passes),
+        generate_weights(ARCHITECTURES["llama"]),
+    )
     # Only the start token has feature 0. The norms scale it by 1024 without changing any layer's output.
     weights["embedding.weight"][:, 0] = 0
     weights["embedding.weight"][5, 0] = 100

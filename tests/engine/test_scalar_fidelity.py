@@ -15,7 +15,9 @@ def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_mod
     job = prepare_job(options, tmp_path / "job")
     settings, weights = EngineSettings.from_job(job.load_settings(), thread_count=2), load_base_weights(job)
     # One of these steps crosses a jump of the loss, which lowers the correlation to 0.74 at epsilon=1e-3.
-    sample = StepSample(job, texts[::2], step_count=400)
+    sample = StepSample(
+        job, texts[::2], step_count=400, encoding=job.load_settings().pool.get_upload_encoding()
+    )
 
     scalars, derivatives = (
         sample.compute_scalars(settings, weights),
@@ -24,6 +26,9 @@ def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_mod
 
     assert np.corrcoef(scalars, derivatives)[0, 1] >= 0.9
     assert 0.8 < np.std(scalars) / np.std(derivatives) < 1.2
-    # With int8 queries and keys in the plus pass, the median error is twice as large.
-    expected = sample.compute_scalars(dataclasses.replace(settings, precision="float32"), weights)
-    assert np.median(np.abs(np.subtract(scalars, expected))) < 0.055 * np.std(expected)
+    # With int8 uploads or forward products, the errors of ill-conditioned steps exceed the first bound.
+    precise_settings = dataclasses.replace(settings, precision="float32")
+    expected = StepSample(job, texts[::2], step_count=400).compute_scalars(precise_settings, weights)
+    errors = np.abs(np.subtract(scalars, expected)) / np.std(expected)
+    assert errors.max() < 0.25
+    assert np.median(errors) < 0.005

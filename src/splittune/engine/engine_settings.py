@@ -24,6 +24,7 @@ class EngineSettings:
     # A round whose saved activations exceed this runs in several chunks, and emits gradients in the last.
     max_activation_bytes: int = MAX_ACTIVATION_BYTES
     uses_midpoint_gradient: bool = False  # See `PoolSettings.uses_midpoint_gradient`.
+    uses_int8_passes: bool = False  # See `PoolSettings.uses_int8_passes`.
     uses_sampled_gradients: bool = False  # See `PoolSettings.uses_sampled_gradients`.
 
     def __post_init__(self) -> None:
@@ -40,6 +41,7 @@ class EngineSettings:
             training=job.resolve_training(),
             precision=job.pool.precision,
             uses_midpoint_gradient=job.pool.uses_midpoint_gradient,
+            uses_int8_passes=job.pool.uses_int8_passes,
             uses_sampled_gradients=job.pool.uses_sampled_gradients,
             thread_count=thread_count,
         )
@@ -49,6 +51,7 @@ class EngineSettings:
         return select_product_types(
             self.precision,
             has_gated_mlp=self.architecture.has_gated_mlp,
+            uses_int8_passes=self.uses_int8_passes,
             uses_sampled_gradients=self.uses_sampled_gradients,
         )
 

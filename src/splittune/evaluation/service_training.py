@@ -12,9 +12,9 @@ from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
-from splittune.model.weight_arrays import WeightArrays, load_front_arrays, open_base_arrays
+from splittune.model.weight_arrays import FrontLoader, WeightArrays, load_front_arrays, open_base_arrays
 from splittune.protocol.identifiers import derive_seed
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.messages import StepPayload
 from splittune.protocol.step_records import REHEARSAL_SITE
 
 _FRONT_CACHE_BYTES = 2**30  # A front that does not fit is replayed for each of its steps.
@@ -48,12 +48,12 @@ class ServiceTraining:
         self._packers = [
             NotePacker(self._runtime.tokenizer, settings.device, texts) for texts in device_texts
         ]
-        self._base_front = Front(self._manifest, self._runtime.base_weights_path)
+        self._base_front = Front(self._manifest, self._runtime.base_weights_file)
         self._base_front_weights = load_front_arrays(job)
         self._cached_fronts: dict[int, Front] = {}
         self._engine = Engine(EngineSettings.from_job(settings, thread_count), open_base_arrays(job))
         self._rehearsal = Rehearsal(
-            job, settings.training, random.Random(f"rehearsal/{seed}"), keeps_priority=True
+            FrontLoader(job), settings.training, random.Random(f"rehearsal/{seed}"), keeps_priority=True
         )
         self.acked_steps: list[list[tuple[int, float]]] = [[] for _ in device_texts]  # (seed, scalar)
         self._last_step_numbers: dict[int, int] = {}
@@ -94,7 +94,7 @@ class ServiceTraining:
         if self._settings.device.step_ratio == 0 or not self.acked_steps[device_index]:
             return self._base_front
         front = self._cached_fronts.get(device_index) or Front(
-            self._manifest, self._runtime.base_weights_path
+            self._manifest, self._runtime.base_weights_file
         )
         front.apply_steps(self.acked_steps[device_index][front.step_count :])
         if device_index * front.flat_weights.nbytes < _FRONT_CACHE_BYTES:
@@ -136,7 +136,9 @@ class ServiceTraining:
 
     def _compute_payload(self, device_index: int, step: PackedStep) -> StepPayload:
         front = self._get_front(device_index)
-        return self._runtime.compute_payload(front, step, self._derive_next_seed(device_index), Encoding.INT8)
+        return self._runtime.compute_payload(
+            front, step, self._derive_next_seed(device_index), self._settings.pool.get_upload_encoding()
+        )
 
     def _train_round(self, steps: dict[int, PackedStep]) -> None:
         payloads = self._engine.workers.run_tasks(

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from splittune.common.errors import InvalidInputError
+from splittune.protocol.messages import Encoding
 
 _MAX_STALENESS_VERSIONS = 65_535  # Step records hold staleness as uint16.
 # Heartbeats take a fifth of the timeout. Below this, an ordinary scheduling delay expels a healthy server.
@@ -38,12 +39,16 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # Under a backlog, a member computes this share of the tokens that it takes at the previous version,
     # instead of waiting for the update (journal/0243, 0390).
     max_stale_fraction: float = 0.25
-    # Input type of matrix products. "auto" selects int8 on CPUs with AVX2, and float32 on others.
+    # Input type of matrix products. On CPUs with AVX2, "auto" selects int8 for the backward pass only.
     precision: Literal["auto", "float32", "bfloat16", "int8"] = "auto"
     # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
     # minus pass: about 1.3x the steps per second. Off because P2 specifies a loss difference, and because
     # scalar agreement is then not monitored. Turn it on if the pool is compute-bound (journal/0013).
     uses_midpoint_gradient: bool = False
+    # Devices upload int8, and with precision="auto", the forward products are int8: half the upload
+    # and about 2x the steps per second. Off because about one scalar in 300 is then wrong by more than a
+    # standard deviation. Turn it on if links or compute limit the pool (journal/0210, 0350, 0654).
+    uses_int8_passes: bool = False
     # With precision="auto", the backward pass uses unbiased samples of the logits and of a large round's
     # tokens: about 1.1x the steps per second. Off because a token then no longer contributes to every
     # weight's gradient. Turn it on if the pool is compute-bound (journal/0352, 0420, 0652).
@@ -83,6 +88,10 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 f"pool.lag_timeout_seconds={self.lag_timeout_seconds} must be at least twice "
                 f"target_round_seconds={self.target_round_seconds}, or a full round would count as lagging"
             )
+
+    def get_upload_encoding(self) -> Encoding:
+        """Return the smallest encoding that grants list."""
+        return Encoding.INT8 if self.uses_int8_passes else Encoding.FLOAT16
 
     def get_min_round_seconds(self) -> float:
         if self.min_round_seconds is not UNSET:

@@ -178,7 +178,9 @@ def estimate_packed_bytes(settings: JobSettings) -> int:
     architecture, precision = settings.architecture, settings.pool.precision
     shapes = architecture.get_back_shapes(settings.cut_layer)
     size_bytes = _PACKED_BYTES[precision] * sum(map(math.prod, shapes.values()))
-    if precision == "auto":  # Some copies are in floating point; see `select_product_types`.
+    if precision == "auto" and not settings.pool.uses_int8_passes:  # See `select_product_types`.
+        size_bytes += 3 * sum(map(math.prod, shapes.values()))
+    elif precision == "auto":
         score_size = (architecture.head_count + architecture.key_value_head_count) * architecture.head_size
         row_bytes = 4 * score_size + 3 * architecture.mlp_size * architecture.has_gated_mlp
         size_bytes += (architecture.layer_count - settings.cut_layer) * architecture.hidden_size * row_bytes

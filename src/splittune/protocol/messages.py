@@ -97,7 +97,7 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     lifetime_seconds: (
         float  # An upload that starts within this time of the grant is not expected to be stale.
     )
-    encodings: tuple[str, ...]  # What `submit` accepts. Clients skip unknown names.
+    encodings: tuple[str, ...]  # Those that an upload should use. Clients skip unknown names.
     accepts_pass_marker: bool = True  # Devices of release 0.2.0 send no marker without it.
 
 

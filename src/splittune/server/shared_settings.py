@@ -79,4 +79,6 @@ def _select_shared_values(settings: JobSettings) -> dict[str, Any]:
         "pool.max_staleness_versions": settings.pool.get_max_staleness_versions(),
         "pool.precision": settings.pool.precision,
         "pool.uses_midpoint_gradient": settings.pool.uses_midpoint_gradient,
+        "pool.uses_int8_passes": settings.pool.uses_int8_passes,
+        "pool.uses_sampled_gradients": settings.pool.uses_sampled_gradients,
     }

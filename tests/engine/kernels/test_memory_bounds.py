@@ -87,6 +87,7 @@ def test_random_architecture_stays_within_its_memory(seed, precision, is_sampled
         architecture=architecture,
         precision=precision,
         uses_sampled_gradients=is_sampled,
+        uses_int8_passes=is_sampled,
         max_activation_bytes=1 if seed % 2 else 1 << 30,
     )
     weights = generate_weights(architecture, seed)

@@ -26,7 +26,6 @@ from splittune.emulation.fleet.supervision import StallTimeouts, Worker, supervi
 from splittune.emulation.fleet.worker_table import EmulatedDevice, WorkerTable
 from splittune.job.settings import JobDirectory
 from splittune.protocol.events import AckEvent, read_events
-from splittune.protocol.messages import Encoding
 
 _MIN_DEVICES_PER_LOAD_WORKER = 250
 
@@ -38,7 +37,9 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
         replace = msgspec.structs.replace
         device_settings = replace(runtime.manifest.device, max_passes_per_note=settings.max_passes_per_note)
         runtime.manifest = replace(runtime.manifest, device=device_settings)
-    runtime.load_base_front(Encoding.FLOAT16)
+    runtime.load_base_front(
+        JobDirectory(Path(settings.job_directory)).load_settings().pool.get_upload_encoding()
+    )
     slots = plan_slots(settings, runtime.manifest.device)
     workers: dict[str, Worker] = {}
     if settings.load_source == "device_processes":

@@ -19,6 +19,7 @@ class Product(StrEnum):
 
 LAYER_KINDS = ("attention_input", "attention_output", "mlp_input", "mlp_output", "head")
 _INT8_PRODUCTS = frozenset(itertools.product(LAYER_KINDS, Product))
+_FORWARD_PRODUCTS = frozenset((kind, Product.FORWARD) for kind in LAYER_KINDS)
 # A gated MLP's activations have outliers that take most of the codes' range (journal/0192).
 _GATED_FLOAT_PRODUCTS = frozenset([("mlp_output", Product.FORWARD)])
 # A saturated softmax amplifies the errors of the queries' and keys' differences (journal/0351).
@@ -37,6 +38,8 @@ class ProductTypes:
     has_float_scores: bool = False
     has_sparse_head: bool = False  # Whether `sparse_gradients` replaces the head's two backward products.
     relative_row_threshold: float = 0.0  # See `row_sampling.select_rows`; 0 disables the sampling of rows.
+    # An ill-conditioned step's scalar can change sign in int8, and by a fifth in bfloat16 (journal/0654).
+    has_float32_forward: bool = False
 
     @property
     def name(self) -> Precision:
@@ -48,6 +51,8 @@ class ProductTypes:
 
     def get_element_type(self, matrix_name: str, product: Product) -> ElementType:
         key = matrix_name.split(".")[-2], product
+        if self.has_float32_forward and product is Product.FORWARD:
+            return ElementType.FLOAT32
         if key not in self.int8_products:
             return self.float_type
         is_int7 = key in self.int7_products and product is not Product.FORWARD
@@ -64,7 +69,11 @@ class ProductTypes:
 
 
 def select_product_types(
-    precision: Precision, *, has_gated_mlp: bool = False, uses_sampled_gradients: bool = False
+    precision: Precision,
+    *,
+    has_gated_mlp: bool = False,
+    uses_int8_passes: bool = False,
+    uses_sampled_gradients: bool = False,
 ) -> ProductTypes:
     """Resolve precision for the CPU that the kernels target; "auto" selects the fastest accurate types."""
     if precision in ("float32", "bfloat16"):
@@ -75,13 +84,16 @@ def select_product_types(
     if not HAS_AVX2:
         return ProductTypes(float_type)
     int8_products = _INT8_PRODUCTS - _GATED_FLOAT_PRODUCTS if has_gated_mlp else _INT8_PRODUCTS
+    if not uses_int8_passes:
+        int8_products -= _FORWARD_PRODUCTS
     # Gradients and differences have 7 bits if that is faster (journal/0280, 0351).
     int7_products = int8_products - _SENSITIVE_PRODUCTS if HAS_SEPARATE_ADDERS else frozenset()
     return ProductTypes(
         float_type,
         int8_products,
         int7_products,
-        has_float_scores=True,
+        has_float_scores=uses_int8_passes,
+        has_float32_forward=not uses_int8_passes,
         has_sparse_head=uses_sampled_gradients,
         relative_row_threshold=_RELATIVE_ROW_THRESHOLD if uses_sampled_gradients else 0.0,
     )

@@ -36,7 +36,9 @@ def has_int8_front(architecture: Architecture) -> bool:
     return not architecture.has_gated_mlp and architecture.activation_kind != ActivationKind.RELU
 
 
-def estimate_device_cost(architecture: Architecture, cut_layer: int, device: DeviceSettings) -> DeviceCost:
+def estimate_device_cost(
+    architecture: Architecture, cut_layer: int, device: DeviceSettings, encoding: Encoding = Encoding.FLOAT16
+) -> DeviceCost:
     """Return the memory, compute and upload that a front of cut_layer blocks needs."""
     shapes = architecture.get_block_shapes(range(cut_layer))
     parameter_count = count_parameters(shapes)
@@ -44,7 +46,7 @@ def estimate_device_cost(architecture: Architecture, cut_layer: int, device: Dev
     row_count = 2 * device.max_step_tokens
     widest_layer_size = max(shape[0] for shape in shapes.values())
     activation_count = row_count * (8 * widest_layer_size + 3 * architecture.head_count * row_count)
-    token_upload_bytes = 2 * get_row_size(Encoding.INT8, architecture.hidden_size) + 4  # With an int32 label.
+    token_upload_bytes = 2 * get_row_size(encoding, architecture.hidden_size) + 4  # With an int32 label.
     return DeviceCost(
         trainable_parameter_count=parameter_count,
         memory_bytes=4 * (parameter_count + position_count + activation_count)

@@ -73,7 +73,7 @@ class StepRequests:
             ack_timeout_seconds=permit.ack_timeout_seconds,
             heartbeat_seconds=self.heartbeat_seconds if has_heartbeats else permit.ack_timeout_seconds,
             lifetime_seconds=permit.lifetime_seconds,
-            encodings=tuple(Encoding),
+            encodings=tuple(Encoding) if self._settings.pool.uses_int8_passes else (Encoding.FLOAT16,),
         )
 
     def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:
