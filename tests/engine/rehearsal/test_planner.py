@@ -142,3 +142,27 @@ def test_excluding_a_large_site_makes_no_other_site_absent_and_hides_no_later_ab
             shares.update_counts(counts, {"large"})
             assert set(shares.absent_shares) <= set(expected_shares)
         assert shares.absent_shares == expected_shares
+
+
+@pytest.mark.parametrize(
+    ("site_count", "site_tokens", "round_tokens"),
+    [(9, 20_000, 1000), (40, 5000, 1000), (1000, 10**7, 50_000)],
+)
+def test_small_sites_that_stop_together_share_one_teacher(monkeypatch, site_count, site_tokens, round_tokens):
+    monkeypatch.setattr(rehearsal_module, "Teacher", FakeTeacher)
+    rehearsal = Rehearsal(None, TrainingSettings(), random.Random(0))
+    absent_counts = {
+        str(index): round(site_tokens * (0.5 + index / site_count)) for index in range(site_count)
+    }
+    counts = Counter(absent_counts, night=site_tokens)
+
+    for round_index in range(100):
+        rehearsal.update_counts(counts)
+        if rehearsal.needs_teacher:
+            rehearsal.add_teacher(round_index, {})
+        counts["night"] += round_tokens
+
+    [(round_index, sites)] = rehearsal.list_teachers()
+    assert sites == set(absent_counts)
+    assert round_index * round_tokens < 0.75 * min(site_count * site_tokens / 8, WINDOW_TOKENS)
+    assert rehearsal.token_ratio == TrainingSettings().rehearsal_ratio

@@ -21,11 +21,11 @@ _WINDOW_FRACTION = 0.01  # Of all tokens.
 _MAX_WINDOW_FRACTION = (
     0.04  # Of average_window_tokens, so that a teacher is frozen before the average forgets.
 )
-_MIN_SITE_TOKENS = 10_000
-_MIN_EXPECTED_TOKENS = 400  # In one window. With fewer, chance alone would make a site absent.
+# A small site's window is long enough for this many of its tokens, or chance alone would make it absent.
+_MIN_EXPECTED_TOKENS = 400
 # Between these ratios a site keeps its state, so that noise does not restart its teacher.
 _ABSENT_SHARE_RATIO, _PRESENT_SHARE_RATIO = 0.25, 0.5
-_MIN_TEACHER_SHARE = 0.02
+_MIN_TEACHER_SHARE, _MIN_TEACHER_TOKENS = 0.02, 10_000  # Of its sites together.
 _MAX_TEACHER_COUNT = 2
 # Rehearsal is overdue if it lags by this fraction of the average's window, and expires at a multiple of that.
 _OVERDUE_WINDOW_FRACTION = 0.25
@@ -39,7 +39,7 @@ class SiteShares:
         self.absent_shares: dict[str, float] = {}  # Of all tokens, by absent site.
         self.window_tokens = float(_MIN_WINDOW_TOKENS)
         self._max_window_tokens = _MAX_WINDOW_FRACTION * average_window_tokens
-        self._token_counts: dict[str, int] = {}
+        self.token_counts: dict[str, int] = {}
         self._recent_shares: dict[str, float] = {}
 
     def update_counts(
@@ -54,31 +54,41 @@ class SiteShares:
             for site, count in site_token_counts.items()
             if site != REHEARSAL_SITE and site not in excluded_sites
         }
-        new_counts = {site: max(0, count - self._token_counts.get(site, 0)) for site, count in counts.items()}
+        new_counts = {site: max(0, count - self.token_counts.get(site, 0)) for site, count in counts.items()}
         total_count, new_count = sum(counts.values()), sum(new_counts.values())
         previous_shares = {site: share for site, share in self.absent_shares.items() if site in counts}
-        self.absent_shares, self._token_counts = previous_shares, dict(site_token_counts)
+        self.absent_shares, self.token_counts = previous_shares, dict(site_token_counts)
         if not new_count:
             return 0
         self.window_tokens = max(
             _MIN_WINDOW_TOKENS, min(_WINDOW_FRACTION * total_count, self._max_window_tokens)
         )
-        recent_total = math.fsum(self._recent_shares.get(site, 0) for site in counts)
-        # One round never decides, however large: a site's devices may all miss it.
-        decay = max(math.exp(-new_count / self.window_tokens), 0.5) if recent_total else 0
-        self._recent_shares = {
-            site: decay * self._recent_shares.get(site, 0) / (recent_total or 1)
-            + (1 - decay) * count / new_count
-            for site, count in new_counts.items()
-        }
-        self.absent_shares = {}
+        recent_shares, self._recent_shares, self.absent_shares = self._recent_shares, {}, {}
+        included_total = math.fsum(recent_shares.get(site, 0) for site in counts)
+        scale = math.fsum(recent_shares.values()) / included_total if included_total else 0
         for site, count in counts.items():
             share = count / total_count
-            is_significant = count >= _MIN_SITE_TOKENS and share * self.window_tokens >= _MIN_EXPECTED_TOKENS
-            max_ratio = _PRESENT_SHARE_RATIO if site in previous_shares else _ABSENT_SHARE_RATIO
-            if is_significant and self._recent_shares[site] < max_ratio * share:
+            # One round never decides, however large: a site's devices may all miss it.
+            decay = max(math.exp(-new_count * min(1 / self.window_tokens, share / _MIN_EXPECTED_TOKENS)), 0.5)
+            recent_share = scale * recent_shares[site] if scale and site in recent_shares else share
+            recent_share = self._recent_shares[site] = (
+                decay * recent_share + (1 - decay) * new_counts[site] / new_count
+            )
+            if recent_share < share * (
+                _PRESENT_SHARE_RATIO if site in previous_shares else _ABSENT_SHARE_RATIO
+            ):
                 self.absent_shares[site] = share
         return new_count
+
+    def select_absent_since(self, sites: set[str], earlier_counts: Mapping[str, int]) -> set[str]:
+        """Return those of the absent sites that were already absent when token_counts was earlier_counts."""
+        counts = {site: self.token_counts[site] - earlier_counts.get(site, 0) for site in self._recent_shares}
+        max_count = _ABSENT_SHARE_RATIO * sum(counts.values())
+        return {
+            site
+            for site in sites
+            if counts[site] < min(self.absent_shares[site] * max_count, _MIN_EXPECTED_TOKENS)
+        }
 
     def mark_absent(self, sites: Collection[str]) -> None:
         """Call after the first update_counts, which has no recent tokens to compare with."""
@@ -109,11 +119,17 @@ class Rehearsal:
         self._rng = rng
         self._shares = SiteShares(settings.average_window_tokens)
         self._teachers: dict[Teacher, set[str]] = {}  # With the absent sites for which each generates.
+        self._initial_counts: dict[Teacher, Mapping[str, int]] = {}  # Unknown for a restored teacher.
 
     @property
     def needs_teacher(self) -> bool:
         """Whether the caller should pass the averaged weights to add_teacher, before they forget."""
-        return self._max_ratio > 0 and self._sum_shares(self._find_uncovered_sites()) >= _MIN_TEACHER_SHARE
+        sites = self._find_uncovered_sites()
+        return (
+            self._max_ratio > 0
+            and self._sum_shares(sites) >= _MIN_TEACHER_SHARE
+            and sum(self._shares.token_counts[site] for site in sites) >= _MIN_TEACHER_TOKENS
+        )
 
     @property
     def is_overdue(self) -> bool:
@@ -140,6 +156,10 @@ class Rehearsal:
             sites.intersection_update(self._shares.absent_shares)
             if self._sum_shares(sites) < _MIN_TEACHER_SHARE / 2:
                 self._remove_teacher(teacher)
+        # A small site's absence shows late. A teacher from its departure knows it better than a new one.
+        for teacher, counts in self._initial_counts.items():
+            if sites := self._find_uncovered_sites():
+                self._teachers[teacher] |= self._shares.select_absent_since(sites, counts)
         share = sum(map(self._sum_shares, self._teachers.values()))
         self.token_ratio = min(share / (1 - share) if share < 1 else math.inf, self._max_ratio)
         ratio = self.token_ratio / member_count
@@ -156,6 +176,7 @@ class Rehearsal:
         """Continue with a teacher of an earlier process. Call after the first update_counts."""
         self._shares.mark_absent(sites)
         self.add_teacher(version, back)
+        self._initial_counts.clear()
 
     def add_teacher(self, version: int, back: WeightSource | Path) -> None:
         sites = self._find_uncovered_sites()
@@ -164,7 +185,8 @@ class Rehearsal:
             replaced = min(self._teachers, key=lambda teacher: self._sum_shares(self._teachers[teacher]))
             sites |= self._teachers[replaced]
             self._remove_teacher(replaced)
-        self._teachers[Teacher(self._front, version, back, self._rng, self._keeps_priority)] = sites
+        teacher = Teacher(self._front, version, back, self._rng, self._keeps_priority)
+        self._teachers[teacher], self._initial_counts[teacher] = sites, self._shares.token_counts
 
     def take_step(self) -> tuple[StepOrigin, StepPayload]:
         """Block until a step is generated. Requires due_token_count > 0."""
@@ -190,5 +212,5 @@ class Rehearsal:
 
     def _remove_teacher(self, teacher: Teacher) -> None:
         del self._teachers[teacher]
-        self.due_token_count = 0
+        self._initial_counts.pop(teacher, None)
         teacher.close()
