@@ -52,6 +52,25 @@ def test_replaced_process_exits_and_does_not_disturb_the_pool(start_twin, seed, 
         assert simulation.record.epoch == epoch and twin.info in simulation.record.members
 
 
+@pytest.mark.parametrize("is_successor_alive", [True, False])
+def test_replaced_process_exits_without_the_metadata_store(start_twin, is_successor_alive):
+    simulation = Simulation(3, server_count=4)
+
+    @run_after_warm_up(simulation)
+    async def replace_paused_server():
+        original = simulation.processes["s0"]
+        original.is_paused = True
+        twin = start_twin(simulation)
+        await simulation.wait_until(lambda: twin.member.get_status().state == "serving")
+        if not is_successor_alive:
+            twin.kill()
+        simulation.cut_links["s0", "metadata"] += 1
+        original.resume()
+        await asyncio.sleep(8)
+
+        assert not original.is_alive and "has replaced this process" in str(simulation.errors.pop())
+
+
 def test_heartbeats_of_departed_servers_are_forgotten():
     simulation = Simulation(36)
 

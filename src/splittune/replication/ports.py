@@ -11,6 +11,8 @@ from typing import Protocol
 from splittune.common.buffers import Buffer
 from splittune.common.errors import SplittuneError
 
+MIN_BULK_BODY_BYTES = 1 << 16  # From this size on, a message's body is large for `Network.send`.
+
 
 def is_damage_error(error: OSError) -> bool:
     """Return whether error is how a bad sector, or a failed checksum of the file system, is reported."""

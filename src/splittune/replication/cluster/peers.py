@@ -11,20 +11,23 @@ import msgspec
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all
 from splittune.replication.cluster.activity import ActivityMonitor
+from splittune.replication.cluster.links import LinkMonitor
 from splittune.replication.cluster.pool_view import PoolView
 from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.peer_messages import (
     Envelope,
     Heartbeat,
+    LinkProbe,
     PeerMessage,
     Query,
+    Replacement,
     Reply,
     Request,
     RoundMessage,
     Topic,
 )
 from splittune.replication.interface import MemberInfo, MemberSettings
-from splittune.replication.ports import Network
+from splittune.replication.ports import MIN_BULK_BODY_BYTES, Network
 
 _REQUEST_QUEUE_SIZE = 1024
 _REQUEST_WORKER_COUNT = 4
@@ -32,6 +35,8 @@ _decoder = msgspec.msgpack.Decoder(Envelope)
 _logger = logging.getLogger(__name__)
 
 _REPLY_PRIORITY = 1 << 30  # Catching up must not delay a round's tiles.
+_PROBE_PRIORITY = -_REPLY_PRIORITY  # A busy link must not count as failed.
+_PROBE_BODY = bytes(MIN_BULK_BODY_BYTES)
 
 
 class Mailbox:
@@ -63,6 +68,7 @@ class Peers:
     ) -> None:
         # Notified at once of changes that can end an epoch. Others take effect with the periodic checks.
         self.membership_signal = ChangeSignal()
+        self.links = LinkMonitor(settings.lag_timeout_seconds / 2)
         self._network = network
         self._info = info
         self._settings = settings
@@ -100,6 +106,14 @@ class Peers:
                 self._dispatch_message(message, body)
             else:
                 self._network.send(address, header, body, priority)
+
+    def probe_links(self, interval_seconds: float, *, includes_answered: bool) -> None:
+        """See `LinkMonitor.start_probes`."""
+        peers = [heartbeat.info for heartbeat in self.get_heartbeats().values()]
+        for peer in self.links.start_probes(
+            peers, get_time(), interval_seconds, includes_answered=includes_answered
+        ):
+            self._send_probe(peer, is_reply=False)
 
     def get_mailbox(self, epoch: int, version: int) -> Mailbox:
         """Return the mailbox of one round attempt. A message of another attempt never reaches it."""
@@ -143,7 +157,12 @@ class Peers:
 
         await run_all(run_worker() for _ in range(_REQUEST_WORKER_COUNT))
 
+    def _send_probe(self, peer: MemberInfo, *, is_reply: bool) -> None:
+        self.send_message([peer.peer_address], LinkProbe(self._info, is_reply), _PROBE_BODY, _PROBE_PRIORITY)
+
     def _store_heartbeat(self, heartbeat: Heartbeat) -> None:
+        if successor := self._view.find_successor(heartbeat.info):
+            self.send_message([heartbeat.info.peer_address], Replacement(successor))
         now = get_time()
         time, previous = self._heartbeats.get(heartbeat.info.member_id, (-math.inf, heartbeat))
         is_new = now - time >= self._settings.peer_timeout_seconds
@@ -153,13 +172,14 @@ class Peers:
             self._view.is_registered(previous.info)
             or (previous.info in self._view.record.members and previous.epoch > heartbeat.epoch)
         ):
-            return  # A replaced process that cannot reach the metadata store does not know that it must exit.
+            return  # It is from a replaced process that has not exited yet.
         self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
         if (
             is_new
             or heartbeat.reachable_member_ids != previous.reachable_member_ids
             or heartbeat.failed_epoch != previous.failed_epoch
             or heartbeat.is_leaving != previous.is_leaving
+            or heartbeat.peer_timeout_seconds != previous.peer_timeout_seconds
         ):
             self.membership_signal.notify()
 
@@ -196,5 +216,11 @@ class Peers:
             case Heartbeat() if message.info.member_id != self._info.member_id:
                 self._store_heartbeat(message)
                 self._view.observe_epoch(message.epoch)
+            case LinkProbe(is_reply=False):
+                self._send_probe(message.sender, is_reply=True)
+            case LinkProbe():
+                self.links.record_reply(message.sender)
+            case Replacement():
+                self._view.observe_successor(message.successor)
             case Request() if not self._requests.full():
                 self._requests.put_nowait(message)

@@ -5,6 +5,7 @@ a healthy pool, who all hear each other, write it rarely (journal/0148).
 
 A registration belongs to one process, and changes only by compare-and-swap. A starting process takes it over
 from a silent predecessor. If that one was only paused, it finds the successor's registration and exits.
+If it cannot reach the store, its peers report that registration to it.
 """
 
 import asyncio
@@ -90,6 +91,8 @@ class PoolView:
         # A commit that a peer has named and the record lacks, with the poll count at that time.
         self._unconfirmed_commits: dict[MemberInfo, tuple[CommitId, int]] = {}
         self._confirmation_lock = asyncio.Lock()
+        self._successor: MemberInfo | None = None  # As reported by a peer.
+        self._failed_swap_bytes = 0  # Of a swap that got no answer, until one of that size gets one.
 
     @property
     def has_polled(self) -> bool:
@@ -108,6 +111,11 @@ class PoolView:
         )
 
     @property
+    def has_failed_swap(self) -> bool:
+        """Whether the store has yet to answer a write as large as one that it did not answer."""
+        return self._failed_swap_bytes > 0
+
+    @property
     def has_grace_period_elapsed(self) -> bool:
         """Whether the store has been reachable for long enough that peers have reached it too."""
         return self.is_connected and self._poll_count - self._connected_at_poll_count >= _SETTLED_POLL_COUNT
@@ -118,6 +126,25 @@ class PoolView:
     def is_registered(self, info: MemberInfo) -> bool:
         entry = self._registry.get(info.member_id)
         return entry is not None and entry.registration.info == info
+
+    def find_successor(self, info: MemberInfo) -> MemberInfo | None:
+        """Return any other process that has the registration of info.member_id. It may precede info."""
+        entry = self._registry.get(info.member_id)
+        return (
+            entry.registration.info
+            if entry and entry.registration.info != info and self.is_connected
+            else None
+        )
+
+    def observe_successor(self, successor: MemberInfo) -> None:
+        """Accept a peer's result of `find_successor`, if this process cannot read the registry itself."""
+        if (
+            successor.member_id == self._info.member_id
+            and successor not in (self._info, self.predecessor)
+            and self._registration is not None
+            and not self.is_connected
+        ):
+            self._successor = successor
 
     def get_live_member_ids(self) -> frozenset[str]:
         """Return the servers that were recently heard, or whose heartbeat in the store has not expired."""
@@ -187,7 +214,13 @@ class PoolView:
 
     async def swap_record(self, expected: PoolRecord, record: PoolRecord) -> bool:
         """Replace expected with record. Raises MetadataUnavailableError if the outcome is unknown."""
-        if await self._metadata.compare_and_swap(POOL_KEY, encode_record(expected), encode_record(record)):
+        value = encode_record(record)
+        try:
+            is_swapped = await self._metadata.compare_and_swap(POOL_KEY, encode_record(expected), value)
+        except (MetadataUnavailableError, asyncio.CancelledError):  # An eviction can precede the timeout.
+            self._failed_swap_bytes = len(value)
+            raise
+        if is_swapped:
             self.observe_record(record)
             return True
         await self.read_record()
@@ -197,9 +230,12 @@ class PoolView:
         """Publish this member's heartbeat, and follow the registry and the record."""
         next_poll_time = get_time()
         while True:
+            if self._successor:
+                raise _build_replacement_error(self._successor)
             self._announced_epoch = 0
             try:
                 await self._poll_record()
+                await self._repeat_failed_swap()
                 if get_time() >= next_poll_time:
                     next_poll_time = get_time() + POLL_INTERVAL_SECONDS
                     await self._poll_registry(get_connectivity())
@@ -233,6 +269,12 @@ class PoolView:
             self.observe_record(record)
         else:
             await self.read_record()
+
+    async def _repeat_failed_swap(self) -> None:
+        """Send a swap of the same size that cannot match. A path may lose only requests above its MTU."""
+        if value := bytes(self._failed_swap_bytes):
+            await self._metadata.compare_and_swap(PROBE_PREFIX + self._info.member_id, value, value)
+            self._failed_swap_bytes = 0
 
     async def _poll_registry(self, connectivity: Connectivity) -> None:
         member_id = self._info.member_id
@@ -271,8 +313,12 @@ class PoolView:
             owner = registration.info if (registration := decode_registration(expected)) else info
             is_predecessor = owner == self.predecessor or owner.peer_address == info.peer_address
             if owner != info and not (is_predecessor and self._registration is None):
-                raise PoolMismatchError(
-                    f"member_id={info.member_id} is in use by the server at {owner.peer_address}, which has "
-                    "replaced this process"
-                )
+                raise _build_replacement_error(owner)
         self._registration = value
+
+
+def _build_replacement_error(successor: MemberInfo) -> PoolMismatchError:
+    return PoolMismatchError(
+        f"member_id={successor.member_id} is in use by the server at {successor.peer_address}, which has "
+        "replaced this process"
+    )

@@ -2,9 +2,13 @@
 
 These rules provide liveness only. Safety comes from the compare-and-swap on the pool record, which
 fences the open round whoever makes it.
+
+After an abort or a stall, the same members try again. If that fails too, the next epoch omits those that
+block the round (journal/0602).
 """
 
-from collections.abc import Collection, Mapping
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Set
 from dataclasses import dataclass
 from statistics import median_low
 
@@ -26,6 +30,7 @@ class Observation:
     live_ids: frozenset[str]  # Servers with an unexpired heartbeat in the metadata store.
     min_member_count: int
     lag_timeout_seconds: float
+    is_retry: bool = False  # The previous epoch had the same members, and no step has committed since.
 
     def are_connected(self, first_id: str, second_id: str) -> bool:
         first, second = self.heartbeats.get(first_id), self.heartbeats.get(second_id)
@@ -33,6 +38,13 @@ class Observation:
             return False
         return first is second or (
             second_id in first.reachable_member_ids and first_id in second.reachable_member_ids
+        )
+
+    def can_exchange_tiles(self, first_id: str, second_id: str) -> bool:
+        return (
+            self.are_connected(first_id, second_id)
+            and second_id not in self.heartbeats[first_id].unconfirmed_link_ids
+            and first_id not in self.heartbeats[second_id].unconfirmed_link_ids
         )
 
     def has_checkpoint(self, member_id: str) -> bool:
@@ -74,28 +86,23 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
     if (incumbent_ids and own_id not in incumbent_ids) or not _has_quorum(observation):
         return None
 
-    healthy_ids = _select_connected(observation, incumbent_ids)
+    healthy_ids = _select_connected(observation, incumbent_ids, lambda peer: peer.reachable_member_ids)
     lagging_ids = _find_lagging(observation, healthy_ids)
     healthy_ids = [key for key in healthy_ids if key not in lagging_ids]
-    member_ids = [key for key in healthy_ids if not heartbeats[key].is_leaving]
-    # Trying the observer first guarantees that a pool formed from joiners alone contains it.
-    for key in sorted(eligible_ids, key=lambda key: (key != own_id, heartbeats[key].is_backing_off)):
-        heartbeat = heartbeats[key]
-        if (
-            key not in incumbent_ids
-            and heartbeat.epoch == record.epoch
-            and not heartbeat.is_leaving
-            and (not heartbeat.is_backing_off or len(member_ids) < observation.min_member_count)
-            and all(observation.are_connected(key, other) for other in member_ids)
-            and not observation.must_copy_history(key, member_ids)
-        ):
-            member_ids.append(key)
+    joiner_ids = [key for key in eligible_ids if key not in incumbent_ids]
+    member_ids = _add_joiners(observation, healthy_ids, joiner_ids)
+    cause = "lagging" if lagging_ids else "failed or unreachable"
+    if observation.is_retry and len(healthy_ids) == len(record.members):
+        unblocked_ids = _remove_blockers(observation, healthy_ids)
+        remaining_ids = _add_joiners(observation, unblocked_ids, joiner_ids)
+        if len(remaining_ids) >= observation.min_member_count:
+            healthy_ids, member_ids, cause = unblocked_ids, remaining_ids, "blocking the rounds"
     if len(member_ids) < observation.min_member_count or own_id not in (*healthy_ids, *member_ids):
         return None
 
     members = tuple(heartbeats[key].info for key in sorted(member_ids))
     if failed_ids := [member.member_id for member in record.members if member.member_id not in healthy_ids]:
-        reason = f"{'lagging' if lagging_ids else 'failed or unreachable'}: {', '.join(failed_ids)}"
+        reason = f"{cause}: {', '.join(failed_ids)}"
     elif not record.members:
         reason = "first epoch"
     elif any(heartbeats[key].failed_epoch == record.epoch for key in healthy_ids):
@@ -128,13 +135,54 @@ def _has_quorum(observation: Observation) -> bool:
     return not votes or 2 * sum(votes) + (votes[0] or len(votes) == 2) > len(votes)
 
 
-def _select_connected(observation: Observation, member_ids: list[str]) -> list[str]:
-    """Remove the worst-connected members until all remaining pairs hear each other."""
+def _add_joiners(observation: Observation, healthy_ids: list[str], joiner_ids: list[str]) -> list[str]:
+    """Return those of healthy_ids that stay, followed by those of joiner_ids that can work with them."""
+    heartbeats, own_id = observation.heartbeats, observation.member_id
+    member_ids = [key for key in healthy_ids if not heartbeats[key].is_leaving]
+    # Trying the observer first guarantees that a pool formed from joiners alone contains it.
+    for key in sorted(joiner_ids, key=lambda key: (key != own_id, heartbeats[key].is_backing_off)):
+        heartbeat = heartbeats[key]
+        if (
+            heartbeat.epoch == observation.record.epoch
+            and not heartbeat.is_leaving
+            and (not heartbeat.is_backing_off or len(member_ids) < observation.min_member_count)
+            and all(observation.can_exchange_tiles(key, other) for other in member_ids)
+            and not observation.must_copy_history(key, member_ids)
+        ):
+            member_ids.append(key)
+    return member_ids
+
+
+def _remove_blockers(observation: Observation, member_ids: list[str]) -> list[str]:
+    """Return member_ids without those that have caused an abort or a stall of this epoch."""
+    record, heartbeats = observation.record, observation.heartbeats
+    if aborting_ids := [key for key in member_ids if heartbeats[key].failed_epoch == record.epoch]:
+        is_blocked = record.commit_epoch < record.epoch and 2 * len(aborting_ids) <= len(member_ids)
+        return [key for key in member_ids if not (is_blocked and key in aborting_ids)]
+    if not _is_stalled(observation, member_ids):
+        return member_ids
+    linked_ids = _select_connected(
+        observation, member_ids, lambda peer: peer.reachable_member_ids - peer.unconfirmed_link_ids
+    )
+    if linked_ids != member_ids:
+        return linked_ids
+    # Follow the waits to a member that waits for nobody, or else to the most awaited member of their cycle.
+    waits = {key: heartbeats[key].awaited_member_ids.intersection(member_ids) for key in member_ids}
+    awaited_ids = frozenset().union(*waits.values())
+    counts = Counter(other for key in awaited_ids for other in waits[key])
+    blocker_id = max(awaited_ids, key=lambda key: (not waits[key], counts[key], key), default=None)
+    return [key for key in member_ids if key != blocker_id]
+
+
+def _select_connected(
+    observation: Observation, member_ids: list[str], get_reachable_ids: Callable[[Heartbeat], Set[str]]
+) -> list[str]:
+    """Remove the worst-connected members until all remaining pairs reach each other."""
     selected_ids = set(member_ids)
     while True:
         broken_counts = dict.fromkeys(selected_ids, 0)
         for key in selected_ids:
-            for unreachable_id in selected_ids - observation.heartbeats[key].reachable_member_ids - {key}:
+            for unreachable_id in selected_ids - get_reachable_ids(observation.heartbeats[key]) - {key}:
                 broken_counts[key] += 1
                 broken_counts[unreachable_id] += 1
         suspects = [
@@ -169,5 +217,8 @@ def _find_lagging(observation: Observation, member_ids: list[str]) -> list[str]:
 
 def _is_stalled(observation: Observation, member_ids: list[str]) -> bool:
     """Return whether a round is open and no member works on it, as after a lost message."""
-    waits = [wait for key in member_ids if (wait := observation.heartbeats[key].waiting_seconds) is not None]
+    peers, epoch = (observation.heartbeats[key] for key in member_ids), observation.record.epoch
+    waits = [
+        peer.waiting_seconds for peer in peers if peer.epoch == epoch and peer.waiting_seconds is not None
+    ]
     return bool(waits) and min(waits) > observation.lag_timeout_seconds / 2

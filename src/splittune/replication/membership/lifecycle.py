@@ -53,6 +53,7 @@ class Lifecycle:
         self._transfer = transfer
         self._rng = rng
         self._join_backoff_seconds = 0.0
+        self._evicted_epoch = 0  # The last one from which this member was evicted.
 
     @property
     def state(self) -> LifecycleState:
@@ -66,9 +67,11 @@ class Lifecycle:
 
     async def follow_pool(self, update_availability: Callable[[], None]) -> None:
         """Run until cancelled. Calls update_availability when an epoch starts or ends on this member."""
-        context, runner = self._context, self._runner
+        context, runner, record = self._context, self._runner, self._context.view.record
         while True:
-            record = context.view.record
+            previous, record = record, context.view.record
+            if context.info in previous.members and context.info not in record.members:
+                self._record_eviction(previous.epoch)  # It may follow this member's own abort.
             context.peers.discard_mailboxes_before(record.epoch, 0)
             await runner.resolve_rounds(record)
             if context.disk.error:
@@ -104,7 +107,7 @@ class Lifecycle:
             )
             if context.info not in context.view.record.members:
                 _logger.info("epoch %d does not include this member", context.view.record.epoch)
-                self._record_eviction()
+                self._record_eviction(record.epoch)
             async with context.replica.lock:  # The runner must also close a round that it has applied.
                 if task.done():
                     task.result()
@@ -115,13 +118,13 @@ class Lifecycle:
             _logger.warning("aborting the round in epoch %d: %s", record.epoch, error)
             self._set_state(replace(self._state, failed_epoch=record.epoch))
             if isinstance(error, StateDigestError):
-                self._record_eviction()
+                self._record_eviction(record.epoch)
                 context.replica.invalidate_state()
                 context.committed_log.report_damage()  # Its last snapshot may hold that state.
             elif isinstance(error, MemberLagError):
-                self._record_eviction()
+                self._record_eviction(record.epoch)
             elif isinstance(error, OSError):
-                self._record_eviction()
+                self._record_eviction(record.epoch)
                 self._set_state(replace(self._state, disk_error=f"the disk failed: {error}"))
         finally:
             await cancel_tasks([task])
@@ -130,13 +133,19 @@ class Lifecycle:
         await self._transfer.unify_optimizer_state(record)
         await run_all([self._runner.run_epoch(record), self._transfer.release_optimizer_state(record)])
 
-    def _record_eviction(self) -> None:
+    def _record_eviction(self, epoch: int) -> None:
         """Delay the next request to join, exponentially longer after each recent eviction."""
+        if epoch == self._evicted_epoch:
+            return
+        self._evicted_epoch = epoch
+        self._context.peers.links.discard_replies()
         if get_time() > self._state.join_time + _MAX_JOIN_BACKOFF_SECONDS:
             self._join_backoff_seconds = 0.0
         # A lagging member has stalled the pool, and may do so again. busy_seconds also counts a pause,
         # for most of which the pool did not wait.
         stall_seconds = min(self._context.activity.busy_seconds, self._context.settings.lag_timeout_seconds)
+        if epoch - self._context.view.record.commit_epoch > 1:  # It may have blocked these epochs.
+            stall_seconds = self._context.settings.lag_timeout_seconds
         backoff_seconds = max(2 * self._join_backoff_seconds, 2 * stall_seconds, 0.5)
         self._join_backoff_seconds = min(backoff_seconds, _MAX_JOIN_BACKOFF_SECONDS)
         join_time = get_time() + self._join_backoff_seconds * self._rng.uniform(0.75, 1.0)

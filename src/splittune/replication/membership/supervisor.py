@@ -23,6 +23,7 @@ from splittune.replication.rounds.runner import EpochRunner
 _HEARTBEATS_PER_TIMEOUT = 5
 _MIN_INTERVAL_SECONDS = 0.005  # Combines the reactions to a burst of failure reports.
 _MAX_TIMEOUT_FACTOR = 8
+_DIAGNOSIS_FRACTION = 0.25  # Of the lag timeout. After waiting that long, a member looks for the cause.
 _logger = logging.getLogger(__name__)
 
 
@@ -39,6 +40,7 @@ class Supervisor:
         self._transfer = transfer
         self._lifecycle = lifecycle
         self._interval_seconds = context.settings.peer_timeout_seconds / _HEARTBEATS_PER_TIMEOUT
+        self._last_record = self._previous_epoch_record = context.view.record  # As last observed.
 
     def update_availability(self) -> None:
         self.is_copying_history = self._must_copy_history()
@@ -66,6 +68,9 @@ class Supervisor:
     def _build_observation(self) -> Observation:
         context = self._context
         record = context.view.record
+        if record.epoch != self._last_record.epoch:
+            self._previous_epoch_record = self._last_record
+        self._last_record, previous = record, self._previous_epoch_record
         heartbeats = context.peers.get_heartbeats()
         # Each epoch without a commit extends the timeout, so that a slow pool still finishes a round.
         timeout_factor = min(max(1, record.epoch - record.commit_epoch), _MAX_TIMEOUT_FACTOR)
@@ -77,6 +82,7 @@ class Supervisor:
             live_ids=context.view.get_live_member_ids(),
             min_member_count=record.get_min_member_count(context.settings),
             lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
+            is_retry=(previous.members, previous.step_count) == (record.members, record.step_count),
         )
 
     async def send_heartbeats_forever(self) -> None:
@@ -85,9 +91,9 @@ class Supervisor:
         while True:
             previous = self._send_heartbeat()
             self.update_availability()
-            deadline = get_time() + self._interval_seconds
+            send_time = get_time()
             while (
-                get_time() < deadline
+                get_time() < (deadline := send_time + self._get_heartbeat_interval_seconds())
                 and previous.failed_epoch == self._lifecycle.state.failed_epoch
                 and previous.is_leaving == self._lifecycle.state.is_leaving
                 and previous.reachable_member_ids == peers.get_heartbeats().keys()
@@ -135,13 +141,14 @@ class Supervisor:
     def build_heartbeat(self) -> Heartbeat:
         context, state = self._context, self._lifecycle.state
         holds_copies = context.disk.holds_copies
+        heartbeats = context.peers.get_heartbeats()
         return Heartbeat(
             info=context.info,
             epoch=context.view.record.epoch,
             state_version=context.replica.version,
-            reachable_member_ids=frozenset(context.peers.get_heartbeats()),
+            reachable_member_ids=frozenset(heartbeats),
             is_eligible=self._is_eligible(),
-            is_backing_off=get_time() < state.join_time,
+            is_backing_off=get_time() < state.join_time or bool(self._describe_unanswered_call()),
             is_leaving=state.is_leaving,
             failed_epoch=state.failed_epoch,
             busy_seconds=context.activity.busy_seconds,
@@ -154,7 +161,30 @@ class Supervisor:
             if holds_copies
             else LogCoverage(),
             has_intact_log=holds_copies and not context.committed_log.is_damaged,
+            peer_timeout_seconds=context.settings.peer_timeout_seconds,
+            unconfirmed_link_ids=frozenset(
+                key for key, peer in heartbeats.items() if not context.peers.links.is_confirmed(peer.info)
+            ),
+            awaited_member_ids=self._runner.list_awaited_member_ids() if self._is_waiting() else frozenset(),
         )
+
+    def _get_heartbeat_interval_seconds(self) -> float:
+        """A peer has a shorter timeout while a rolling restart changes that."""
+        timeouts = [peer.peer_timeout_seconds for peer in self._context.peers.get_heartbeats().values()]
+        timeout_seconds = min([self._context.settings.peer_timeout_seconds, *timeouts])
+        return max(_MIN_INTERVAL_SECONDS, timeout_seconds / _HEARTBEATS_PER_TIMEOUT)
+
+    def _is_waiting(self) -> bool:
+        context = self._context
+        max_idle_seconds = _DIAGNOSIS_FRACTION * context.settings.lag_timeout_seconds
+        return not self._runner.is_between_rounds and context.activity.idle_seconds > max_idle_seconds
+
+    def _describe_unanswered_call(self) -> str:
+        """Return why the disk or the store would block a round, although it does not count as failed yet."""
+        context = self._context
+        if context.disk.pending_seconds > context.settings.lag_timeout_seconds / 2:
+            return f"the disk has not answered for {context.disk.pending_seconds:.0f} s"
+        return "the metadata store has not answered a write" if context.view.has_failed_swap else ""
 
     def _is_eligible(self) -> bool:
         state = self._lifecycle.state
@@ -180,6 +210,9 @@ class Supervisor:
         addresses = sorted({info.peer_address for info in recipients})
         heartbeat = replace(self.build_heartbeat(), load_report=context.step_source.get_load_report())
         context.peers.send_message(addresses, heartbeat)
+        context.peers.probe_links(
+            self._get_heartbeat_interval_seconds(), includes_answered=self._is_waiting()
+        )
         return heartbeat
 
     def _must_copy_history(self) -> bool:
@@ -200,14 +233,24 @@ class Supervisor:
         live_ids = member_ids & (observation.live_ids | observation.heartbeats.keys())
         if len(live_ids) < min_count:
             return f"waiting to join a pool of at least {min_count} mutually connected members{remedy}"
-        if unconnected_ids := sorted(key for key in live_ids if not observation.are_connected(own_id, key)):
-            return (
-                "cannot join: no connection in both directions between "
-                f"peer_address={context.info.peer_address} and {', '.join(unconnected_ids)}"
-            )
+        if reason := self._describe_unanswered_call():
+            return reason
         if (backoff_seconds := self._lifecycle.state.join_time - get_time()) > 0:
             return f"evicted as slow, silent or faulty; asks to join again in {math.ceil(backoff_seconds)} s"
         return "waiting for a round boundary to join the pool"
+
+    def _describe_failed_links(self) -> str:
+        """Name the live members with which this server, if it is not a member, cannot exchange tiles."""
+        context, members = self._context, self._context.view.record.members
+        if context.info in members or not context.view.has_grace_period_elapsed:
+            return ""
+        observation, own_id = self._build_observation(), context.info.member_id
+        live_ids = {m.member_id for m in members} & (observation.live_ids | observation.heartbeats.keys())
+        names = ", ".join(sorted(key for key in live_ids if not observation.can_exchange_tiles(own_id, key)))
+        return names and (
+            "cannot join: no connection in both directions between "
+            f"peer_address={context.info.peer_address} and {names}"
+        )
 
     def _find_unavailable_reason(self) -> str:
         context = self._context
@@ -215,8 +258,13 @@ class Supervisor:
         if not context.view.has_polled:
             return "waiting for the first answer of the metadata store"
         if not context.view.is_connected:
-            return context.view.full_store_error or "the metadata store is unreachable"
-        if reason := self._lifecycle.state.disk_error or self._transfer.missing_data:
+            cause = "is unreachable" + (", or loses large writes" if context.view.has_failed_swap else "")
+            return context.view.full_store_error or f"the metadata store {cause}"
+        if (
+            reason := self._lifecycle.state.disk_error
+            or self._describe_failed_links()
+            or self._transfer.missing_data
+        ):
             return reason
         if not self._lifecycle.state.is_caught_up:
             return "copying the committed state"

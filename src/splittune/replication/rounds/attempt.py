@@ -64,12 +64,14 @@ class RoundAttempt:
         self._state = state
         self._parent = parent
         self._take_commands = take_commands
+        self._coordinator: RoundCoordinator | None = None
 
     async def exchange_tiles(self) -> None:
         """Return once the round is staged. Raises RoundAbortedError."""
         channel = self.channel
         if channel.rank == channel.coordinator_rank:
-            await run_all([RoundCoordinator(self._state, channel, self._parent).run(), self._receive_plan()])
+            self._coordinator = RoundCoordinator(self._state, channel, self._parent)
+            await run_all([self._coordinator.run(), self._receive_plan()])
         else:
             await self._receive_plan()
         await run_all([self._send_gradients(), self._reduce_tiles(), self._stage_tiles()])
@@ -80,9 +82,7 @@ class RoundAttempt:
         digest = await state.activity.track_operation(state.trainer.compute_digest())
         digest += state.ledger.compute_digest()
         await self.has_plan.wait()
-        plan = self.plan
-        # The members whose state has affected the round.
-        ranks = sorted({channel.coordinator_rank, *plan.owners, *plan.list_computing_ranks()})
+        plan, ranks = self.plan, self._list_scoring_ranks()
         if channel.rank in ranks:
             channel.send_message(channel.ranks, Topic.SCORES, value=await self._encode_scores(digest))
         values = await channel.receive_values(Topic.SCORES, ranks)
@@ -103,6 +103,24 @@ class RoundAttempt:
         state.late_ranks = sorted(late_ranks)
         return RoundResult(digest, state.ledger.step_count + sum(plan.step_counts.values()), self.updates)
 
+    def list_awaited_ranks(self) -> set[int]:
+        """Return the other members whose messages this attempt needs next."""
+        channel, arrival_times = self.channel, self.channel.mailbox.arrival_times
+        ranks = set[int]()
+        if self.has_plan.is_set():
+            ranks = {owner for index, owner in enumerate(self.plan.owners) if index not in self.updates}
+            if channel.rank in ranks:
+                ranks = set(self.plan.list_computing_ranks()).difference(
+                    arrival_times.get(Topic.GRADIENT, ())
+                )
+            elif not ranks:
+                ranks = set(self._list_scoring_ranks()).difference(arrival_times.get(Topic.SCORES, ()))
+            if self._coordinator and not ranks:
+                ranks = set(channel.ranks).difference(arrival_times.get(Topic.DURABLE, ()))
+        elif self._coordinator:
+            ranks = self._coordinator.list_awaited_ranks()
+        return (ranks or {channel.coordinator_rank}) - {channel.rank}
+
     def return_steps(self, steps: Iterable[PendingStep]) -> None:
         """Put those of steps that have no outcome back into the queue."""
         steps = list(steps)
@@ -110,6 +128,10 @@ class RoundAttempt:
             del self.verdicts[step]
         if unresolved_steps := [step for step in steps if not step.outcome.done()]:
             self._state.step_source.return_steps(unresolved_steps)
+
+    def _list_scoring_ranks(self) -> list[int]:
+        """Return the members whose state has affected the round."""
+        return sorted({self.channel.coordinator_rank, *self.plan.owners, *self.plan.list_computing_ranks()})
 
     async def _receive_plan(self) -> None:
         state, channel = self._state, self.channel
@@ -168,17 +190,18 @@ class RoundAttempt:
             report.truncation_flag[0] = 1
             await report.is_step_count_final.wait()
 
-        await run_until_first(self._track_computation(report.is_step_count_final), truncate_on_request())
+        await run_until_first(self._track_computation(self.computation), truncate_on_request())
         step_count = len(self.computation.steps)
         self.return_steps(steps[step_count:])
         return step_count
 
-    async def _track_computation(self, event: asyncio.Event) -> None:
-        """Wait for event, which counts as this member's work once it has the parent's tiles."""
+    async def _track_computation(self, computation: Computation) -> None:
+        """Wait for the final step count. That counts as this member's work once it has the parent's tiles."""
+        event = computation.report.is_step_count_final
 
         async def track_wait() -> None:
             await self._parent.is_staged.wait()
-            await self._state.activity.track_operation(event.wait())
+            await self._state.activity.track_operation(event.wait(), computation.relative_cost)
 
         await run_until_first(event.wait(), track_wait())
 
@@ -194,7 +217,7 @@ class RoundAttempt:
 
         if computation := self.computation:
             work = run_all([send_gradients(computation), computation.get_scores()])
-            await self._state.activity.track_operation(work)
+            await self._state.activity.track_operation(work, computation.relative_cost)
         self.phase_end_times["compute"] = get_time()
 
     async def _reduce_tiles(self) -> None:

@@ -12,6 +12,7 @@ from splittune.engine.interface import ComputeReport, NonFiniteStepsError, StepS
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.interface import PendingStep
 from splittune.replication.rounds.commit import RoundAbortedError
+from splittune.replication.rounds.plan import estimate_length_ratio
 
 
 class Computation:
@@ -25,6 +26,8 @@ class Computation:
         self.report = ComputeReport(
             max_stale_step_count=_count_stale_steps(steps, scored_version, stale_fraction)
         )
+        # One thread computes a note, and no truncation shortens it.
+        self.relative_cost = estimate_length_ratio(max(step.payload.token_count for step in steps)) ** 2
         self._steps = steps
         self._tile_count = len(trainer.tile_sizes)
         gradients = self._gradients = list[tuple[int, Buffer]]()

@@ -12,7 +12,7 @@ from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.epoch import EpochState, Milestones
 from splittune.replication.rounds.owners import assign_owners
-from splittune.replication.rounds.plan import StepSelection
+from splittune.replication.rounds.plan import StepSelection, estimate_length_ratio
 from splittune.replication.rounds.stragglers import Demotion, select_majority
 
 # From the proposals to the truncation, as a multiple of target_round_seconds. The weight gradients follow.
@@ -44,6 +44,9 @@ class RoundCoordinator:
             self._receive_proposals(), self._receive_step_counts(), self._wait_for_members()
         )
         channel.send_message(channel.ranks, Topic.PLAN, value=msgspec.msgpack.encode(self._build_plan()))
+
+    def list_awaited_ranks(self) -> set[int]:
+        return set(self._channel.ranks) - self._step_counts.keys()
 
     async def _receive_proposals(self) -> None:
         while True:
@@ -104,7 +107,9 @@ class RoundCoordinator:
         No truncation shortens a step, so a fixed deadline would leave a long one out of every round.
         """
         count_tokens = self._selection.count_longest_step_tokens
-        token_ratio = count_tokens(self._selection.token_counts) / max(1, count_tokens(self._step_counts))
+        longest_count, finished_count = map(count_tokens, (self._selection.token_counts, self._step_counts))
+        token_ratio = longest_count / max(1, finished_count)
+        token_ratio *= estimate_length_ratio(longest_count) / estimate_length_ratio(finished_count)
         report_times = self._channel.mailbox.arrival_times.get(Topic.STEP_COUNT, {})
         return start_time + token_ratio * (max(report_times.values(), default=start_time) - start_time)
 

@@ -43,6 +43,7 @@ _SCORE_DTYPE = np.dtype(
     ]
 )
 _MAX_RECORDED_STALENESS = np.iinfo(np.uint16).max
+_ORDINARY_STEP_TOKENS = 256  # The default of `device.max_step_tokens`, for which the timeouts are chosen.
 _derive_site_key = lru_cache(4_096)(derive_device_key)
 
 
@@ -55,6 +56,11 @@ class Verdict(IntEnum):
     DUPLICATE = 5  # This round or an uncommitted earlier one has a step of the same device.
     DEFERRED = 6  # The round is full.
     REVOKED = 7
+
+
+def estimate_length_ratio(token_count: int) -> float:
+    """Return a step's length relative to an ordinary one's, at least 1. Attention costs its square."""
+    return max(1.0, token_count / _ORDINARY_STEP_TOKENS)
 
 
 def encode_identities(steps: Sequence[PendingStep]) -> bytes:

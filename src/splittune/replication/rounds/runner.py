@@ -79,6 +79,14 @@ class EpochRunner:
     def coordinator_rank(self) -> int:
         return self.policy.coordinator_rank if self.policy else 0
 
+    def list_awaited_member_ids(self) -> frozenset[str]:
+        """Return the members whose messages the oldest open round needs next."""
+        record = self._context.view.record
+        if not self._rounds or self._rounds[0].epoch != record.epoch:
+            return frozenset()
+        ranks = self._rounds[0].attempt.list_awaited_ranks()
+        return frozenset(record.members[rank].member_id for rank in ranks)
+
     def set_suspended(self, is_suspended: bool) -> None:
         """While the coordinator is suspended, no round opens."""
         if is_suspended != self._is_suspended:

@@ -24,11 +24,11 @@ from splittune.replication.adapters.transport.listener import Listener
 from splittune.replication.adapters.transport.sender import Sender, SenderCounters
 from splittune.replication.adapters.transport.sockets import parse_address
 from splittune.replication.adapters.transport.uplink import Uplink
+from splittune.replication.ports import MIN_BULK_BODY_BYTES
 
 __all__ = ["TcpNetwork", "parse_address"]
 
 _FLUSH_TIMEOUT_SECONDS = 0.1
-_MIN_BULK_BODY_BYTES = 1 << 16
 _logger = logging.getLogger(__name__)
 
 
@@ -164,7 +164,7 @@ class TcpNetwork:
                 self._counters.dropped_message_count += 1
                 return
         senders = self._peers[address]
-        sender = senders.bulk if len(body) >= _MIN_BULK_BODY_BYTES else senders.control
+        sender = senders.bulk if len(body) >= MIN_BULK_BODY_BYTES else senders.control
         sender.queue_message(header, body, priority)
 
     def _create_senders(self, address: str) -> _PeerSenders:

@@ -1,0 +1,204 @@
+"""Servers that send heartbeats but cannot do their part. The pool must ack while each fault lasts."""
+
+import asyncio
+import dataclasses
+from itertools import pairwise
+
+import msgspec
+import pytest
+
+from splittune.replication.formats.peer_messages import Envelope, Topic
+from splittune.replication.formats.pool_record import POOL_KEY
+from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.rounds.runner import EpochRunner
+from tests.simulation.harness import Simulation
+from tests.simulation.ports import SimulatedDisk, SimulatedMetadata, SimulatedNetwork, SimulatedTrainer
+from tests.simulation.test_scenarios import get_member_ids, run_after_warm_up
+
+MAX_GAP_SECONDS = 30
+
+
+async def measure_step_gaps(simulation, duration_seconds):
+    """Return the intervals between the commits of steps."""
+    times, step_count = [simulation.loop.time()], simulation.record.step_count
+    while simulation.loop.time() < times[0] + duration_seconds:
+        await asyncio.sleep(0.1)
+        if simulation.record.step_count > step_count:
+            times.append(simulation.loop.time())
+            step_count = simulation.record.step_count
+    return [end - start for start, end in pairwise([*times, simulation.loop.time()])]
+
+
+async def check_pool_continues_without(simulation, names):
+    """The pool evicts names, does not try them again, and acks every device."""
+    expected_ids = [name for name in simulation.names if name not in names]
+
+    def has_committed_without_names():
+        record = simulation.record
+        return get_member_ids(simulation) == expected_ids and record.commit_epoch == record.epoch
+
+    await simulation.wait_until(has_committed_without_names, MAX_GAP_SECONDS)
+    epoch = simulation.record.epoch
+    assert max(await measure_step_gaps(simulation, 25)) < 4
+    await simulation.wait_for_acks()
+    assert simulation.record.epoch == epoch
+
+
+def drop_messages(patch, is_dropped):
+    send = SimulatedNetwork.send
+
+    def send_unless_dropped(network, address, header, body=b"", priority=0):
+        message = msgspec.msgpack.decode(header, type=Envelope).message
+        if not is_dropped(network.process.name, address, message, body):
+            send(network, address, header, body, priority)
+
+    patch.setattr(SimulatedNetwork, "send", send_unless_dropped)
+
+
+def fail_swaps(patch, name, is_lost):
+    compare_and_swap = SimulatedMetadata.compare_and_swap
+
+    async def swap_unless_lost(metadata, key, expected, value):
+        if metadata.process.name == name and is_lost(key, value):
+            await asyncio.sleep(metadata.TIMEOUT_SECONDS)
+            raise MetadataUnavailableError("simulated timeout")
+        return await compare_and_swap(metadata, key, expected, value)
+
+    patch.setattr(SimulatedMetadata, "compare_and_swap", swap_unless_lost)
+
+
+@pytest.mark.parametrize("direction", ["inbound", "outbound"])
+@pytest.mark.parametrize(("server_count", "names"), [(3, ["s0"]), (4, ["s3"]), (6, ["s0", "s2"])])
+def test_pool_continues_without_servers_whose_bulk_connections_fail(
+    monkeypatch, server_count, names, direction
+):
+    simulation = Simulation(server_count, server_count=server_count)
+
+    def is_dropped(sender, receiver, message, body):
+        return body and (receiver if direction == "inbound" else sender) in names
+
+    @run_after_warm_up(simulation)
+    async def fail_connections():
+        with monkeypatch.context() as patch:
+            drop_messages(patch, is_dropped)
+            await check_pool_continues_without(simulation, names)
+            assert (
+                "no connection in both directions"
+                in simulation.processes[names[0]].member.get_status().detail
+            )
+
+
+@pytest.mark.parametrize("server_count", [3, 5])
+def test_pool_continues_without_a_coordinator_whose_large_writes_are_lost(monkeypatch, server_count):
+    simulation = Simulation(1, server_count=server_count)
+
+    @run_after_warm_up(simulation)
+    async def lose_writes():
+        with monkeypatch.context() as patch:
+            fail_swaps(patch, "s0", lambda key, value: len(value) > 400)
+            await check_pool_continues_without(simulation, ["s0"])
+            assert "metadata store" in simulation.processes["s0"].member.get_status().detail
+
+
+@pytest.mark.parametrize(
+    ("zones", "names"),
+    [("aaa", ["s2"]), ("aaaab", ["s4"]), ("abcabc", ["s4", "s5"]), ("abababa", ["s0", "s2", "s4", "s6"])],
+)
+def test_pool_continues_without_servers_whose_disks_hang(monkeypatch, zones, names):
+    simulation, is_responsive = Simulation(2, server_count=len(zones)), asyncio.Event()
+    simulation.zones = dict(zip(simulation.names, zones, strict=True))
+    is_responsive.set()
+
+    def block_method(method):
+        async def call_when_responsive(disk, *arguments, **keywords):
+            if disk.process.name in names:
+                await is_responsive.wait()
+            return await method(disk, *arguments, **keywords)
+
+        return call_when_responsive
+
+    for name in ("write", "sync", "read", "delete"):
+        monkeypatch.setattr(SimulatedDisk, name, block_method(getattr(SimulatedDisk, name)))
+
+    @run_after_warm_up(simulation)
+    async def block_disks():
+        is_responsive.clear()
+        await check_pool_continues_without(simulation, names)
+        is_responsive.set()
+
+
+def block_epochs(patch, name):
+    run_epoch = EpochRunner.run_epoch
+
+    async def run_unless_blocked(runner, record):
+        if runner._context.info.member_id == name:
+            await asyncio.Future()
+        await run_epoch(runner, record)
+
+    patch.setattr(EpochRunner, "run_epoch", run_unless_blocked)
+    drop_messages(patch, lambda sender, _, message, body: sender == name and hasattr(message, "topic"))
+
+
+def fail_commits(patch, name):
+    fail_swaps(patch, name, lambda key, value: key == POOL_KEY)
+
+
+def drop_scores(patch, name):
+    drop_messages(
+        patch,
+        lambda sender, _, message, body: sender == name and getattr(message, "topic", 0) == Topic.SCORES,
+    )
+
+
+@pytest.mark.parametrize(
+    ("inject_fault", "name"),
+    [(block_epochs, "s0"), (block_epochs, "s1"), (fail_commits, "s0"), (drop_scores, "s1")],
+)
+def test_server_whose_fault_no_probe_detects_is_tried_ever_more_rarely(monkeypatch, inject_fault, name):
+    simulation = Simulation(3)
+
+    @run_after_warm_up(simulation)
+    async def block_rounds():
+        with monkeypatch.context() as patch:
+            inject_fault(patch, name)
+            gaps = await measure_step_gaps(simulation, 150)
+        assert 2 < max(gaps) < MAX_GAP_SECONDS
+        assert sum(gap for gap in gaps if gap > 2) < 50
+
+
+@pytest.mark.parametrize(("server_count", "device_count"), [(3, 4), (5, 4), (5, 30)])
+def test_long_step_is_acked_and_evicts_nobody(monkeypatch, server_count, device_count):
+    simulation = Simulation(
+        4, server_count=server_count, device_count=device_count, max_staleness_versions=50
+    )
+    compute_steps = SimulatedTrainer.compute_steps
+
+    async def compute_with_attention(trainer, version, payloads, *arguments):
+        await asyncio.sleep(20 * (max(payload.token_count for payload in payloads) / 4096) ** 2)
+        return await compute_steps(trainer, version, payloads, *arguments)
+
+    @run_after_warm_up(simulation)
+    async def send_long_step():
+        epoch, ack_count = simulation.record.epoch, len(simulation.acks[1])
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedTrainer, "compute_steps", compute_with_attention)
+            simulation.token_counts = dict.fromkeys(simulation.acks, 256) | {1: 4096}
+            await simulation.wait_until(lambda: len(simulation.acks[1]) >= ack_count + 2, 300)
+            simulation.token_counts = {}
+        assert simulation.record.epoch == epoch
+
+
+@pytest.mark.parametrize(("old_seconds", "new_seconds"), [(0.8, 10.0), (10.0, 0.8)])
+def test_rolling_change_of_the_peer_timeout_evicts_nobody(old_seconds, new_seconds):
+    simulation = Simulation(5, peer_timeout_seconds=old_seconds)
+
+    @run_after_warm_up(simulation)
+    async def restart_servers():
+        simulation.settings = dataclasses.replace(simulation.settings, peer_timeout_seconds=new_seconds)
+        for name in simulation.names:
+            simulation.kill_process(name)
+            simulation.start_server(name)
+            await simulation.wait_for_full_pool()
+            epoch = simulation.record.epoch
+            await asyncio.sleep(10)
+            assert simulation.record.epoch == epoch
