@@ -7,7 +7,7 @@ from itertools import pairwise
 import msgspec
 import pytest
 
-from splittune.replication.formats.peer_messages import Envelope, Topic
+from splittune.replication.formats.peer_messages import Envelope, FetchPart, Reply, Topic
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.rounds.runner import EpochRunner
@@ -202,3 +202,22 @@ def test_rolling_change_of_the_peer_timeout_evicts_nobody(old_seconds, new_secon
             epoch = simulation.record.epoch
             await asyncio.sleep(10)
             assert simulation.record.epoch == epoch
+
+
+def test_replies_that_queue_on_a_slow_link_do_not_time_out(monkeypatch):
+    simulation, send, send_times = Simulation(6), SimulatedNetwork.send, [0.0]
+
+    def send_one_reply_a_second(network, address, header, body=b"", priority=0):
+        if body and isinstance(msgspec.msgpack.decode(header, type=Envelope).message, Reply):
+            send_times.append(max(send_times[-1], simulation.loop.time()) + 1)
+            simulation.loop.call_at(send_times[-1], send, network, address, header, body)
+        else:
+            send(network, address, header, body)
+
+    @run_after_warm_up(simulation)
+    async def fetch_tiles():
+        peers, source = simulation.processes["s0"].member._context.peers, simulation.processes["s1"]
+        with monkeypatch.context() as patch:
+            patch.setattr(source.network, "send", send_one_reply_a_second.__get__(source.network))
+            requests = [peers.send_request(source.info, FetchPart(0, None, 1)) for _ in range(32)]
+            assert all(await asyncio.gather(*requests))

@@ -1,10 +1,12 @@
 """Members that are slow but alive, in virtual time."""
 
 import asyncio
+import dataclasses
 
 import pytest
 
 from splittune.job.server_cost import MAX_OPEN_ROUND_COUNT
+from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.control import SetPaused
 from splittune.replication.rounds import stragglers
 from splittune.replication.rounds.plan import StepSelection
@@ -146,6 +148,39 @@ def test_late_members_of_a_large_pool_stay_but_delay_no_round(names):
         assert simulation.record.epoch == epoch
 
 
+@pytest.mark.parametrize("machines", ["aaaab", "abcde"])
+def test_slow_member_with_its_own_arithmetic_delays_no_round(monkeypatch, machines):
+    simulation = create_busy_pool(3, 5)
+    arithmetics = {name: Arithmetic(machine=machines[rank]) for rank, name in enumerate(simulation.names)}
+    monkeypatch.setattr(SimulatedTrainer, "arithmetic", property(lambda self: arithmetics[self.process.name]))
+
+    @run_after_warm_up(simulation)
+    async def delay_member():
+        process = simulation.processes["s4"]
+        process.send_delay_seconds = 1.0
+        assert await measure_period(simulation, 20) < process.send_delay_seconds / 2
+        assert process.demotion is Demotion.NO_STEPS
+        process.send_delay_seconds = 0.0
+
+
+def test_members_with_different_round_times_agree_on_the_coordinator(monkeypatch):
+    monkeypatch.setattr(stragglers, "_MAX_HOLD_SECONDS", 4.0)
+    simulation = create_busy_pool(4, 3)
+
+    @run_after_warm_up(simulation)
+    async def change_round_time():
+        simulation.settings = dataclasses.replace(simulation.settings, target_round_seconds=0.4)
+        simulation.kill_process("s2")
+        simulation.start_server("s2")
+        await simulation.wait_for_full_pool()
+        process, epoch = simulation.processes["s0"], simulation.record.epoch
+        process.send_delay_seconds = 0.3
+        await simulation.wait_until(lambda: process.demotion)
+        process.send_delay_seconds = 0.0
+        await measure_period(simulation, 60)
+        assert (simulation.record.epoch, process.demotion) == (epoch, Demotion.NONE)
+
+
 def collect_demotions_of_a_uniformly_slow_pool(seed):
     simulation, demoted_names = create_busy_pool(seed, 8), set()
 
@@ -158,10 +193,8 @@ def collect_demotions_of_a_uniformly_slow_pool(seed):
     return demoted_names
 
 
-def test_pool_in_which_every_member_is_slow_rarely_demotes_one():
-    # An idle member proposes one round trip after the round opens, which is close to the deadline. So 2% of
-    # the seeds demote one; with a grace period that does not grow with the round, all do (journal/0410).
-    assert sum(len(collect_demotions_of_a_uniformly_slow_pool(seed)) for seed in range(40)) <= 3
+def test_pool_in_which_every_member_is_slow_demotes_none():
+    assert [seed for seed in range(40) if collect_demotions_of_a_uniformly_slow_pool(seed)] == []
 
 
 def test_member_that_cannot_keep_up_leaves_and_joins_again(monkeypatch):

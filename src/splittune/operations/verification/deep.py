@@ -8,7 +8,7 @@ arithmetic exactly: the same batches, the same order of summation, and each memb
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
@@ -209,7 +209,9 @@ class RoundChecker:
 
         def repeat_round(batches: list[Batch]) -> None:
             reference.undo_gradients()
-            reference.apply_gradients(reference.score_batches(batches), suspect.progress, suspect.arithmetics)
+            step_arithmetics = {batch.arithmetic for batch in suspect.batches}
+            scores = replace(reference.score_batches(batches), arithmetics=step_arithmetics)
+            reference.apply_gradients(scores, suspect.progress, suspect.arithmetics)
 
         payloads = [payload for batch in suspect.batches for payload in batch.payloads]
         for step, candidate in zip(suspect.steps, payloads, strict=True):

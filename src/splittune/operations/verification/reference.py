@@ -25,7 +25,7 @@ from splittune.operations.verification.executors import (
 from splittune.operations.verification.read_recorder import digest_weights
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload, WeightKind
-from splittune.replication.formats.placement import assign_default_owners
+from splittune.replication.rounds.owners import select_tile_arithmetics
 
 
 class Batch(NamedTuple):
@@ -41,6 +41,7 @@ class Scores:
     scalars: npt.NDArray[np.float32]
     losses: npt.NDArray[np.float32]
     gradients: list[dict[int, bytes]]  # For each batch, by tile index.
+    arithmetics: set[Arithmetic]  # Of the batches.
 
 
 class Reference:
@@ -81,14 +82,17 @@ class Reference:
             other_scores += scores[batch.stale_step_count :]
         pairs = [(score.scalar, score.loss) for score in stale_scores + other_scores]
         scalars, losses = np.array(pairs, np.float32).reshape(-1, 2).T
-        return Scores(scalars, losses, [gradients for _, gradients in results])
+        return Scores(
+            scalars, losses, [gradients for _, gradients in results], {batch.arithmetic for batch in batches}
+        )
 
     def apply_gradients(self, scores: Scores, progress: RoundProgress, by_rank: Sequence[Arithmetic]) -> None:
         """Run each tile's optimizer step with the arithmetic of its owner, and apply the updates."""
         gradients: dict[Arithmetic, dict[int, list[bytes]]] = defaultdict(dict)
-        owners = assign_default_owners([tile.size for tile in self._engine.tiles], len(by_rank))
-        for index, owner in enumerate(owners):
-            gradients[by_rank[owner]][index] = [gradient[index] for gradient in scores.gradients]
+        sizes = [tile.size for tile in self._engine.tiles]
+        arithmetics = select_tile_arithmetics(sizes, by_rank, scores.arithmetics)
+        for index, arithmetic in enumerate(arithmetics):
+            gradients[arithmetic][index] = [gradient[index] for gradient in scores.gradients]
         updates: dict[int, bytes] = {}
         for arithmetic, items in gradients.items():
             updates |= self._get_executor(arithmetic).call_function(reduce_tiles, items, progress)

@@ -13,6 +13,8 @@ from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
+from splittune.replication.recovery.log_replay import resolve_digest_tie
+from splittune.replication.rounds.attempt import DigestTieError
 from splittune.replication.rounds.commit import RoundAbortedError, StateDigestError
 from splittune.replication.rounds.runner import EpochRunner, MemberLagError
 
@@ -53,6 +55,7 @@ class Lifecycle:
         self._transfer = transfer
         self._rng = rng
         self._join_backoff_seconds = 0.0
+        self._has_digest_tie = False
         self._evicted_epoch = 0  # The last one from which this member was evicted.
 
     @property
@@ -87,6 +90,9 @@ class Lifecycle:
 
     async def _catch_up(self, record: PoolRecord) -> None:
         context = self._context
+        if self._has_digest_tie:
+            self._has_digest_tie = False
+            await resolve_digest_tie(context, record)
         phase = Phase.CAUGHT_UP if await self._transfer.catch_up(record) else Phase.CATCHING_UP
         self._set_state(replace(self._state, phase=phase))
         await context.signal.wait_until(lambda: context.view.record is not record, RETRY_INTERVAL_SECONDS)
@@ -119,6 +125,7 @@ class Lifecycle:
             self._set_state(replace(self._state, failed_epoch=record.epoch))
             if isinstance(error, StateDigestError):
                 self._record_eviction(record.epoch)
+                self._has_digest_tie = isinstance(error, DigestTieError)
                 context.replica.invalidate_state()
                 context.committed_log.report_damage()  # Its last snapshot may hold that state.
             elif isinstance(error, MemberLagError):

@@ -14,7 +14,7 @@ discards. `RoundCommit` then makes the result durable (journal/0242).
 """
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 import msgspec
@@ -40,6 +40,10 @@ _TILES_PER_YIELD = 8  # Staging a tile can lose the GIL, and regaining it can ta
 # gradients. From the second, they would not all fit between the parent's updates and the deadline.
 _EARLY_TAKE_ROUNDS = 0.9
 _STALE_ROUNDS = 0.6
+
+
+class DigestTieError(StateDigestError):
+    """As many members have another digest, so they may be the ones with a wrong state."""
 
 
 class RoundAttempt:
@@ -130,8 +134,9 @@ class RoundAttempt:
             self._state.step_source.return_steps(unresolved_steps)
 
     def _list_scoring_ranks(self) -> list[int]:
-        """Return the members whose state has affected the round."""
-        return sorted({self.channel.coordinator_rank, *self.plan.owners, *self.plan.list_computing_ranks()})
+        """Return the members whose state has affected the round, or all instead of a single one."""
+        ranks = {self.channel.coordinator_rank, *self.plan.owners, *self.plan.list_computing_ranks()}
+        return sorted(ranks if len(ranks) > 1 else self.channel.ranks)
 
     async def _receive_plan(self) -> None:
         state, channel = self._state, self.channel
@@ -139,7 +144,7 @@ class RoundAttempt:
         message, _ = await channel.receive_message(Topic.PLAN)
         plan = self.plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
         state.arithmetics = state.arithmetics or plan.arithmetics
-        state.policy.add_round(plan.late_ranks)
+        state.policy.add_round(plan.late_ranks, plan.hold_round_count)
         self.milestones.has_commands = bool(plan.commands)
         if channel.rank not in plan.step_counts:
             await self._discard_computation()
@@ -154,7 +159,8 @@ class RoundAttempt:
         if Topic.PLAN in channel.mailbox.arrival_times:
             return
         self.phase_end_times["take"] = get_time()
-        self.verdicts = self.verdicts or dict.fromkeys(state.step_source.take_steps(channel.version - 1))
+        if not self.verdicts and channel.version != state.confirming_version:
+            self.verdicts = dict.fromkeys(state.step_source.take_steps(channel.version - 1))
         identities = encode_identities(list(self.verdicts))
         proposal = Proposal(identities, self._take_commands(), state.trainer.arithmetic, state.late_ranks)
         state.late_ranks = None
@@ -277,5 +283,8 @@ class RoundAttempt:
 def _check_digests(digest: bytes, other_digests: list[bytes]) -> None:
     agreeing_count, member_count = 1 + other_digests.count(digest), 1 + len(other_digests)
     if agreeing_count < member_count:
-        error_type = RoundAbortedError if 2 * agreeing_count > member_count else StateDigestError
-        raise error_type(f"{agreeing_count} of {member_count} members have this member's state digest")
+        message = f"{agreeing_count} of {member_count} members have this member's state digest"
+        opposing_count = max(Counter(other for other in other_digests if other != digest).values())
+        if agreeing_count == opposing_count:
+            raise DigestTieError(message)
+        raise (RoundAbortedError if agreeing_count > opposing_count else StateDigestError)(message)

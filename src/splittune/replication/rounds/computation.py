@@ -9,7 +9,6 @@ from collections.abc import AsyncIterator
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import cancel_tasks
 from splittune.engine.interface import ComputeReport, NonFiniteStepsError, StepScore, Trainer
-from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.interface import PendingStep
 from splittune.replication.rounds.commit import RoundAbortedError
 from splittune.replication.rounds.plan import estimate_length_ratio
@@ -54,6 +53,11 @@ class Computation:
     def has_succeeded(self) -> bool:
         return self._task.done() and not self._task.cancelled() and self._task.exception() is None
 
+    @property
+    def non_finite_steps(self) -> list[PendingStep]:
+        error = self._task.exception() if self._task.done() and not self._task.cancelled() else None
+        return [self._steps[i] for i in error.step_indexes] if isinstance(error, NonFiniteStepsError) else []
+
     async def iterate_gradients(self) -> AsyncIterator[tuple[int, Buffer]]:
         """Yield each tile's index and gradient. After a failure, which `get_scores` raises, it never ends."""
         for count in range(self._tile_count):
@@ -63,16 +67,11 @@ class Computation:
             yield self._gradients[count]
 
     async def get_scores(self) -> list[StepScore]:
-        """Wait for the score of each of `steps`. Rejects non-finite steps, and then aborts the round."""
+        """Wait for the score of each of `steps`. Raises RoundAbortedError if there are `non_finite_steps`."""
         await asyncio.wait([self._task])
         try:
             return self._task.result()
         except NonFiniteStepsError as error:
-            message = "the activations give a non-finite loss or gradient"
-            for index in error.step_indexes:
-                self._steps[index].set_outcome(
-                    Rejection(cause=RejectionCause.INVALID_PAYLOAD, message=message)
-                )
             raise RoundAbortedError(str(error)) from error
 
     async def cancel(self) -> None:

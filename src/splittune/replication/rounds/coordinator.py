@@ -97,8 +97,13 @@ class RoundCoordinator:
         self._admit_steps()
         if not await wait_until(lambda: is_complete() and self._has_quorum(), truncation_time - get_time()):
             channel.send_message(set(channel.ranks) - self._step_counts.keys(), Topic.TRUNCATE)
+            request_time = get_time()
             await wait_until(self._has_quorum)
-            deadline = max(get_time(), self._estimate_longest_step_time(start_time)) + get_grace_seconds()
+            # A member that proposed after the request gets as long to answer as the quorum has needed.
+            proposal_times = channel.mailbox.arrival_times[Topic.PROPOSAL]
+            delays = [proposal_times[r] - request_time for r in self._expected_ranks & self._proposals.keys()]
+            report_time = get_time() + max([0.0, *delays])
+            deadline = max(report_time, self._estimate_longest_step_time(start_time)) + get_grace_seconds()
             await wait_until(is_complete, deadline - get_time())
 
     def _estimate_longest_step_time(self, start_time: float) -> float:
@@ -124,11 +129,8 @@ class RoundCoordinator:
         # The first round records every member's arithmetic, and a small pool commits only with every disk.
         if not arithmetics or member_count <= COPY_COUNT:
             return len(ranks) == member_count
-        return (
-            2 * len(ranks) > member_count
-            and 2 * sum(token_counts[rank] for rank in ranks) >= sum(token_counts.values())
-            and {arithmetics[rank] for rank in ranks} == set(arithmetics)
-        )
+        token_count = sum(token_counts[rank] for rank in ranks)
+        return 2 * len(ranks) > member_count and 2 * token_count >= sum(token_counts.values())
 
     def _build_plan(self) -> RoundPlan:
         state, step_counts = self._state, dict(sorted(self._step_counts.items()))
@@ -137,19 +139,26 @@ class RoundCoordinator:
         earlier_rounds = self._list_open_rounds()
         state.selections = [*earlier_rounds, self._selection]
         late_ranks = select_majority([p.late_ranks for p in proposals if p.late_ranks is not None])
+        demoted_ranks = state.policy.get_ranks_with(Demotion.NO_TILES)
+        # A round without steps reduces no tile, so any arithmetic serves.
+        computing_ranks = [
+            rank for rank, count in step_counts.items() if count
+        ] or step_counts.keys() - demoted_ranks
         return RoundPlan(
             step_counts=step_counts,
             owners=assign_owners(
                 tuple(state.trainer.tile_sizes),
                 arithmetics,
                 frozenset(step_counts),
-                state.policy.get_ranks_with(Demotion.NO_TILES),
+                demoted_ranks,
+                frozenset(arithmetics[rank] for rank in computing_ranks),
             ),
             progress=self._selection.close(step_counts, earlier_rounds),
             commands=[command for proposal in proposals for command in proposal.commands],
             is_size_limited=self._selection.is_size_limited,
             late_ranks=sorted(late_ranks | (self._expected_ranks - step_counts.keys())),
             arithmetics=() if state.arithmetics else arithmetics,
+            hold_round_count=state.policy.hold_round_count,
         )
 
     def _list_open_rounds(self) -> list[StepSelection]:

@@ -25,6 +25,7 @@ from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.commit import RoundAbortedError, RoundCommit
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.epoch import EpochState, Milestones
+from splittune.replication.rounds.non_finite_steps import NonFiniteSteps, rehash_tiles
 from splittune.replication.rounds.plan import Verdict
 from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy
 
@@ -67,6 +68,7 @@ class EpochRunner:
         self._is_loading = self._is_suspended = False
         self._rounds: deque[_OpenRound] = deque()
         self._computation: Computation | None = None  # Of an aborted round, on the committed weights.
+        self._non_finite_steps = NonFiniteSteps()
         self._lag_deadline = 0, 0.0  # A committed version, and the time by which it must be applied.
         # A future receives the version that contains its commands, or None if the outcome is unknown.
         self._commands: dict[asyncio.Future[int | None], _PendingCommands] = {}
@@ -113,6 +115,7 @@ class EpochRunner:
     def refuse_pending_work(self) -> None:
         """Tell waiting clients to retry on another member. Proposed work may still commit."""
         steps = [step for open_round in self._rounds for step in open_round.attempt.verdicts]
+        steps += self._non_finite_steps.held_steps
         for step in steps + (self._computation.steps if self._computation else []):
             step.set_outcome(RefusalCause.UNAVAILABLE)
         self._context.step_source.refuse_steps(RefusalCause.UNAVAILABLE)
@@ -136,6 +139,9 @@ class EpochRunner:
         self.policy, self._is_loading, self._lag_deadline = state.policy, True, (0, 0.0)
         try:
             await self._load_state(record)
+            if self._non_finite_steps.held_steps:
+                await context.activity.track_operation(rehash_tiles(context.replica, record.version))
+                state.confirming_version = record.version + 1
             self._is_loading = False
             await run_until_first(self._open_rounds(record, state), self._commit_rounds(record))
         finally:
@@ -161,6 +167,10 @@ class EpochRunner:
         if computation and computation.has_succeeded and self._context.replica.version is not None:
             self._computation = computation
         kept_steps = set(self._computation.steps if self._computation else ())
+        for open_round in self._rounds:
+            if computation := open_round.attempt.computation:
+                self._non_finite_steps.add_steps(computation.non_finite_steps)
+        kept_steps.update(self._non_finite_steps.held_steps)
         self.aborted_round_count += 1
         self._context.step_source.record_abort()
         while self._rounds:
@@ -296,6 +306,8 @@ class EpochRunner:
             if outcome := answer or _VERDICT_OUTCOMES.get(verdict):
                 step.set_outcome(outcome)
         attempt.return_steps(attempt.verdicts)
+        if steps := self._non_finite_steps.release_steps():
+            context.step_source.return_steps(steps)
         for future, pending in self._commands.items():
             if pending.version == version and not future.done():
                 future.set_result(version)

@@ -65,7 +65,7 @@ class DemotionPolicy:
     """The demotions of one epoch. They are a pure function of its plans."""
 
     def __init__(self, member_ids: Sequence[str], target_round_seconds: float) -> None:
-        self._hold_round_count = min(_HOLD_ROUND_COUNT, math.ceil(_MAX_HOLD_SECONDS / target_round_seconds))
+        self.hold_round_count = min(_HOLD_ROUND_COUNT, math.ceil(_MAX_HOLD_SECONDS / target_round_seconds))
         self._states = [_MemberTiming(member_id) for member_id in member_ids]
 
     @property
@@ -76,7 +76,9 @@ class DemotionPolicy:
     def get_ranks_with(self, min_demotion: Demotion) -> frozenset[int]:
         return frozenset(rank for rank, state in enumerate(self._states) if state.demotion >= min_demotion)
 
-    def add_round(self, late_ranks: Collection[int]) -> None:
+    def add_round(self, late_ranks: Collection[int], hold_round_count: int | None = None) -> None:
+        """hold_round_count is the coordinator's. A rolling restart can change target_round_seconds."""
+        hold_round_count = hold_round_count or self.hold_round_count
         for rank, state in enumerate(self._states):
             if rank in late_ranks:
                 state.late_score, state.timely_round_count = state.late_score + 1, 0
@@ -89,7 +91,7 @@ class DemotionPolicy:
             else:
                 state.late_score = max(0.0, state.late_score - 0.25)
                 state.timely_round_count += 1
-                if state.demotion and state.timely_round_count >= self._hold_round_count:
+                if state.demotion and state.timely_round_count >= hold_round_count:
                     state.demotion, state.timely_round_count = Demotion(state.demotion - 1), 0
                     _logger.info("%s regains duties; demotion=%s", state.member_id, state.demotion.name)
 
