@@ -194,6 +194,8 @@ class Simulation:
         self.committed_version = 0  # The highest that the store has held.
         # Faults in force.
         self.cut_links = Counter()  # (sender, receiver or "metadata")
+        self.failed_bulk_links = set()  # (sender, receiver). They lose each message that has a body.
+        self.max_swap_bytes = {}  # By name. The metadata store receives no swap with a larger value.
         self.crash_triggers = {}  # Crash point -> function of the name of the server that reaches it.
         self.damaged_names = set()
         self.is_idle = False  # No device starts a step.

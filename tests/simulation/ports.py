@@ -328,6 +328,7 @@ class SimulatedNetwork:
                 simulation.fault_counts["plans without a member"] += is_partial
                 simulation.fault_counts["plans of a later rank"] += message.sender_rank > 0
         is_lost = (self.process.name, address) in simulation.cut_links or rng.random() < simulation.loss_rate
+        is_lost |= bool(body) and (self.process.name, address) in simulation.failed_bulk_links
         if self.process.is_alive and not is_lost:
             receiver = simulation.processes[address]
             is_delayed = rng.random() < simulation.delay_rate
@@ -372,6 +373,9 @@ class SimulatedMetadata:
                 self.process.reach_point("after swap")
             return True
 
+        if len(value) > self.simulation.max_swap_bytes.get(self.process.name, len(value)):
+            await asyncio.sleep(self.TIMEOUT_SECONDS)
+            raise MetadataUnavailableError("simulated timeout")
         if key != POOL_KEY:
             self.simulation.metadata_write_count += 1
             return await self._call(swap_value)

@@ -233,6 +233,41 @@ SLOWDOWNS = [slow_down_computation, slow_down_member]  # In addition, so that th
 STORAGE_FAULTS = [fail_disks, hang_disks, replace_running_disk, idle_devices, stop_servers_in_turn]
 
 
+def fail_bulk_links(simulation, name):
+    others = simulation.rng.choice([simulation.names, draw_servers(simulation)])
+    outbound, inbound = list(product([name], others)), list(product(others, [name]))
+    simulation.failed_bulk_links.update(simulation.rng.choice([outbound, inbound, outbound + inbound]))
+    return simulation.failed_bulk_links.clear
+
+
+def lose_large_swaps(simulation, name):
+    simulation.max_swap_bytes[name] = 400
+    return simulation.max_swap_bytes.clear
+
+
+def hang_disk(simulation, name):
+    simulation.disks[name].is_hung = True
+    return lambda: setattr(simulation.disks[name], "is_hung", False)
+
+
+# Each affects one server, whose heartbeats continue, and returns the function that ends it.
+LASTING_FAULTS = [fail_bulk_links, fail_bulk_links, lose_large_swaps, hang_disk]
+
+
+async def check_progress_during_fault(simulation):
+    """Check that acks resume within 30 s of a fault, and then continue while it lasts."""
+    await simulation.wait_for_full_pool()
+    fault, name = simulation.rng.choice(LASTING_FAULTS), simulation.rng.choice(["s0", *simulation.names])
+    simulation.fault_counts[fault.__name__] += 1
+    end_fault = fault(simulation, name)
+    await asyncio.sleep(25)
+    for _ in range(2):
+        step_count = simulation.record.step_count
+        await asyncio.sleep(5)
+        assert simulation.record.step_count > step_count, f"no progress during {fault.__name__} of {name}"
+    end_fault()
+
+
 def run_schedule(seed):
     """Inject overlapping faults, let them end, and check every promise and that training continues."""
     simulation = Simulation(
@@ -278,6 +313,8 @@ def run_schedule(seed):
                 p.is_alive and not p.member._lifecycle.state.is_leaving for p in simulation.processes.values()
             )
         )
+        if seed // 400 % 2 and len(simulation.names) >= 3 and rng.random() < 0.5:
+            await check_progress_during_fault(simulation)
         await simulation.check_promises()
 
     # With small segments, the faults also hit the deletion and the repair of the step history's copies.

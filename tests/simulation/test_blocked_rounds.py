@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from itertools import pairwise
+from itertools import pairwise, product
 
 import msgspec
 import pytest
@@ -12,7 +12,7 @@ from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.rounds.runner import EpochRunner
 from tests.simulation.harness import Simulation
-from tests.simulation.ports import SimulatedDisk, SimulatedMetadata, SimulatedNetwork, SimulatedTrainer
+from tests.simulation.ports import SimulatedMetadata, SimulatedNetwork, SimulatedTrainer
 from tests.simulation.test_scenarios import get_member_ids, run_after_warm_up
 
 MAX_GAP_SECONDS = 30
@@ -55,76 +55,47 @@ def drop_messages(patch, is_dropped):
     patch.setattr(SimulatedNetwork, "send", send_unless_dropped)
 
 
-def fail_swaps(patch, name, is_lost):
-    compare_and_swap = SimulatedMetadata.compare_and_swap
-
-    async def swap_unless_lost(metadata, key, expected, value):
-        if metadata.process.name == name and is_lost(key, value):
-            await asyncio.sleep(metadata.TIMEOUT_SECONDS)
-            raise MetadataUnavailableError("simulated timeout")
-        return await compare_and_swap(metadata, key, expected, value)
-
-    patch.setattr(SimulatedMetadata, "compare_and_swap", swap_unless_lost)
-
-
 @pytest.mark.parametrize("direction", ["inbound", "outbound"])
 @pytest.mark.parametrize(("server_count", "names"), [(3, ["s0"]), (4, ["s3"]), (6, ["s0", "s2"])])
-def test_pool_continues_without_servers_whose_bulk_connections_fail(
-    monkeypatch, server_count, names, direction
-):
+def test_pool_continues_without_servers_whose_bulk_connections_fail(server_count, names, direction):
     simulation = Simulation(server_count, server_count=server_count)
-
-    def is_dropped(sender, receiver, message, body):
-        return body and (receiver if direction == "inbound" else sender) in names
+    sides = (simulation.names, names) if direction == "inbound" else (names, simulation.names)
 
     @run_after_warm_up(simulation)
     async def fail_connections():
-        with monkeypatch.context() as patch:
-            drop_messages(patch, is_dropped)
-            await check_pool_continues_without(simulation, names)
-            assert (
-                "no connection in both directions"
-                in simulation.processes[names[0]].member.get_status().detail
-            )
+        simulation.failed_bulk_links.update(product(*sides))
+        await check_pool_continues_without(simulation, names)
+        assert "no connection in both directions" in simulation.processes[names[0]].member.get_status().detail
+        simulation.failed_bulk_links.clear()
 
 
 @pytest.mark.parametrize("server_count", [3, 5])
-def test_pool_continues_without_a_coordinator_whose_large_writes_are_lost(monkeypatch, server_count):
+def test_pool_continues_without_a_coordinator_whose_large_writes_are_lost(server_count):
     simulation = Simulation(1, server_count=server_count)
 
     @run_after_warm_up(simulation)
     async def lose_writes():
-        with monkeypatch.context() as patch:
-            fail_swaps(patch, "s0", lambda key, value: len(value) > 400)
-            await check_pool_continues_without(simulation, ["s0"])
-            assert "metadata store" in simulation.processes["s0"].member.get_status().detail
+        simulation.max_swap_bytes["s0"] = 400
+        await check_pool_continues_without(simulation, ["s0"])
+        assert "loses large writes" in simulation.processes["s0"].member.get_status().detail
+        simulation.max_swap_bytes.clear()
 
 
 @pytest.mark.parametrize(
     ("zones", "names"),
     [("aaa", ["s2"]), ("aaaab", ["s4"]), ("abcabc", ["s4", "s5"]), ("abababa", ["s0", "s2", "s4", "s6"])],
 )
-def test_pool_continues_without_servers_whose_disks_hang(monkeypatch, zones, names):
-    simulation, is_responsive = Simulation(2, server_count=len(zones)), asyncio.Event()
+def test_pool_continues_without_servers_whose_disks_hang(zones, names):
+    simulation = Simulation(2, server_count=len(zones))
     simulation.zones = dict(zip(simulation.names, zones, strict=True))
-    is_responsive.set()
-
-    def block_method(method):
-        async def call_when_responsive(disk, *arguments, **keywords):
-            if disk.process.name in names:
-                await is_responsive.wait()
-            return await method(disk, *arguments, **keywords)
-
-        return call_when_responsive
-
-    for name in ("write", "sync", "read", "delete"):
-        monkeypatch.setattr(SimulatedDisk, name, block_method(getattr(SimulatedDisk, name)))
 
     @run_after_warm_up(simulation)
     async def block_disks():
-        is_responsive.clear()
+        for name in names:
+            simulation.disks[name].is_hung = True
         await check_pool_continues_without(simulation, names)
-        is_responsive.set()
+        for name in names:
+            simulation.disks[name].is_hung = False
 
 
 def block_epochs(patch, name):
@@ -140,7 +111,15 @@ def block_epochs(patch, name):
 
 
 def fail_commits(patch, name):
-    fail_swaps(patch, name, lambda key, value: key == POOL_KEY)
+    compare_and_swap = SimulatedMetadata.compare_and_swap
+
+    async def swap_unless_lost(metadata, key, expected, value):
+        if metadata.process.name == name and key == POOL_KEY:
+            await asyncio.sleep(metadata.TIMEOUT_SECONDS)
+            raise MetadataUnavailableError("simulated timeout")
+        return await compare_and_swap(metadata, key, expected, value)
+
+    patch.setattr(SimulatedMetadata, "compare_and_swap", swap_unless_lost)
 
 
 def drop_scores(patch, name):

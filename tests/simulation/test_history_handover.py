@@ -111,6 +111,7 @@ def test_stop_of_one_server_or_of_all_at_once_does_not_wait(monkeypatch, server_
     @run_after_warm_up(simulation)
     async def stop_at_once():
         await fill_segments(simulation, monkeypatch, 15)
+        await asyncio.sleep(10)  # The surplus copies of a segment that the last round sealed are deleted.
         size_bytes = count_history_bytes(simulation)
         assert await stop_servers(simulation, simulation.names[:server_count]) < 2
         assert count_history_bytes(simulation) == size_bytes

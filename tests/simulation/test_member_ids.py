@@ -71,6 +71,19 @@ def test_replaced_process_exits_without_the_metadata_store(start_twin, is_succes
         assert not original.is_alive and "has replaced this process" in str(simulation.errors.pop())
 
 
+def test_starting_process_ignores_a_report_about_an_earlier_one():
+    simulation = Simulation(4)
+
+    @run_after_warm_up(simulation)
+    async def restart_server():
+        earlier_info = replace(simulation.processes["s0"].info, peer_address="earlier")
+        simulation.kill_process("s0")
+        simulation.start_server("s0")
+        for _ in range(1000):
+            simulation.processes["s0"].member._context.view.observe_successor(earlier_info)
+            await asyncio.sleep(0.001)
+
+
 def test_heartbeats_of_departed_servers_are_forgotten():
     simulation = Simulation(36)
 

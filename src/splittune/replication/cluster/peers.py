@@ -5,6 +5,7 @@ import logging
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
 
 import msgspec
 
@@ -55,6 +56,13 @@ class Mailbox:
         self.arrival_times.setdefault(message.topic, {})[message.sender_rank] = get_time()
 
 
+@dataclass
+class _PendingRequest:
+    peer: MemberInfo
+    send_time: float
+    progress_time: float  # Its timeout counts from then.
+
+
 class Peers:
     def __init__(
         self,
@@ -81,6 +89,7 @@ class Peers:
         self._requests: asyncio.Queue[Request] = asyncio.Queue(_REQUEST_QUEUE_SIZE)
         self._replies: dict[str, asyncio.Future[tuple[Buffer, CommitId] | None]] = {}
         self._request_count = 0
+        self._pending_requests: dict[str, _PendingRequest] = {}
         network.set_receiver(self._receive_message)
         network.set_failure_handler(self._expire_heartbeats)
 
@@ -130,10 +139,12 @@ class Peers:
         self._request_count += 1
         request_id = f"{self._info.incarnation}/{self._request_count}"
         reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
-        deadline = get_time() + self._settings.lag_timeout_seconds
+        pending = self._pending_requests[request_id] = _PendingRequest(peer, get_time(), get_time())
         try:
             self.send_message([peer.peer_address], Request(request_id, self._info.peer_address, query))
-            while not reply.done() and get_time() < deadline:
+            while (
+                not reply.done() and get_time() < pending.progress_time + self._settings.lag_timeout_seconds
+            ):
                 heartbeat = self.get_heartbeats().get(peer.member_id)
                 if heartbeat is None or heartbeat.info != peer:
                     break
@@ -141,7 +152,18 @@ class Peers:
             answer = reply.result() if reply.done() else None
             return answer[0] if answer and await self._view.confirm_commit(answer[1]) else None
         finally:
-            del self._replies[request_id]
+            del self._replies[request_id], self._pending_requests[request_id]
+            if reply.done():
+                self._extend_timeouts(pending)
+
+    def _extend_timeouts(self, answered: _PendingRequest) -> None:
+        """Restart the timeouts of the requests whose replies may have waited behind that of answered."""
+        for other in self._pending_requests.values():
+            if (
+                other.peer == answered.peer
+                and answered.send_time < other.send_time + self._settings.lag_timeout_seconds
+            ):
+                other.progress_time = get_time()
 
     async def serve_requests(self, handle_query: Callable[[Query], Awaitable[Buffer | None]]) -> None:
         async def run_worker() -> None:

@@ -137,11 +137,15 @@ class PoolView:
         )
 
     def observe_successor(self, successor: MemberInfo) -> None:
-        """Accept a peer's result of `find_successor`, if this process cannot read the registry itself."""
+        """Accept a peer's result of `find_successor`, if this process cannot read the registry itself.
+
+        The peer has read it within the contact timeout, and so after this process registered.
+        """
         if (
             successor.member_id == self._info.member_id
-            and successor not in (self._info, self.predecessor)
-            and self._registration is not None
+            and successor.peer_address != self._info.peer_address
+            and successor != self.predecessor
+            and self._contact_time is not None
             and not self.is_connected
         ):
             self._successor = successor

@@ -125,7 +125,8 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
 def _has_quorum(observation: Observation) -> bool:
     """Return whether the observer reaches a majority of the epoch's members that have not expired."""
     votes = [
-        is_connected
+        # The other side of a partition expires peer by peer, and its last one must not complete a majority.
+        is_connected and member.member_id not in observation.overdue_ids
         for member in observation.record.members
         if (is_connected := observation.are_connected(observation.member_id, member.member_id))
         or member.member_id in observation.live_ids

@@ -152,7 +152,7 @@ class Lifecycle:
         # for most of which the pool did not wait.
         stall_seconds = min(self._context.activity.busy_seconds, self._context.settings.lag_timeout_seconds)
         if epoch - self._context.view.record.commit_epoch > 1:  # It may have blocked these epochs.
-            stall_seconds = self._context.settings.lag_timeout_seconds
+            stall_seconds = 2 * self._context.settings.lag_timeout_seconds
         backoff_seconds = max(2 * self._join_backoff_seconds, 2 * stall_seconds, 0.5)
         self._join_backoff_seconds = min(backoff_seconds, _MAX_JOIN_BACKOFF_SECONDS)
         join_time = get_time() + self._join_backoff_seconds * self._rng.uniform(0.75, 1.0)

@@ -89,7 +89,7 @@ class RoundCoordinator:
             return self._proposals.keys() <= self._step_counts.keys()
 
         await wait_until(lambda: 2 * len(self._proposals) > len(channel.ranks))
-        truncation_time = get_time() + compute_seconds
+        proposal_seconds, truncation_time = get_time() - start_time, get_time() + compute_seconds
         await self._parent.is_staged.wait()  # Until then, the members cannot finish a forward pass.
         truncation_time = max(truncation_time, get_time() + compute_seconds / 3)
         await wait_until(lambda: self._expected_ranks <= self._proposals.keys(), get_grace_seconds())
@@ -99,12 +99,19 @@ class RoundCoordinator:
             channel.send_message(set(channel.ranks) - self._step_counts.keys(), Topic.TRUNCATE)
             request_time = get_time()
             await wait_until(self._has_quorum)
-            # A member that proposed after the request gets as long to answer as the quorum has needed.
-            proposal_times = channel.mailbox.arrival_times[Topic.PROPOSAL]
-            delays = [proposal_times[r] - request_time for r in self._expected_ranks & self._proposals.keys()]
-            report_time = get_time() + max([0.0, *delays])
+            report_time = self._estimate_report_time(request_time, proposal_seconds)
             deadline = max(report_time, self._estimate_longest_step_time(start_time)) + get_grace_seconds()
             await wait_until(is_complete, deadline - get_time())
+
+    def _estimate_report_time(self, request_time: float, proposal_seconds: float) -> float:
+        """Return when a member as distant as the quorum, which has just answered the truncation, does so."""
+        arrival_times = self._channel.mailbox.arrival_times
+        answer_seconds = get_time() - request_time
+        if arrival_times.get(Topic.STEP_COUNT, {}).keys() <= {self._channel.rank}:
+            answer_seconds = max(answer_seconds, proposal_seconds)  # The quorum's other members had no step.
+        ranks = self._expected_ranks & (self._proposals.keys() - self._step_counts.keys())
+        start_times = [max(request_time, arrival_times[Topic.PROPOSAL][rank]) for rank in ranks]
+        return max(start_times) + answer_seconds if start_times else get_time()
 
     def _estimate_longest_step_time(self, start_time: float) -> float:
         """Return when a member as fast as the finished ones reports the round's longest step.
