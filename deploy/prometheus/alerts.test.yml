@@ -30,6 +30,9 @@ tests:
       - {series: 'up{job="splittune"}', values: 1+0x20}
       - {series: 'splittune_serving_servers{job="splittune"}', values: 2+0x20}
       - {series: 'splittune_copies{job="splittune"}', values: 2+0x20}
+      - {series: 'splittune_warnings{job="splittune", kind="low_copy_count"}', values: 1+0x20}
+      - {series: 'splittune_warnings{job="splittune", kind="rollback"}', values: 1+0x20}
+      - {series: 'splittune_warnings{job="splittune", kind="access_unconfirmed"}', values: 1+0x20}
       - {series: 'splittune_steps_per_second{job="splittune"}', values: 10+0x20}
       - {series: 'splittune_warnings{job="splittune", kind="stall"}', values: 1+0x20}
       - {series: 'splittune_warnings{job="splittune", kind="divergence"}', values: 1+0x20}
@@ -47,6 +50,8 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="SplittuneStalled"}', value: 1}
+          - {labels: '{alertname="SplittuneRolledBack"}', value: 1}
+          - {labels: '{alertname="SplittuneAccessUnconfirmed"}', value: 1}
           - {labels: '{alertname="SplittuneDiverging"}', value: 1}
           - {labels: '{alertname="SplittuneLowCopyCount"}', value: 1}
           - {labels: '{alertname="SplittuneServerDown"}', value: 1}
@@ -56,6 +61,19 @@ tests:
           - {labels: '{alertname="SplittuneStalenessNearBound"}', value: 1}
           - {labels: '{alertname="SplittuneManyRefusals"}', value: 1}
           - {labels: '{alertname="SplittuneJobFinished"}', value: 1}
+
+  - name: a pool of two has all its copies, and a target without peers cannot count them
+    interval: 1m
+    input_series:
+      - {series: 'splittune_steps_per_second{job="splittune", instance="a"}', values: 10+0x20}
+      - {series: 'splittune_copies{job="splittune", instance="a"}', values: 2+0x20}
+      - {series: 'splittune_warnings{job="splittune", instance="a", kind="low_copy_count"}', values: 0+0x20}
+      - {series: 'splittune_copies{job="splittune", instance="b"}', values: 0+0x20}
+      - {series: 'splittune_warnings{job="splittune", instance="b", kind="low_copy_count"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
 
   - name: no target answers
     interval: 1m

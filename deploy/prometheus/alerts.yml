@@ -16,6 +16,19 @@ groups:
         annotations:
           summary: "Devices request steps, but none commits."
 
+      - alert: SplittuneRolledBack
+        expr: max by (job) (splittune_warnings{kind="rollback"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The pool has lost acked steps and serves no device; `splittune status` has the evidence."
+
+      - alert: SplittuneAccessUnconfirmed
+        expr: max by (job) (splittune_warnings{kind="access_unconfirmed"}) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The pool serves no device until `splittune confirm-access`."
+
       - alert: SplittuneDiverging
         expr: max by (job) (splittune_warnings{kind="divergence"}) > 0
         for: 5m
@@ -23,12 +36,13 @@ groups:
         annotations:
           summary: "The model is worse than at the start."
 
+      # A target that is cut off from its peers cannot count their copies, so all targets must agree.
       - alert: SplittuneLowCopyCount
-        expr: max by (job) (splittune_copies) < 3 and max by (job) (splittune_steps_per_second) > 0
+        expr: max by (job) (splittune_copies) and min by (job) (splittune_warnings{kind="low_copy_count"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Rounds commit with {{ $value }} copies instead of 3."
+          summary: "The latest version has too few copies: {{ $value }}."
 
       - alert: SplittuneServerDown
         expr: max by (job, server) (splittune_server_serving) == 0

@@ -38,3 +38,23 @@ def test_memory_headroom_omits_the_page_cache(tmp_path, monkeypatch, limit, expe
     monkeypatch.setattr(machine, "_CGROUP_MEMBERSHIP", tmp_path / "membership")
 
     assert machine.get_memory_headroom_bytes() == expected_bytes
+
+
+@pytest.mark.parametrize("group", [SERVICE, "."], ids=["service", "container"])
+@pytest.mark.parametrize(("quota", "expected_count"), [(250000, 3), (-1, 8)])
+def test_limits_of_cgroup_version_1_apply(tmp_path, monkeypatch, group, quota, expected_count):
+    (tmp_path / "membership").write_text(f"4:memory:/{SERVICE}\n2:cpu,cpuacct:/{SERVICE}\n0::/\n")
+    for name, content in {
+        "cpu.cfs_quota_us": quota,
+        "cpu.cfs_period_us": 100000,
+        "memory.limit_in_bytes": 1000,
+        "memory.stat": "rss 100\ntotal_cache 650\ntotal_rss 300",
+    }.items():
+        directory = tmp_path / name.partition(".")[0] / group
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(f"{content}\n")
+    monkeypatch.setattr(machine, "_CGROUP_ROOT", tmp_path)
+    monkeypatch.setattr(machine, "_CGROUP_MEMBERSHIP", tmp_path / "membership")
+    monkeypatch.setattr(machine, "list_usable_cores", lambda: list(range(8)))
+
+    assert (machine.count_usable_cores(), machine.get_memory_headroom_bytes()) == (expected_count, 700)

@@ -46,15 +46,22 @@ _ACK_COLUMNS = ("SEQUENCE", "STEP", "SEED", "SCALAR", "SCORED VERSION", "STALENE
 
 def format_pool_status(status: PoolStatus) -> str:
     health, recent, counters = status.health, status.recent, status.counters
-    tokens = f"{status.token_count:,} tokens"
-    if status.token_budget != UNLIMITED_TOKEN_BUDGET:
-        spent_count = status.token_count - status.generated_token_count
+    tokens = f"{_format_number(status.token_count, ',')} tokens"
+    if (
+        status.token_count is not None
+        and status.token_budget
+        and status.token_budget != UNLIMITED_TOKEN_BUDGET
+    ):
+        spent_count = status.token_count - (status.generated_token_count or 0)
         fraction = spent_count / status.token_budget
         tokens = f"{spent_count:,} of {status.token_budget:,} tokens ({fraction:.1%})"
     summary = {
         "Job": f"{status.job_id} ({status.pool_state})",
-        "Progress": f"{tokens}, {status.step_count:,} steps, version {status.version:,}",
-        "Devices": f"{status.device_count:,} with acked steps, {status.revoked_device_count:,} revoked",
+        "Progress": f"{tokens}, {status.step_count:,} steps, version {status.version:,}"
+        if status.pool_id
+        else "-",
+        "Devices": f"{_format_number(status.device_count, ',')} with acked steps, "
+        f"{_format_number(status.revoked_device_count, ',')} revoked",
         "Throughput": f"{recent.steps_per_second:,.1f} steps/s, {status.tokens_per_second:,.0f} tokens/s, "
         f"{status.rounds_per_second:.2f} rounds/s",
         "First pass": _format_first_pass(health.first_pass),
@@ -78,6 +85,8 @@ def format_pool_status(status: PoolStatus) -> str:
         f"{_format_bytes(counters.disk_written_bytes)} to disk",
         "Pinned": _format_pin(status.pinned_checkpoint),
     }
+    if status.token_count is None:
+        summary |= dict.fromkeys(["First pass", "Pinned"], "-")
     sections = [
         _format_table(list(summary.items())),
         _format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),
@@ -128,9 +137,11 @@ def _format_site(site: SiteStatus) -> list[object]:
         f"{recent.steps_per_second:,.1f}",
         f"{site.acked_step_count:,}",
         f"{site.refusal_count:,}",
-        f"{recent.ack_seconds.p99:.2f} s",
+        f"{recent.ack_seconds.p99:.2f} s" if recent.ack_seconds.count else "-",
         f"{recent.staleness_versions.p99:,.0f} versions, {recent.staleness_steps.p99:,.0f} steps, "
-        f"{recent.staleness_seconds.p99:.2f} s",
+        f"{recent.staleness_seconds.p99:.2f} s"
+        if recent.ack_seconds.count
+        else "-",
     ]
 
 

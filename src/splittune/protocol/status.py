@@ -148,7 +148,7 @@ class TrainingHealth(msgspec.Struct, frozen=True, kw_only=True):
     learning_rate: float | None = None  # Of the blocks' matrices, for a round as large as the last.
     scalar_rms: float | None
     scalar_agreement: float | None  # Rank correlation of scalars with the gradient at the cut.
-    outlying_device_count: int = 0  # Without revoked devices.
+    outlying_device_count: int | None = 0  # Without revoked devices.
     outlying_devices: list[OutlyingDevice] = []  # At most 100 of them, with the most such steps first.
     loss_curve: list[LossPoint]
     heldout_curve: list[HeldoutPoint]
@@ -195,11 +195,12 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int
     version: int
     step_count: int
-    token_count: int
-    generated_token_count: int = 0  # The part of token_count that does not spend the budget.
-    token_budget: int
-    device_count: int  # Devices with at least one acked step.
-    revoked_device_count: int
+    # The next six are None, and sites is empty, if no reachable server has the ledger of version.
+    token_count: int | None
+    generated_token_count: int | None = 0  # The part of token_count that does not spend the budget.
+    token_budget: int | None
+    device_count: int | None  # Devices with at least one acked step.
+    revoked_device_count: int | None
     pinned_checkpoint: PinnedCheckpoint | None
     max_staleness_versions: int
     copy_count: int

@@ -3,7 +3,7 @@
 import math
 import time
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -23,6 +23,7 @@ from splittune.server.step_histograms import (
 
 _MAX_SITE_COUNT = 512
 _SLICE_COUNT = 6
+_MAX_REQUEST_PERIOD_COUNT = 64
 
 
 class Window(msgspec.Struct, kw_only=True):
@@ -36,7 +37,6 @@ class Window(msgspec.Struct, kw_only=True):
     pool_token_count: int = 0
     local_step_count: int = 0
     phase_seconds: dict[str, float] = {}
-    step_request_count: int = 0
     max_event_loop_lag_seconds: float = 0.0
 
     def add_phases(self, phase_seconds: dict[str, float]) -> None:
@@ -57,11 +57,22 @@ def merge_windows(windows: Sequence[Window]) -> Window:
         merged.pool_token_count += window.pool_token_count
         merged.local_step_count += window.local_step_count
         merged.add_phases(window.phase_seconds)
-        merged.step_request_count += window.step_request_count
         merged.max_event_loop_lag_seconds = max(
             merged.max_event_loop_lag_seconds, window.max_event_loop_lag_seconds
         )
     return merged
+
+
+def compute_stalled_seconds(request_periods: Iterable[tuple[float, float]], timeout_seconds: float) -> float:
+    """Return for how long devices have requested steps, with no commit and no pause above timeout_seconds.
+
+    request_periods combines several servers' `list_request_periods`, since a device moves between them.
+    """
+    stalled_seconds = 0.0
+    for last_age_seconds, first_age_seconds in sorted(request_periods):
+        if last_age_seconds - stalled_seconds <= timeout_seconds:
+            stalled_seconds = max(stalled_seconds, first_age_seconds)
+    return stalled_seconds
 
 
 class ServerStatistics:
@@ -71,8 +82,11 @@ class ServerStatistics:
         self.conflicts = SequenceConflicts(get_time)
         self._get_time = get_time
         self._start_time = get_time()
-        self._first_unserved_time: float | None = None
-        self._slice_seconds = max(60.0, 20 * settings.target_round_seconds) / _SLICE_COUNT
+        self.window_seconds = max(60.0, 20 * settings.target_round_seconds)
+        self.stall_timeout_seconds = settings.max_upload_seconds + settings.get_request_timeout_seconds()
+        # The times of the first and last request of each period, since a step last committed.
+        self._request_periods: deque[list[float]] = deque(maxlen=_MAX_REQUEST_PERIOD_COUNT)
+        self._slice_seconds = self.window_seconds / _SLICE_COUNT
         self._slices = deque([(self._start_time, Window())], maxlen=_SLICE_COUNT)
         self._sites: set[str] = set()
         self._step_sites: list[str] = []  # Of the last slice's steps that its histograms lack.
@@ -84,10 +98,10 @@ class ServerStatistics:
     def uptime_seconds(self) -> float:
         return self._get_time() - self._start_time
 
-    @property
-    def stalled_seconds(self) -> float:
-        """Time since the first request for a step that no commit of any step has followed."""
-        return 0.0 if self._first_unserved_time is None else self._get_time() - self._first_unserved_time
+    def list_request_periods(self) -> list[tuple[float, float]]:
+        """Return the ages of the last and first request of each period that no step's commit has followed."""
+        now = self._get_time()
+        return [(now - last_time, now - first_time) for first_time, last_time in self._request_periods]
 
     def get_window(self) -> tuple[Window, float]:
         """Return a copy of the recent sums, and the seconds that they cover."""
@@ -97,9 +111,15 @@ class ServerStatistics:
         return merge_windows([window for _, window in self._slices]), duration_seconds
 
     def record_step_request(self) -> None:
-        self._get_slice().step_request_count += 1
-        if self._first_unserved_time is None:
-            self._first_unserved_time = self._get_time()
+        now, periods = self._get_time(), self._request_periods
+        if periods and now - periods[-1][1] <= self.stall_timeout_seconds:
+            periods[-1][1] = now
+        else:
+            periods.append([now, now])
+
+    def record_commit(self) -> None:
+        """Note that the pool has committed a step, with or without this server."""
+        self._request_periods.clear()
 
     def record_version(self, version: int, step_count: int) -> None:
         self._step_counts[version] = step_count
@@ -109,7 +129,7 @@ class ServerStatistics:
     def record_round(self, report: RoundReport) -> None:
         if len(report.records) == 0:
             return
-        self._first_unserved_time = None
+        self.record_commit()
         window = self._get_slice()
         window.round_count += 1
         window.size_limited_round_count += report.is_size_limited
@@ -167,8 +187,6 @@ class ServerStatistics:
     def _get_slice(self) -> Window:
         now = self._get_time()
         if now - self._slices[-1][0] >= self._slice_seconds:
-            if self._slices[-1][1].step_request_count == 0:
-                self._first_unserved_time = None  # A pool without requests is idle, not stalled.
             self._flush_steps()
             self._slices.append((now, Window()))
         return self._slices[-1][1]

@@ -6,7 +6,7 @@ from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.status import JobState, SiteStatus, TrainingHealth
 from splittune.protocol.step_records import REHEARSAL_SITE
 from splittune.server.monitoring.health import find_warnings
-from splittune.server.statistics import ServerStatistics
+from splittune.server.statistics import ServerStatistics, compute_stalled_seconds
 
 
 def list_warning_kinds(
@@ -72,8 +72,8 @@ def test_stall_lasts_only_while_devices_request_steps():
     for second in range(31):
         clock.now = second
         statistics.record_step_request()
-    assert statistics.stalled_seconds == 30
+    assert compute_stalled_seconds(statistics.list_request_periods(), 20) == 30
     for second in range(31, 60):
         clock.now = second
         statistics.record_event_loop_lag(0)
-    assert statistics.stalled_seconds == 0
+    assert compute_stalled_seconds(statistics.list_request_periods(), 20) == 0

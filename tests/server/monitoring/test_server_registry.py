@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
-from splittune.replication.formats.pool_record import MEMBER_KEY_PREFIXES
+from splittune.replication.formats.pool_record import MEMBER_KEY_PREFIXES, REGISTRY_PREFIX
 from splittune.replication.interface import MemberInfo
 from splittune.server.monitoring import server_registry
 from splittune.server.monitoring.server_registry import ServerRegistry
@@ -55,3 +55,21 @@ def test_keys_of_crashed_servers_stay_bounded_and_their_refusals_are_kept(
 
     assert set(entries) == expected_ids
     assert sum(entry.site_refusal_counts["dock"] for entry in entries.values()) == 5 * len(infos)
+
+
+def test_registration_of_a_server_that_never_stored_its_record_is_deleted(tmp_path, monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(server_registry, "time", SimpleNamespace(time=lambda: clock.now))
+
+    async def start_servers():
+        async with SqliteMetadataStore(tmp_path / "metadata") as store:
+            await store.put(REGISTRY_PREFIX + "crashed", b"value")
+            for hours, expected_count in [(0, 1), (23, 1), (25, 0)]:
+                clock.now, registry = hours * 3600.0, ServerRegistry(store)
+                await registry.refresh_entries()
+                await registry._remove_old_entries({"starting"}, Counter())
+                assert len(await store.get_prefix(REGISTRY_PREFIX)) == expected_count
+            await registry.refresh_entries()
+            assert not registry.entries
+
+    asyncio.run(start_servers())

@@ -150,6 +150,20 @@ def test_new_site_with_unfamiliar_text_is_not_named(training):
         assert training.get_warnings() == {}
 
 
+@pytest.mark.xfail(strict=True, reason="the losses of unfamiliar text equal those of wrong labels")
+def test_site_whose_unfamiliar_text_is_learned_slowly_is_not_named(training):
+    for loss in np.linspace(11, 9.5, 40):
+        training.commit_steps(training.build_steps(loss, "second", 20))
+    assert training.get_warnings() == {}
+
+
+@pytest.mark.xfail(strict=True, reason="a site's first-pass loss is a mean over tokens, not over devices")
+def test_one_device_with_other_text_raises_no_regression(training):
+    for _ in range(300):
+        training.commit_steps([ScoredStep("other-text", "first", 5.0)])
+    assert training.get_warnings() == {}
+
+
 def test_site_with_wrong_labels_is_named(training):
     for _ in range(32):
         training.commit_steps([*training.build_steps(3.0), *training.build_steps(12.0, "second", 5)])

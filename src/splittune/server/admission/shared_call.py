@@ -12,7 +12,7 @@ class SharedCall(Generic[_Result]):
 
     def __init__(self, operation: Callable[[], Awaitable[_Result]], min_interval_seconds: float) -> None:
         self._operation = operation
-        self._min_interval_seconds = min_interval_seconds
+        self.min_interval_seconds = min_interval_seconds
         self._earliest_start_time = 0.0
         self._next_call: asyncio.Task[_Result] | None = None
 
@@ -25,5 +25,5 @@ class SharedCall(Generic[_Result]):
     async def _run_call(self) -> _Result:
         loop = asyncio.get_running_loop()
         await asyncio.sleep(self._earliest_start_time - loop.time())
-        self._next_call, self._earliest_start_time = None, loop.time() + self._min_interval_seconds
+        self._next_call, self._earliest_start_time = None, loop.time() + self.min_interval_seconds
         return await self._operation()

@@ -110,10 +110,11 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
     for kind in WarningKind:
         warning_count = sum(warning.kind == kind for warning in status.warnings)
         add_sample("warnings", "Active warnings", warning_count, kind=kind)
-    add_sample("epoch", "Membership epoch", status.epoch)
-    add_sample("version", "Committed weight version", status.version)
+    if status.pool_id:  # Otherwise this server has not read the pool's record yet.
+        add_sample("epoch", "Membership epoch", status.epoch)
+        add_sample("version", "Committed weight version", status.version)
+        add_sample("committed_steps", "Committed steps", status.step_count)
     add_sample("pinned_version", "Version of the pinned checkpoint", pinned.version if pinned else None)
-    add_sample("committed_steps", "Committed steps", status.step_count)
     add_sample("committed_tokens", "Tokens of committed steps", status.token_count)
     if status.token_budget != UNLIMITED_TOKEN_BUDGET:
         add_sample(

@@ -1,7 +1,7 @@
 """Derives warnings from a status document."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from splittune.protocol.messages import RefusalCause
 from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind
@@ -13,6 +13,7 @@ from splittune.server.monitoring.training_warnings import find_training_warnings
 _MIN_CONFLICT_COUNT = 8
 _MIN_REFUSAL_COUNT = 20
 _MAX_REFUSED_FRACTION = 1 / 3
+_MISSING_DATA_KINDS = WarningKind.MISSING_HISTORY, WarningKind.MISSING_CHECKPOINT
 
 
 def find_warnings(
@@ -25,6 +26,7 @@ def find_warnings(
     conflict_counts: Mapping[str, int] | None = None,
     is_access_confirmed: bool = True,
     rollback_evidence: str = "",
+    is_pin_changing: bool = False,
 ) -> Iterator[PoolWarning]:
     if rollback_evidence:
         yield PoolWarning(WarningKind.ROLLBACK, describe_rollback(rollback_evidence))
@@ -46,12 +48,19 @@ def find_warnings(
             f"raise token_budget={status.token_budget} for more throughput"
         )
         yield PoolWarning(WarningKind.ROUND_SIZE_LIMITED, message)
-    yield from _find_down_servers(status)
+    missing_data = list(_find_missing_data(status, is_pin_changing))
+    yield from _find_down_servers(status, missing_data)
     expected_copy_count = min(COPY_COUNT, len(status.servers))
     if status.step_count and status.copy_count < expected_copy_count:
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, message)
-    yield from _find_missing_data(status)
+    yield from missing_data
+
+
+def replace_server_warnings(status: PoolStatus) -> list[PoolWarning]:
+    """Return the warnings of a status whose servers have changed since `find_warnings`."""
+    others = [warning for warning in status.warnings if warning.kind is not WarningKind.SERVER_DOWN]
+    return [*others, *_find_down_servers(status, others)]
 
 
 def describe_rollback(evidence: str) -> str:
@@ -91,12 +100,15 @@ def _find_refused_devices(status: PoolStatus, refusal_counts: Mapping[str, int])
         yield PoolWarning(WarningKind.SITE_PAUSED, message)
 
 
-def _find_down_servers(status: PoolStatus) -> Iterator[PoolWarning]:
+def _find_down_servers(status: PoolStatus, other_warnings: Sequence[PoolWarning]) -> Iterator[PoolWarning]:
     """Yield one warning for all servers with the same state and cause."""
     running_count = sum(server.figures is not None for server in status.servers)
     remedy = (
         f"restart or replace, or accept a smaller pool: `splittune shrink --server-count {running_count}`"
     )
+    # If shrinking would end an outage, the running servers' own warning says so.
+    if not status.serving_server_count or any(other.kind in _MISSING_DATA_KINDS for other in other_warnings):
+        remedy = "start each again with its data directory, or replace it if that is lost"
     member_ids = defaultdict(list)
     for server in status.servers:
         if server.state not in (MemberState.SERVING, "draining"):
@@ -106,7 +118,7 @@ def _find_down_servers(status: PoolStatus) -> Iterator[PoolWarning]:
         yield PoolWarning(WarningKind.SERVER_DOWN, message)
 
 
-def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
+def _find_missing_data(status: PoolStatus, is_pin_changing: bool) -> Iterator[PoolWarning]:
     figures = [server.figures for server in status.servers if server.figures]
     missing_counts = [entry.missing_step_count for entry in figures if entry.missing_step_count is not None]
     if missing_count := min(missing_counts, default=0):
@@ -123,7 +135,8 @@ def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
             f"restored {expected_count} copies"
         )
         yield PoolWarning(WarningKind.LOW_HISTORY_COPY_COUNT, message)
-    if (pinned := status.pinned_checkpoint) and not any(entry.has_pinned_checkpoint for entry in figures):
+    pinned = status.pinned_checkpoint
+    if pinned and not is_pin_changing and not any(entry.has_pinned_checkpoint for entry in figures):
         message = (
             f"no running server holds the pinned checkpoint of version={pinned.version}; start a server "
             "whose data directory has it, or run `splittune pin` or `splittune pin --clear`"

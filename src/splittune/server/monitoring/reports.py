@@ -7,6 +7,7 @@ import msgspec
 import psutil
 
 from splittune.engine.trainer import EngineTrainer
+from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.status import JobState, ServerMetrics
 from splittune.replication.adapters.transport.network import TcpNetwork
 from splittune.replication.member import Member
@@ -15,7 +16,7 @@ from splittune.server.frontend_supervisor import FrontEndSupervisor
 from splittune.server.statistics import ServerStatistics, Window
 
 
-class ServerReport(msgspec.Struct, kw_only=True, tag=3):
+class ServerReport(msgspec.Struct, kw_only=True, tag=4):
     """The tag is the format version."""
 
     member_id: str
@@ -25,7 +26,8 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=3):
     figures: ServerMetrics
     window: Window
     window_seconds: float
-    stalled_seconds: float
+    request_periods: list[tuple[float, float]]  # See `ServerStatistics.list_request_periods`.
+    pinned_checkpoint: PinnedCheckpoint | None  # To which `figures.has_pinned_checkpoint` refers.
     site_refusal_counts: dict[str, int]
     conflict_counts: dict[str, int] = {}  # By device id; see `server.sequence_conflicts`.
 
@@ -93,7 +95,8 @@ class ServerReporter:
             figures=figures,
             window=window,
             window_seconds=window_seconds,
-            stalled_seconds=statistics.stalled_seconds,
+            request_periods=statistics.list_request_periods(),
+            pinned_checkpoint=self.member.ledger.control.pinned_checkpoint,
             site_refusal_counts=dict(statistics.site_refusal_counts),
             conflict_counts=statistics.conflicts.get_counts(),
         )

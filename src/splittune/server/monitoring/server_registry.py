@@ -11,7 +11,12 @@ from typing import Literal
 import msgspec
 
 from splittune.replication.formats.blob_file import compute_checksum
-from splittune.replication.formats.pool_record import MEMBER_KEY_PREFIXES, POOL_KEY, decode_record
+from splittune.replication.formats.pool_record import (
+    MEMBER_KEY_PREFIXES,
+    POOL_KEY,
+    REGISTRY_PREFIX,
+    decode_record,
+)
 from splittune.replication.interface import MemberInfo
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
@@ -30,7 +35,7 @@ class ServerRecord(msgspec.Struct, frozen=True, kw_only=True):
     url: str
     zone: str
     release: str
-    epoch: int
+    epoch: int  # The last in which it was a member, or 0. Before release 0.3.1, the last that it saw.
     unix_time: float
     site_refusal_counts: dict[str, int]  # Over all runs of this server.
     history_gaps_checksum: bytes = b""  # See `_hash_history_gaps`.
@@ -48,8 +53,7 @@ class ServerRegistry:
         if record := (await self._metadata.get_prefix(POOL_KEY)).get(POOL_KEY):
             self.expected_server_count = decode_record(record).get_peak_member_count()
         values = (await self._metadata.get_prefix(_PREFIX)).values()
-        entries = (msgspec.msgpack.decode(value, type=ServerRecord) for value in values)
-        self.entries = {entry.member_id: entry for entry in entries}
+        self.entries = {entry.member_id: entry for entry in map(_decode_entry, values) if entry}
 
     def list_servers_with_same_gaps(self, member: Member) -> list[str]:
         """Return the servers, also stopped ones, that last reported the gaps of member's history."""
@@ -61,7 +65,7 @@ class ServerRegistry:
     async def publish_forever(self, member: Member, info: MemberInfo, refusal_counts: Counter[str]) -> None:
         """Add the refusals of earlier runs to refusal_counts, then keep this server's entry current."""
         entry: ServerRecord | None = None
-        is_loaded, write_time = False, -math.inf
+        is_loaded, write_time, epoch = False, -math.inf, 0
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             if not (status := member.get_status()).pool_id:
@@ -71,11 +75,13 @@ class ServerRegistry:
                     await self.refresh_entries()
                     if previous := self.entries.get(info.member_id):
                         refusal_counts.update(previous.site_refusal_counts)
+                        epoch = min(previous.epoch, status.epoch)
                     is_loaded = True
                     member_ids = {other.member_id for other in [*status.members, info]}
                     await self._remove_old_entries(member_ids, refusal_counts)
+                epoch = status.epoch if info in status.members else epoch
                 gaps_checksum = _hash_history_gaps(member)
-                if entry and (entry.epoch, entry.history_gaps_checksum) == (status.epoch, gaps_checksum):
+                if entry and (entry.epoch, entry.history_gaps_checksum) == (epoch, gaps_checksum):
                     is_current = entry.site_refusal_counts == refusal_counts
                     interval_seconds = (
                         MAX_WRITE_INTERVAL_SECONDS if is_current else _MIN_WRITE_INTERVAL_SECONDS
@@ -88,7 +94,7 @@ class ServerRegistry:
                     url=info.url,
                     zone=info.zone,
                     release=self.release,
-                    epoch=status.epoch,
+                    epoch=epoch,
                     unix_time=time.time(),
                     site_refusal_counts=dict(refusal_counts),
                     history_gaps_checksum=gaps_checksum,
@@ -101,6 +107,22 @@ class ServerRegistry:
 
         A running server writes its keys again, so a wrong clock loses nothing.
         """
+        # A server that crashed before it stored its entry gets one, from which its age counts.
+        registered_ids = {
+            key.removeprefix(REGISTRY_PREFIX) for key in await self._metadata.get_prefix(REGISTRY_PREFIX)
+        }
+        for member_id in sorted(registered_ids - self.entries.keys() - member_ids):
+            entry = ServerRecord(
+                member_id=member_id,
+                incarnation="",
+                url="",
+                zone="",
+                release="",
+                epoch=0,
+                unix_time=time.time(),
+                site_refusal_counts={},
+            )
+            await self._metadata.compare_and_swap(_PREFIX + member_id, None, msgspec.msgpack.encode(entry))
         entries = [entry for entry in self.entries.values() if entry.member_id not in member_ids]
         entries.sort(key=lambda entry: (entry.epoch, entry.unix_time), reverse=True)
         for entry in entries[self.expected_server_count :]:
@@ -115,6 +137,13 @@ class ServerRegistry:
                     # The entry is last, so that the next server resumes an interrupted removal.
                     for prefix in (*MEMBER_KEY_PREFIXES, _PREFIX):
                         await self._metadata.delete(prefix + entry.member_id)
+
+
+def _decode_entry(value: bytes) -> ServerRecord | None:
+    try:
+        return msgspec.msgpack.decode(value, type=ServerRecord)
+    except (msgspec.DecodeError, UnicodeDecodeError):  # A running server writes its entry again.
+        return None
 
 
 def _hash_history_gaps(member: Member) -> bytes:

@@ -31,7 +31,7 @@ class ServerPoller:
     async def fetch_reports(self) -> list[ServerReport]:
         """Return the reports of the servers that answer, which include this one."""
         infos, member_ids = self._get_servers()
-        listed_ids = self._select_ids({*member_ids, self._info.member_id}, infos)
+        listed_ids = {*self._select_ids(set(member_ids), infos), self._info.member_id}
         fetches = [
             self._fetch_report(info)
             for member_id, info in sorted(infos.items())
@@ -44,7 +44,7 @@ class ServerPoller:
         reports_by_id = {report.member_id: report for report in reports}
         coordinator_rank = self._reporter.member.get_status().coordinator_rank
         statuses = []
-        for member_id in sorted(self._select_ids({*member_ids, *reports_by_id}, infos)):
+        for member_id in sorted({*self._select_ids(set(member_ids), infos), *reports_by_id}):
             report, entry = reports_by_id.get(member_id), self._registry.entries.get(member_id)
             if (source := infos.get(member_id) or entry) is None:
                 continue  # It left during this collection.
@@ -68,7 +68,7 @@ class ServerPoller:
         """Return the status that another server builds from its own ledger, if it answers."""
         if (info := self._get_servers()[0].get(member_id)) is None:
             return None
-        timeout_seconds = 3 * SOURCE_TIMEOUT_SECONDS  # It may wait for a running collection and for its own.
+        timeout_seconds = 3 * SOURCE_TIMEOUT_SECONDS  # It waits for its own sources.
         try:
             async with self._peers.send_request("GET", info, LOCAL_STATUS_PATH, timeout_seconds) as response:
                 return msgspec.json.decode(await response.read(), type=PoolStatus)
@@ -82,7 +82,7 @@ class ServerPoller:
         return infos, [info.member_id for info in status.members]
 
     def _select_ids(self, present_ids: set[str], registered_ids: Collection[str]) -> set[str]:
-        """Return present_ids and the most recently seen other servers, up to the expected count."""
+        """Return present_ids and the other servers that were members last, up to the expected count."""
         seen = {key: (entry.epoch, entry.unix_time) for key, entry in self._registry.entries.items()}
         absent_ids = sorted({*seen, *registered_ids} - present_ids)
         absent_ids.sort(key=lambda key: seen.get(key, (0, 0.0)), reverse=True)

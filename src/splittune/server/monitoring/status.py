@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
-import math
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Awaitable, Sequence
 
 import msgspec
 
+from splittune.common.concurrency import get_time, run_until_first
 from splittune.job.settings import JobSettings
 from splittune.protocol.status import (
     Distribution,
@@ -21,19 +21,23 @@ from splittune.protocol.status import (
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.state.ledger import Ledger
+from splittune.server.admission.shared_call import SharedCall
 from splittune.server.monitoring.curves import HeldoutCurve, LossCurve
-from splittune.server.monitoring.health import find_warnings
+from splittune.server.monitoring.health import find_warnings, replace_server_warnings
 from splittune.server.monitoring.quality import build_health, build_site_fields
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
 from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerPoller
+from splittune.server.monitoring.site_shares import SiteShares
 from splittune.server.peers import PeerClient
-from splittune.server.statistics import Window, merge_windows
+from splittune.server.statistics import Window, compute_stalled_seconds, merge_windows
 from splittune.server.step_histograms import METRIC_NAMES, StepHistograms, merge_histograms
 
 _NO_STEPS = dict.fromkeys(METRIC_NAMES, Distribution())
 # The least time between collections, for each server. It bounds the CPU time that many viewers take.
 _COLLECTION_INTERVAL_SECONDS = 0.02
+_PROGRESS_POLL_SECONDS = 0.5
 
 
 class StatusCollector:
@@ -54,64 +58,97 @@ class StatusCollector:
         self._servers = ServerPoller(info, reporter, peers, registry)
         self._heldout_curve = heldout_curve
         self._loss_curve = LossCurve(reporter.member)
-        self._lock = asyncio.Lock()
-        self._status: PoolStatus | None = None
-        self._collection_start_time = -math.inf
+        self._site_shares = SiteShares(reporter.statistics.window_seconds)
+        self._collection = SharedCall(self._build_status, 0.0)
+        self._source_id = info.member_id  # The server that supplied the last totals.
 
     async def publish_server_record(self) -> None:
-        """Forever: keep this server's entry current."""
+        """Forever: keep this server's entry current, and follow the pool's progress."""
         refusal_counts = self.reporter.statistics.site_refusal_counts
-        await self._registry.publish_forever(self._member, self._info, refusal_counts)
+        await run_until_first(
+            self._registry.publish_forever(self._member, self._info, refusal_counts), self._follow_progress()
+        )
 
     async def collect_status(self) -> PoolStatus:
         """Return a status that is no older than the call, with the totals of the most current server."""
-        status = await self.collect_local_status()
+        # Both collections may wait for a silent server, so they run concurrently.
+        own_id = self._info.member_id
+        expected_id = own_id if self._member.is_serving else self._source_id
+        status, peer_status = await asyncio.gather(
+            self.collect_local_status(), self._fetch_status(expected_id)
+        )
         if status.state is not JobState.UNAVAILABLE:
             return status
         # This server's ledger is empty or old while it catches up or is cut off.
         *_, source_id = max(
             (
                 server.state == MemberState.SERVING,
+                server.state == MemberState.SERVING and server.member_id == expected_id,
                 server.figures.version,
-                server.member_id == self._info.member_id,
+                server.member_id == own_id,
                 server.member_id,
             )
             for server in status.servers
             if server.figures
         )
-        if source_id != self._info.member_id and (peer_status := await self._servers.fetch_status(source_id)):
-            return msgspec.structs.replace(peer_status, state=status.state)
-        return status
+        self._source_id = source_id
+        if source_id != expected_id:
+            peer_status = await self._fetch_status(source_id)
+        if peer_status is None:
+            return status
+        # The peer may be unable to reach this server.
+        servers = [server for server in peer_status.servers if server.member_id != own_id]
+        servers += [server for server in status.servers if server.member_id == own_id]
+        servers.sort(key=lambda server: server.member_id)
+        status = msgspec.structs.replace(peer_status, state=status.state, servers=servers)
+        return msgspec.structs.replace(status, warnings=replace_server_warnings(status))
 
     async def collect_local_status(self) -> PoolStatus:
         """As `collect_status`, but from this server's ledger. Concurrent callers share one collection."""
-        call_time = time.monotonic()
-        async with self._lock:
-            if self._status is None or self._collection_start_time < call_time:
-                server_count = len(self._status.servers) if self._status else 0
-                due_time = self._collection_start_time + _COLLECTION_INTERVAL_SECONDS * server_count
-                await asyncio.sleep(max(0.0, due_time - time.monotonic()))
-                start_time = time.monotonic()
-                self._status = await self._build_status()
-                self._collection_start_time = start_time
-            return self._status
+        return await self._collection.wait_for_call()
+
+    async def _fetch_status(self, member_id: str) -> PoolStatus | None:
+        return None if member_id == self._info.member_id else await self._servers.fetch_status(member_id)
+
+    async def _follow_progress(self) -> None:
+        """Run forever. The commit record also shows the rounds in which this server has no part."""
+        step_count = 0
+        while True:
+            previous_count, step_count = step_count, self._member.get_status().committed_step_count
+            if step_count != previous_count:
+                self.reporter.statistics.record_commit()
+            if self._has_current_ledger():
+                self._site_shares.record_totals(self._member.ledger.statistics, get_time())
+            await asyncio.sleep(_PROGRESS_POLL_SECONDS)
+
+    def _has_current_ledger(self) -> bool:
+        status = self._member.get_status()
+        # A member learns of a commit just before it applies that.
+        min_version = status.committed_version - (self._info in status.members)
+        return self._member.is_serving or (
+            bool(status.pool_id) and self._member.ledger.version >= min_version
+        )
 
     async def _build_status(self) -> PoolStatus:
-        reports, *_ = await asyncio.gather(
+        reports, *_, is_store_reachable = await asyncio.gather(
             self._servers.fetch_reports(),
             _refresh_source(self._registry.refresh_entries()),
             _refresh_source(self._loss_curve.refresh_points()),
-            _refresh_source(self._heldout_curve.refresh_points()),
+            _refresh_source(self._heldout_curve.refresh_points()),  # A linearizable read.
         )
         servers = self._servers.build_statuses(reports)
+        self._collection.min_interval_seconds = _COLLECTION_INTERVAL_SECONDS * len(servers)
         # Merging is proportional to servers times sites, which is too slow for the event loop.
         window, distributions = await asyncio.to_thread(_merge_reports, reports)
-        sites = await self._build_sites(reports, window.steps)
         # Every member observes every round; the one that has observed the most gives the pool's rates.
         observer = max(reports, key=lambda report: report.window.round_count)
-        member_status, ledger = self._member.get_status(), self._member.ledger
+        steps_per_second = observer.window.pool_step_count / observer.window_seconds
+        has_totals = self._has_current_ledger()
+        ledger = self._member.ledger if has_totals else Ledger(self._settings.job_id, 1)
+        sites = await self._build_sites(reports, window.steps, steps_per_second) if has_totals else []
+        member_status = self._member.get_status()
         state = self.reporter.get_job_state()
-        curves = self._loss_curve.get_points(), self._heldout_curve.points
+        curves = self._loss_curve.get_points() if has_totals else [], self._heldout_curve.points
         status = PoolStatus(
             job_id=self._settings.job_id,
             pool_id=member_status.pool_id,
@@ -134,25 +171,23 @@ class StatusCollector:
             tokens_per_second=observer.window.pool_token_count / observer.window_seconds,
             rounds_per_second=observer.window.round_count / observer.window_seconds,
             phase_seconds=window.get_mean_phases(),
-            recent=StepMetrics(
-                steps_per_second=observer.window.pool_step_count / observer.window_seconds, **distributions
-            ),
+            recent=StepMetrics(steps_per_second=steps_per_second, **distributions),
             counters=_sum_counters([report.figures.counters for report in reports]),
             health=build_health(ledger, self._settings.training, *curves, time.time()),
             warnings=[],
             servers=servers,
             sites=sites,
         )
+        status = status if has_totals else _remove_totals(status)
         warnings = find_warnings(
             status,
-            # An evicted server observes no commits, so only serving ones count if there are any.
-            stalled_seconds=max(
-                report.stalled_seconds
+            stalled_seconds=self._compute_stalled_seconds(reports, is_store_reachable),
+            stall_timeout_seconds=self.reporter.statistics.stall_timeout_seconds,
+            is_pin_changing=any(
+                report.pinned_checkpoint != status.pinned_checkpoint
                 for report in reports
-                if report.state == MemberState.SERVING or not status.serving_server_count
+                if report.state == MemberState.SERVING or report.member_id == self._info.member_id
             ),
-            stall_timeout_seconds=self._settings.pool.max_upload_seconds
-            + self._settings.pool.get_request_timeout_seconds(),
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
             conflict_counts=sum((Counter(report.conflict_counts) for report in reports), Counter[str]()),
             recent_refusal_counts=window.refusal_counts,
@@ -161,8 +196,25 @@ class StatusCollector:
         )
         return msgspec.structs.replace(status, warnings=list(warnings))
 
-    async def _build_sites(self, reports: Sequence[ServerReport], steps: StepHistograms) -> list[SiteStatus]:
+    def _compute_stalled_seconds(self, reports: Sequence[ServerReport], is_store_reachable: bool) -> float:
+        ledger, members = self._member.ledger, self._member.get_status().members
+        reporting_count = len({info.member_id for info in members} & {r.member_id for r in reports})
+        if not is_store_reachable and 2 * reporting_count <= len(members):
+            return 0.0  # The other members may be committing.
+        if ledger.control.is_paused or ledger.is_finished:
+            return 0.0
+        # A device that reaches only a server which is not serving does not show that the pool is stalled.
+        reports = [report for report in reports if report.state == MemberState.SERVING] or reports
+        periods = (period for report in reports for period in report.request_periods)
+        return compute_stalled_seconds(periods, self.reporter.statistics.stall_timeout_seconds)
+
+    async def _build_sites(
+        self, reports: Sequence[ServerReport], steps: StepHistograms, steps_per_second: float
+    ) -> list[SiteStatus]:
         ledger = self._member.ledger
+        # A server that has just started has no shares yet, and only the reports' acks.
+        weights = self._site_shares.compute_shares(ledger.statistics) or steps.count_steps()
+        rate_per_weight = steps_per_second / (sum(weights.values()) or 1)
         # The thread gets copies, because rounds change the ledger meanwhile.
         rows = dict(zip(ledger.statistics.site_indexes, ledger.statistics.sites[1:].copy(), strict=True))
         version, limits, entries = (
@@ -173,12 +225,9 @@ class StatusCollector:
 
         def build_sites() -> list[SiteStatus]:
             server_refusals = {key: Counter(entry.site_refusal_counts) for key, entry in entries.items()}
-            rates = defaultdict[str, float](float)
             for report in reports:
                 stored_counts = server_refusals.get(report.member_id, Counter())
                 server_refusals[report.member_id] = stored_counts | Counter(report.site_refusal_counts)
-                for site, count in report.window.steps.count_steps().items():
-                    rates[site] += count / report.window_seconds
             refusal_counts = sum(server_refusals.values(), Counter[str]())
             distributions, unix_time = steps.build_distributions(), time.time()
             return [
@@ -186,7 +235,10 @@ class StatusCollector:
                     site=site,
                     limit_steps_per_second=limits.get(site),
                     refusal_count=refusal_counts[site],
-                    recent=StepMetrics(steps_per_second=rates[site], **distributions.get(site, _NO_STEPS)),
+                    recent=StepMetrics(
+                        steps_per_second=rate_per_weight * weights.get(site, 0),
+                        **distributions.get(site, _NO_STEPS),
+                    ),
                     **(build_site_fields(rows[site], version, unix_time) if site in rows else {}),
                 )
                 for site in sorted({*rows, *distributions, *refusal_counts, *limits})
@@ -195,9 +247,20 @@ class StatusCollector:
         return await asyncio.to_thread(build_sites)
 
 
-async def _refresh_source(refresh: Awaitable[None]) -> None:
-    with contextlib.suppress(TimeoutError, PoolUnavailableError, MetadataUnavailableError):
+async def _refresh_source(refresh: Awaitable[None]) -> bool:
+    """Return whether refresh has succeeded in time."""
+    with contextlib.suppress(
+        TimeoutError, PoolUnavailableError, MetadataUnavailableError, msgspec.DecodeError
+    ):
         await asyncio.wait_for(refresh, SOURCE_TIMEOUT_SECONDS)
+        return True
+    return False
+
+
+def _remove_totals(status: PoolStatus) -> PoolStatus:
+    names = "token_count", "generated_token_count", "token_budget", "device_count", "revoked_device_count"
+    health = msgspec.structs.replace(status.health, heldout_age_versions=None, outlying_device_count=None)
+    return msgspec.structs.replace(status, health=health, **dict.fromkeys(names))
 
 
 def _merge_reports(reports: Sequence[ServerReport]) -> tuple[Window, dict[str, Distribution]]:

@@ -36,7 +36,7 @@ def find_training_warnings(status: PoolStatus) -> Iterator[PoolWarning]:
             "check device.epsilon and pool.precision"
         )
         yield PoolWarning(WarningKind.NOISY_SCALARS, message)
-    if health.scalar_rms == 0 and health.loss_curve[-1].device_count >= min(2, status.device_count):
+    if health.scalar_rms == 0 and health.loss_curve[-1].device_count >= min(2, status.device_count or 0):
         message = "scalar_rms=0: recent steps have equal plus and minus losses, so fronts do not train"
         yield PoolWarning(WarningKind.NOISY_SCALARS, message)
 

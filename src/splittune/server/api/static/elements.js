@@ -6,6 +6,7 @@ export function formatNumber(value, fractionDigits = 0) {
 }
 
 export function formatCompact(value) {
+  if (value == null) return "–";
   return value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 }
 

@@ -4,6 +4,7 @@ import { createElement, createPlaceholder } from "./elements.js";
 import { buildDevice, createBadge, PANEL_BUILDERS } from "./panels.js";
 
 const TOKEN_KEY = "splittune-token";
+const SIGN_OUT_CAUSE_KEY = "splittune-sign-out-cause"; // Outlasts the reload that clears the page.
 const POLL_INTERVAL_MILLISECONDS = 2000;
 const OUTDATED_TIMEOUT_MILLISECONDS = 2500; // A server waits 1.5 s at most for the others.
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
@@ -21,10 +22,11 @@ async function fetchDocument(path, token = sessionStorage.getItem(TOKEN_KEY)) {
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
   });
-  const body = await response.json();
-  if (response.status === 401) throw new UnauthorizedError(body.message);
-  if (!response.ok) throw new Error(body.message ?? `the pool is ${body.cause}`);
-  return body;
+  const body = await response.json().catch((error) => (error instanceof SyntaxError ? null : Promise.reject(error)));
+  if (response.ok && body !== null) return body;
+  const otherSender = `HTTP status ${response.status} from a proxy or another program`;
+  const message = body?.message ?? (body?.cause ? `the pool is ${body.cause}` : otherSender);
+  throw response.status === 401 ? new UnauthorizedError(message) : new Error(message);
 }
 
 function renderPanel(element, children) {
@@ -38,7 +40,7 @@ function renderStatus(status) {
   getElement("dashboard").hidden = false;
   getElement("dashboard").classList.remove("outdated");
   getElement("error").replaceChildren();
-  getElement("outliers-section").hidden = status.health.outlying_device_count === 0;
+  getElement("outliers-section").hidden = !status.health.outlying_device_count;
   for (const [id, buildChildren] of Object.entries(PANEL_BUILDERS)) {
     renderPanel(getElement(id), buildChildren(status, getElement(id).clientWidth));
   }
@@ -65,7 +67,10 @@ async function pollStatus() {
       renderStatus(await fetchDocument("status"));
     }
   } catch (error) {
-    if (error instanceof UnauthorizedError) return signOut();
+    if (error instanceof UnauthorizedError) {
+      sessionStorage.setItem(SIGN_OUT_CAUSE_KEY, `Signed out: ${error.message}`);
+      return signOut();
+    }
     showOutdated(error.message);
   } finally {
     clearTimeout(timer);
@@ -130,5 +135,7 @@ async function refreshDevice() {
 getElement("credential").addEventListener("change", signIn);
 getElement("sign-out").addEventListener("click", signOut);
 getElement("lookup").addEventListener("submit", lookUpDevice);
+getElement("error").textContent = sessionStorage.getItem(SIGN_OUT_CAUSE_KEY);
+sessionStorage.removeItem(SIGN_OUT_CAUSE_KEY);
 if (sessionStorage.getItem(TOKEN_KEY)) pollStatus();
 else getElement("sign-in").hidden = false;

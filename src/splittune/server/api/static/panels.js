@@ -28,6 +28,7 @@ const STATE_CLASSES = {
 };
 const OLD_VERSION_COUNT = 100;
 const IDLE_SECONDS = 120;
+const UNKNOWN_TEXT = "Unknown until a reachable server has the latest version";
 const ZERO_REFUSAL_COUNTS = { overloaded: 0, rate_limited: 0, stale: 0, unavailable: 0, paused: 0, finished: 0 };
 
 /** Maps an element id to a function of the status and the element's width that returns its children. */
@@ -35,17 +36,21 @@ export const PANEL_BUILDERS = {
   job: buildJob,
   warnings: (status) => status.warnings.map(({ message }) => createElement("p", "banner warning", message)),
   summary: buildSummary,
-  loss: buildLoss,
-  scalars: buildScalars,
+  loss: requireTotals(buildLoss),
+  scalars: requireTotals(buildScalars),
   latency: buildLatency,
   staleness: buildStaleness,
   requests: buildRequests,
   servers: buildServers,
   phases: buildPhases,
   outliers: buildOutliers,
-  quality: buildQuality,
-  sites: buildSites,
+  quality: requireTotals(buildQuality),
+  sites: requireTotals(buildSites),
 };
+
+function requireTotals(buildPanel) {
+  return (status, width) => (status.token_count === null ? [createPlaceholder(UNKNOWN_TEXT)] : buildPanel(status, width));
+}
 
 export function buildDevice(device) {
   const figures = createFigureList({
@@ -90,15 +95,16 @@ function buildSummary(status) {
   const tokens = `${formatCompact(spentCount)} of ${formatCompact(status.token_budget)} tokens`;
   const rates = `${formatNumber(status.tokens_per_second)} tokens/s, ${formatCompact(status.rounds_per_second)} rounds/s`;
   const copies = `${status.copy_count} ${status.copy_count === 1 ? "copy" : "copies"} of the last round`;
+  const [stepCount, version] = [status.step_count, status.version].map((value) => (status.pool_id ? value : null));
   const firstPass = status.health.first_pass;
   const unseen = firstPass ? `${formatCompact(firstPass.token_count)} tokens, ${formatAge(firstPass.age_seconds)}` : "";
   return [
-    status.token_budget === Number.MAX_SAFE_INTEGER
-      ? createTile("Tokens", formatCompact(status.token_count), "no budget")
+    status.token_budget === Number.MAX_SAFE_INTEGER || status.token_budget === null
+      ? createTile("Tokens", formatCompact(status.token_count), status.token_budget ? "no budget" : UNKNOWN_TEXT)
       : createTile("Token budget", formatPercent(100 * progress), tokens, createBar(progress)),
     createTile("First-pass accuracy", formatPercent(firstPass?.accuracy), unseen),
     createTile("Steps/s", formatNumber(status.recent.steps_per_second, 1), rates),
-    createTile("Committed steps", formatNumber(status.step_count), `version ${formatNumber(status.version)}${pinned}`),
+    createTile("Committed steps", formatNumber(stepCount), `version ${formatNumber(version)}${pinned}`),
     createTile("Devices", formatNumber(status.device_count), `${formatNumber(status.revoked_device_count)} revoked`),
     createTile("Servers serving", `${status.serving_server_count} of ${status.servers.length}`, copies),
   ];

@@ -1,0 +1,163 @@
+"""A real status collector, whose member, peers and metadata store the test controls, in virtual time."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from benchmarks import status_cost
+from splittune.job.pool_settings import PoolSettings
+from splittune.job.training_settings import TrainingSettings
+from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
+from splittune.replication.interface import MemberState
+from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.state.ledger import LedgerUpdate
+from splittune.server.monitoring.curves import HeldoutCurve
+from splittune.server.monitoring.server_registry import ServerRegistry
+from splittune.server.monitoring.status import StatusCollector
+from splittune.server.statistics import ServerStatistics
+from tests.simulation.event_loop import VirtualTimeLoop
+from tests.support.rounds import ScoredStep, commit_round
+
+INFOS = status_cost.INFOS[:3]
+
+
+class Server:
+    """The first of three members. The others report what it does, unless they are in silent_ids."""
+
+    def __init__(self):
+        self.reporter = status_cost.build_reporter(status_cost.Server(1))
+        self.reporter.statistics = ServerStatistics(PoolSettings(), asyncio.get_running_loop().time)
+        self.member, self.silent_ids = self.reporter.member, set()
+        self.member_status = replace(self.member.get_status(), members=INFOS, registered_members=INFOS)
+        self.member.get_status = lambda: self.member_status
+        self.metadata = mock.AsyncMock(**{"get.return_value": None, "get_prefix.return_value": {}})
+        self.collector = StatusCollector(
+            SimpleNamespace(job_id="job", pool=PoolSettings(), training=TrainingSettings()),
+            INFOS[0],
+            self.reporter,
+            self,
+            HeldoutCurve(self.metadata),
+            ServerRegistry(self.metadata),
+        )
+        self.task = asyncio.create_task(self.collector.publish_server_record())
+
+    @contextlib.asynccontextmanager
+    async def send_request(self, method, info, path, timeout_seconds):
+        if info.member_id in self.silent_ids:
+            await asyncio.sleep(timeout_seconds)
+            raise TimeoutError
+        body = msgspec.msgpack.encode(replace(self.reporter.build_report(), member_id=info.member_id))
+        yield SimpleNamespace(read=lambda: asyncio.sleep(0, body))
+
+    def lose_peers(self):
+        self.silent_ids, self.member.is_serving = {"server-1", "server-2"}, False
+        self.member_status = replace(self.member_status, state=MemberState.CATCHING_UP)
+
+    async def list_warning_kinds(self):
+        return [warning.kind for warning in (await self.collector.collect_status()).warnings]
+
+
+@pytest.fixture
+def run_with_server(monkeypatch):
+    def run_scenario(scenario):
+        async def start_server():
+            await scenario(Server())
+
+        with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+            runner.run(start_server())
+
+    monkeypatch.setattr(status_cost, "DEVICE_COUNT", 0)
+    monkeypatch.setattr(
+        asyncio, "to_thread", lambda function, *arguments: asyncio.sleep(0, function(*arguments))
+    )
+    return run_scenario
+
+
+@pytest.mark.parametrize(
+    ("is_pool_committing", "is_store_reachable"), [(True, True), (True, False), (False, True)]
+)
+def test_server_without_peers_warns_of_a_stall_only_if_the_store_shows_one(
+    run_with_server, is_pool_committing, is_store_reachable
+):
+    @run_with_server
+    async def request_steps(server):
+        server.lose_peers()
+        server.metadata.get.side_effect = None if is_store_reachable else MetadataUnavailableError
+        for step_count in range(10):
+            server.reporter.statistics.record_step_request()
+            if is_pool_committing and is_store_reachable:
+                server.member_status = replace(server.member_status, committed_step_count=step_count)
+            await asyncio.sleep(4)
+        assert ("stall" in await server.list_warning_kinds()) == (not is_pool_committing)
+
+
+def test_stall_is_reported_although_one_device_asks_each_server_rarely(run_with_server):
+    @run_with_server
+    async def request_steps(server):
+        servers = [server, Server(), Server()]
+
+        @contextlib.asynccontextmanager
+        async def send_request(method, info, *arguments):
+            async with Server.send_request(servers[INFOS.index(info)], method, info, *arguments) as response:
+                yield response
+
+        server.send_request = send_request
+        for second in range(90):
+            if second % 10 == 0:
+                servers[second // 10 % 3].reporter.statistics.record_step_request()
+            await asyncio.sleep(1)
+            kinds = await server.list_warning_kinds()
+            assert 17 <= second <= 20 or ("stall" in kinds) == (second > 19)
+        await asyncio.sleep(20)
+        assert "stall" not in await server.list_warning_kinds()
+
+
+def test_pin_that_commits_during_a_collection_is_not_missing(run_with_server):
+    @run_with_server
+    async def pin_checkpoint(server):
+        server.silent_ids, ledger = {"server-2"}, server.member.ledger
+        kinds = asyncio.create_task(server.list_warning_kinds())
+        await asyncio.sleep(0.3)
+        command = SetPinnedCheckpoint(PinnedCheckpoint(0, "0" * 64))
+        ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", [command])))
+        assert "missing_checkpoint" not in await kinds
+        assert "missing_checkpoint" in await server.list_warning_kinds()
+
+
+def test_request_does_not_wait_for_another_clients_collection(run_with_server):
+    @run_with_server
+    async def collect_twice(server):
+        server.silent_ids = {"server-2"}
+        first = asyncio.create_task(server.list_warning_kinds())
+        await asyncio.sleep(0.1)
+        async with asyncio.timeout(2.5):  # Then the dashboard reports that its server does not answer.
+            assert await server.list_warning_kinds() == await first == ["server_down"]
+
+
+def test_site_rates_include_the_steps_that_a_stopped_server_acked(run_with_server):
+    @run_with_server
+    async def commit_steps(server):
+        ledger, sites = server.member.ledger, ["north"] * 3 + ["south"]
+        for second in range(200):
+            steps = [ScoredStep(str(i), site if second > 100 else "old", 2.0) for i, site in enumerate(sites)]
+            commit_round(ledger, steps)
+            report = mock.Mock(records=ledger.last_records, is_size_limited=0, local_step_count=0)
+            report.phase_seconds = {}
+            server.reporter.statistics.record_round(report)
+            await asyncio.sleep(1)
+        status = await server.collector.collect_status()
+        rates = {site.site: site.recent.steps_per_second for site in status.sites}
+        assert rates == pytest.approx({"north": 3, "south": 1, "old": 0}, rel=0.05)
+
+
+def test_undecodable_values_in_the_store_do_not_fail_the_status(run_with_server):
+    @run_with_server
+    async def collect_status(server):
+        server.metadata.get.return_value = b"\xc1"
+        server.metadata.get_prefix.side_effect = lambda key: {"roster/a": b"\xc1"} if key == "roster/" else {}
+        assert await server.list_warning_kinds() == []
