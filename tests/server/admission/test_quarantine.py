@@ -1,7 +1,10 @@
+import msgspec
 import pytest
 
+from splittune.protocol.control import SetRevoked
 from splittune.protocol.identifiers import derive_device_key
-from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.ledger import Ledger, LedgerUpdate
+from splittune.replication.state.outliers import MAX_SUSPECT_COUNT
 from splittune.server.admission.quarantine import is_device_deferred
 from tests.support.rounds import ScoredStep, commit_round
 
@@ -44,3 +47,19 @@ def test_diverged_model_defers_no_device(ledger):
         commit_round(ledger, [ScoredStep(step.device_id, "site", 12.0) for step in HONEST_STEPS])
 
     assert not is_device_deferred(ledger, derive_device_key("honest-0"), 1000)
+
+
+@pytest.mark.parametrize(("later_count", "unix_time"), [(1, 1001), (1000, 10_000)])
+def test_earlier_outliers_that_fill_the_table_hide_no_later_one(later_count, unix_time):
+    ledger = Ledger("job", 10**9)
+    commit_round(ledger, [ScoredStep(f"honest-{index}", "site", 2.0) for index in range(1500)])
+    earlier_ids = [f"earlier-{index}" for index in range(MAX_SUSPECT_COUNT)]
+    later_ids = [f"later-{index}" for index in range(later_count)]
+    for _ in range(24):
+        commit_round(ledger, [ScoredStep(device_id, "site", 12.0) for device_id in earlier_ids], 1000)
+    ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", [SetRevoked(earlier_ids)])))
+    for _ in range(24):
+        commit_round(ledger, [ScoredStep(device_id, "site", 12.0) for device_id in later_ids], unix_time)
+
+    assert set(map(derive_device_key, later_ids)) <= ledger.statistics.outliers.max_score_times.keys()
+    assert is_device_deferred(ledger, derive_device_key(later_ids[-1]), unix_time)

@@ -6,6 +6,9 @@ import numpy as np
 import numpy.typing as npt
 
 MAX_SUSPECT_COUNT = 2048
+# A row leaves only through ordinary steps, which a revoked or retired device never sends (journal/0626).
+_RECENT_SUSPECT_COUNT = 256  # In a full table, these rows go to the latest outliers, whatever their scores.
+_MAX_ACTIVE_AGE_SECONDS = 3600.0  # A full table first drops the rows without an outlying step for this long.
 WARNING_SCORE_THRESHOLD = 12
 _MAX_SCORE = 2 * WARNING_SCORE_THRESHOLD
 _ORDINARY_STEP_SCORE = -2  # So the score grows only if more than two thirds of the steps are outlying.
@@ -51,12 +54,20 @@ class OutlierScores:
         rows[indexes] = updated_rows
         rows = np.concatenate([rows, np.delete(outliers, outlier_indexes)])
         ids = np.concatenate([self.device_ids, np.delete(np.array(device_ids, object), outlier_indexes)])
-        # A full table keeps the highest scores, and of equal ones the most recent.
-        order = np.lexsort((-rows["unix_time"], -rows["score"]))[:MAX_SUSPECT_COUNT]
-        order = order[rows["score"][order] > 0]
+        order = _select_rows(rows)
         self.rows, self.device_ids = rows[order], ids[order]
         self.max_score_times = self._find_max_score_times()
 
     def _find_max_score_times(self) -> dict[int, float]:
         """Return the Unix time of the last step of each device that has the maximum score, by device key."""
         return dict(self.rows[self.rows["score"] == _MAX_SCORE][["device_key", "unix_time"]].tolist())
+
+
+def _select_rows(rows: npt.NDArray[np.void]) -> npt.NDArray[np.intp]:
+    """Return the indexes to keep: the highest scores of active devices, then the most recent other rows."""
+    times = rows["unix_time"]
+    order = np.lexsort((-times, -rows["score"], times < times.max() - _MAX_ACTIVE_AGE_SECONDS))
+    highest, others = np.split(order[rows["score"][order] > 0], [MAX_SUSPECT_COUNT - _RECENT_SUSPECT_COUNT])
+    return np.concatenate(
+        [highest, others[np.argsort(-times[others], kind="stable")[:_RECENT_SUSPECT_COUNT]]]
+    )
