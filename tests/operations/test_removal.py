@@ -3,7 +3,23 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.operations.removal import list_removal_blockers
+from splittune.protocol.operator import HistoryHolders
 from splittune.protocol.status import JobState
+
+
+def build_status(zones, missing_step_count=0):
+    figures = SimpleNamespace(missing_step_count=missing_step_count)
+    servers = [
+        SimpleNamespace(member_id=str(index), zone=zone, state="serving", figures=figures)
+        for index, zone in enumerate(zones)
+    ]
+    return SimpleNamespace(
+        state=JobState.TRAINING,
+        servers=servers,
+        copy_count=3,
+        pinned_checkpoint=None,
+        gap_confirming_member_ids=["stopped"],
+    )
 
 
 @pytest.mark.parametrize(
@@ -16,17 +32,18 @@ from splittune.protocol.status import JobState
     ],
 )
 def test_history_needs_three_copies_in_two_zones(holder_zones, other_zones, expected_blockers):
-    servers = [
-        SimpleNamespace(
-            member_id=str(index),
-            zone=zone,
-            state="serving",
-            figures=SimpleNamespace(missing_step_count=0),
-        )
-        for index, zone in enumerate(holder_zones + other_zones)
-    ]
-    status = SimpleNamespace(state=JobState.TRAINING, servers=servers, copy_count=3, pinned_checkpoint=None)
+    status = build_status(holder_zones + other_zones)
+    groups = [[s.member_id for s in status.servers], [*map(str, range(len(holder_zones))), "stopped"]]
 
-    groups = [[server.member_id for server in servers], [*map(str, range(len(holder_zones))), "stopped"]]
+    assert list_removal_blockers(status, HistoryHolders(groups=groups), ["stopped"]) == expected_blockers
 
-    assert list_removal_blockers(status, groups, ["stopped"]) == expected_blockers
+
+@pytest.mark.parametrize(
+    ("known_count", "current_count", "is_removable"), [(0, 8, False), (8, 16, False), (8, 8, True)]
+)
+def test_steps_that_became_unreachable_after_the_last_survey_block_the_removal(
+    known_count, current_count, is_removable
+):
+    holders = HistoryHolders(groups=[["0", "1", "2"]], missing_step_count=current_count)
+
+    assert (not list_removal_blockers(build_status("aaa", known_count), holders, ["stopped"])) == is_removable

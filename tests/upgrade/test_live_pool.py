@@ -26,12 +26,12 @@ def wait_for_acks(deployment, devices, step_count):
 
 @pytest.mark.parametrize(
     ("release", "store", "signal_number"),
-    [("0.1.0", "etcd", signal.SIGKILL), ("0.2.0", "etcd", signal.SIGTERM)],
+    [("0.1.0", "etcd", signal.SIGKILL), ("0.2.0", "etcd", signal.SIGTERM), ("0.3.0", "etcd", signal.SIGKILL)],
 )
 def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_number):
     deployment.run_operator_command(deployment.released, "extend", "--token-budget=1000000")
     launchers = dict.fromkeys(DEVICE_SITES, deployment.released)
-    if deployment.pool.release == LAST_RELEASE:  # A device may be upgraded one release before the servers.
+    if deployment.pool.release != "0.1.0":  # A device may be upgraded before servers of 0.2.0 or later.
         launchers["upgraded"] = CURRENT
     with ProcessGroup() as group:
         devices = [
@@ -53,13 +53,15 @@ def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_n
         for launcher in (deployment.released, CURRENT)
     )
     assert 30 <= released_status["acked_step_count"] <= current_status["acked_step_count"]
-    if deployment.pool.release == LAST_RELEASE:
+    if deployment.pool.release != "0.1.0":
         assert deployment.run_operator_command(deployment.released, "status")["state"] == "training"
         deployment.run_operator_command(deployment.released, "pause")
 
 
-@pytest.mark.parametrize(("release", "store"), [(LAST_RELEASE, "etcd")])
-def test_servers_of_the_two_releases_refuse_each_other(deployment):
+@pytest.mark.parametrize(
+    ("release", "store", "format_version"), [("0.2.0", "etcd", 2), (LAST_RELEASE, "etcd", 3)]
+)
+def test_servers_of_the_two_releases_refuse_each_other(deployment, format_version):
     pool, released = deployment.pool, deployment.released
 
     def restart_as(launcher, expected_error):
@@ -75,11 +77,11 @@ def test_servers_of_the_two_releases_refuse_each_other(deployment):
         pool.start_servers()
 
     deployment.train_on_release(5)
-    restart_as(CURRENT, "(peer protocol 2) and this server runs")
+    restart_as(CURRENT, f"(peer protocol {format_version}) and this server runs")
     expected_backup = deployment.create_backup(released, "before")
 
     pool.upgrade_servers(signal.SIGTERM)
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
 
-    restart_as(released, "the pool record has format_version=4; this release reads 1 to 2")
+    restart_as(released, f"the pool record has format_version=4; this release reads 1 to {format_version}")
     deployment.assert_promises_hold()

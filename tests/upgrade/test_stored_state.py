@@ -1,18 +1,29 @@
 """Everything that an earlier release stored, through its own commands, opens whole."""
 
+import contextlib
 import hashlib
 import shutil
 import signal
 import subprocess
+import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splittune.device import Device
 from splittune.device.replay.front import Front
 from splittune.job.settings import JobDirectory
+from splittune.protocol.messages import Grant
+from tests.support.raw_devices import RawDevice, retry_refusals
 from tests.support.release import ReleasedPool, run_command
-from tests.upgrade.deployment import CURRENT, EXTENDED_TOKEN_BUDGET, assert_same_state, load_weights
+from tests.upgrade.deployment import (
+    CURRENT,
+    EXTENDED_TOKEN_BUDGET,
+    TIMEOUT_SECONDS,
+    assert_same_state,
+    load_weights,
+)
 
 STEP_COUNT = 20  # Twice as many rounds pass the snapshot interval.
 # The command takes a snapshot only after thousands of steps.
@@ -33,6 +44,7 @@ with Device([sys.argv[1]], *map(pathlib.Path, sys.argv[2:]), options=options) as
         ("0.1.0", "sqlite", 5, signal.SIGKILL),
         ("0.2.0", "sqlite", 5, signal.SIGTERM),
         ("0.2.0", "etcd", 3, signal.SIGKILL),
+        ("0.3.0", "etcd", 5, signal.SIGTERM),
     ],
 )
 def test_stopped_pool_and_its_devices_continue(deployment, release, signal_number):
@@ -50,10 +62,16 @@ def test_stopped_pool_and_its_devices_continue(deployment, release, signal_numbe
 
     deployment.pool.upgrade_servers(signal_number, damage_saved_optimizer_states)
 
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     has_state = (release, signal_number) != ("0.2.0", signal.SIGKILL)
     assert_same_state(
         expected_backup, deployment.create_backup(CURRENT, "after"), has_optimizer_state=has_state
     )
+    if not has_state:
+        while not (warnings := deployment.run_operator_command(CURRENT, "status")["warnings"]):
+            assert time.monotonic() < deadline
+        assert "no optimizer state" in warnings[0]["message"]
+        deployment.run_operator_command(CURRENT, "confirm-access")
     status = deployment.run_operator_command(CURRENT, "status")
     assert (status["state"], status["step_count"]) == ("paused", 5 * STEP_COUNT)
     assert (status["token_budget"], status["revoked_device_count"]) == (EXTENDED_TOKEN_BUDGET, 1)
@@ -144,6 +162,41 @@ def test_tiles_that_the_release_wrote_from_memory_open(deployment):
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"), has_optimizer_state=False)
 
 
+@pytest.mark.parametrize("release", ["0.2.0"])
+def test_upgrade_waits_for_the_only_server_that_saved_the_optimizer_state(deployment):
+    pool = deployment.pool
+    deployment.train_on_release(2)
+    expected_backup = deployment.create_backup(deployment.released, "before")
+    pool.stop_servers()
+    for server in pool.servers[:2]:
+        for path in server.data_directory.glob("optimizer-*"):
+            path.unlink()
+        server.log_path.unlink()
+
+    pool.use_launcher(CURRENT)
+    for index in range(2):
+        pool.start_server(index)
+    deployment.wait_for_log(0, "starts at version")
+    pool.start_servers()
+
+    assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
+
+
+@pytest.mark.parametrize(("release", "server_count"), [("0.2.0", 1)])
+def test_ticket_from_before_a_restore_with_the_release_does_not_stop_the_pool(deployment):
+    pool = deployment.pool
+    deployment.run_operator_command(deployment.released, "confirm-access")  # All that such a restore records.
+    pool.upgrade_servers(signal.SIGTERM)
+    device = RawDevice(pool.job, pool.urls[0], "kept")
+    with contextlib.closing(device.connection):
+        signer = pool.secrets.signer
+        ticket = replace(signer.verify_ticket(device.obtain_grant().ticket), version=1000, timeline=0)
+
+        assert isinstance(
+            retry_refusals(lambda: device.begin_step(last_ticket=signer.sign_ticket(ticket)), "paused"), Grant
+        )
+
+
 def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch):
     directory = deployment.directory
     arguments = deployment.pool.urls[0], directory / "kept.json", directory / "kept", directory / "notes.txt"
@@ -158,9 +211,11 @@ def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch
 
     monkeypatch.setattr(Front, "apply_steps", record_steps)
 
-    with Device([arguments[0]], *arguments[1:]) as device:
-        assert (device.step_count, device.compute_digest()) == (10, expected_digest.strip())
-    assert len(replayed_steps) == 2  # Those after the snapshot.
+    for _ in range(2):
+        with Device([arguments[0]], *arguments[1:]) as device:
+            assert (device.step_count, device.compute_digest()) == (10, expected_digest.strip())
+    # The first start replays the log and replaces the snapshot, and the second replays nothing.
+    assert len(replayed_steps) == 10
 
 
 def test_released_job_exports_completes_and_has_a_successor(deployment):

@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from splittune.cli._operator import print_result
+from splittune.cli._operator import add_timeout_argument, print_result
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -11,6 +11,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
     parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
+    add_timeout_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the backup's manifest as JSON")
 
 
@@ -22,7 +23,13 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     job = JobDirectory(arguments.job_directory)
     credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
-    manifest = create_backup(job, arguments.url, read_credential(credential_path), arguments.output_directory)
+    manifest = create_backup(
+        job,
+        arguments.url,
+        read_credential(credential_path),
+        arguments.output_directory,
+        arguments.timeout_seconds,
+    )
     text = (
         f"Saved version {manifest.version} ({manifest.step_count:,} steps) to {arguments.output_directory}. "
         "It contains the job's secrets."

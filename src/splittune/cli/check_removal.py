@@ -12,12 +12,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.common.credentials import read_credential
+    from splittune.operations.client import select_history
     from splittune.operations.removal import list_removal_blockers
+    from splittune.protocol.operator import HistoryHolders
 
     with open_client(arguments) as client:
         status = client.get_status()
-        holder_groups = [] if status.state is JobState.UNAVAILABLE else client.get_history_holders().groups
-    blockers = list_removal_blockers(status, holder_groups, arguments.member_ids)
+        holders = HistoryHolders(groups=[])
+        if status.state is not JobState.UNAVAILABLE:
+            select_history(client, arguments.url, read_credential(arguments.credential))
+            status, holders = client.get_status(), client.get_history_holders()
+    blockers = list_removal_blockers(status, holders, arguments.member_ids)
     names = ", ".join(arguments.member_ids)
     running_ids = [server.member_id for server in status.servers if server.figures]
     text = (

@@ -4,7 +4,7 @@ import argparse
 import logging
 from pathlib import Path
 
-from splittune.cli._operator import print_result
+from splittune.cli._operator import add_timeout_argument, print_result
 from splittune.cli._values import add_weights_argument
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.messages import WeightKind
@@ -20,6 +20,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--device-id", help="export this device's front instead of the base front")
     parser.add_argument("--pinned", action="store_true", help="export the pinned checkpoint, not the latest")
     add_weights_argument(parser, "the weights to export (default: average, or with --pinned the pin's)")
+    add_timeout_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
 
 
@@ -40,7 +41,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     job = JobDirectory(arguments.job_directory)
     settings = job.load_settings()
     # Writing a checkpoint takes longer on a larger model, as does a round.
-    timeout_seconds = 3 * settings.pool.get_request_timeout_seconds()
+    timeout_seconds = arguments.timeout_seconds or 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", arguments.output_directory)
     verify_job_files(job)
     credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path

@@ -35,7 +35,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.job.settings import JobDirectory
     from splittune.operations.recovery.commit_record import recover_record, select_last_round
     from splittune.operations.recovery.log_report import LogReport
-    from splittune.operations.recovery.previous_pools import open_previous_pools
+    from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
     from splittune.replication.adapters.metadata.stores import open_metadata_store
     from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_intact_record
     from splittune.server.shared_settings import encode_shared_settings

@@ -27,10 +27,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     job_id = read_backup_manifest(arguments.backup_directory).job_id
     settings = build_metadata_settings(arguments, job_id)
 
-    from splittune.operations.recovery.previous_pools import open_previous_pools
     from splittune.operations.recovery.restore import (
         restore_backup,  # Imports Numba, so it follows validation.
     )
+    from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
 
     async def restore_pool() -> BackupManifest:
         async with open_metadata_store(settings) as metadata, open_previous_pools(settings, job_id) as pools:

@@ -18,8 +18,16 @@ _FILE_NAME = "checksums.json"
 _REMEDY = "restore it from another copy of the job"
 
 
+def compute_job_checksums(job: JobDirectory) -> dict[str, str]:
+    return {name: hash_file(path) for name, path in _list_files(job).items()}
+
+
+def has_checksums(job: JobDirectory) -> bool:
+    return (job.path / _FILE_NAME).exists()
+
+
 def write_checksums(job: JobDirectory) -> None:
-    checksums = {name: hash_file(path) for name, path in _list_files(job).items()}
+    checksums = compute_job_checksums(job)
     (job.path / _FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(checksums)) + b"\n")
 
 

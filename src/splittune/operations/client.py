@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Self, TypeVar
 from urllib.parse import urlencode
 
@@ -38,6 +39,7 @@ from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 _Reply = TypeVar("_Reply")
 _BodyConsumer = Callable[[Iterator[bytes]], None]
 _RETRY_SECONDS = 0.2
+_SURVEY_TIMEOUT_SECONDS = 2.0
 
 
 class OperatorUnavailableError(SplittuneError):
@@ -57,6 +59,13 @@ def get_checkpoint_path(is_pinned: bool, weights: WeightKind) -> str:
     return "/checkpoint/pinned" if is_pinned else f"/checkpoint?weights={weights}"
 
 
+def restrict_to_history(path: str, history_id: str) -> str:
+    """Return the path of a request that only the servers of history_id answer, or any if that is empty."""
+    return (
+        f"{path}{'&' if '?' in path else '?'}{urlencode({'history_id': history_id})}" if history_id else path
+    )
+
+
 class OperatorClient:
     """Retries each request on all of urls for timeout_seconds. Not thread-safe.
 
@@ -67,6 +76,7 @@ class OperatorClient:
     def __init__(self, urls: Sequence[str], credential: Credential, timeout_seconds: float = 30.0) -> None:
         self._connection = PoolConnection(urls, credential)
         self._timeout_seconds = timeout_seconds
+        self.history_id = ""  # If set, only the servers of that history answer.
 
     def __enter__(self) -> Self:
         return self
@@ -124,8 +134,10 @@ class OperatorClient:
 
     def pin_checkpoint(self, weights: WeightKind = WeightKind.AVERAGE) -> PinnedCheckpoint:
         """Pin the current version. From then on, predictions use its weights of that kind by default."""
-        query = urlencode({"after_version": self.get_version().version, "weights": weights})
-        return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
+        version = self.get_version()
+        query = urlencode({"after_version": version.version, "weights": weights})
+        path = restrict_to_history(f"/checkpoint/pinned?{query}", version.history_id)
+        return self._request_json("POST", path, PinnedCheckpoint, b"")
 
     def read_steps(self, first_step_number: int, count: int) -> StepRecords:
         """Return count consecutive records, or fewer at the end of the history."""
@@ -163,14 +175,21 @@ class OperatorClient:
     def get_access_rules(self) -> AccessRules:
         return self._request_json("GET", "/access-rules", AccessRules)
 
+    def get_job_checksums(self) -> dict[str, str]:
+        """Return `compute_job_checksums` of one server's copy of the job."""
+        return self._request_json("GET", "/job-checksums", dict[str, str])
+
     def execute_command(self, command: Command) -> PoolVersion:
         """Commit command and return a version in which it is in effect.
 
         command.after_version defaults to the current version. Every attempt carries the same one.
         """
+        path = "/commands"
         if command.after_version is None:
-            command = msgspec.structs.replace(command, after_version=self.get_version().version)
-        return self._request_json("POST", "/commands", PoolVersion, msgspec.json.encode(command))
+            version = self.get_version()
+            command = msgspec.structs.replace(command, after_version=version.version)
+            path = restrict_to_history(path, version.history_id)
+        return self._request_json("POST", path, PoolVersion, msgspec.json.encode(command))
 
     def get_history_holders(self) -> HistoryHolders:
         return self._request_json("GET", "/history-holders", HistoryHolders)
@@ -224,7 +243,7 @@ class OperatorClient:
         headers = {"Content-Type": "application/json", **PROGRESS_HEADERS}
         response = self._connection.send_request(
             method,
-            OPERATOR_PREFIX + path,
+            OPERATOR_PREFIX + restrict_to_history(path, self.history_id),
             body,
             timeout_seconds=timeout_seconds,
             headers=headers,
@@ -242,3 +261,28 @@ class OperatorClient:
             cause = reply.cause
         self._connection.fail_over()
         raise ConnectionFailedError(f"{self._connection.request_url} refused {method} {path}: {cause}")
+
+
+def select_history(client: OperatorClient, urls: Sequence[str], credential: Credential) -> PoolVersion:
+    """Restrict client to the one history that urls serve, and return its version. Raises SplittuneError.
+
+    A server whose etcd no restore has reached cannot know that its history is abandoned.
+    """
+
+    def read_history_id(url: str) -> str:
+        with OperatorClient([url], credential, _SURVEY_TIMEOUT_SECONDS) as server_client:
+            try:
+                return server_client.get_version().history_id
+            except (OperatorUnavailableError, OperatorRejectedError, UntrustedServerError):
+                return version.history_id
+
+    version = client.get_version()
+    with ThreadPoolExecutor(len(urls)) as executor:
+        for url, history_id in zip(urls, executor.map(read_history_id, urls), strict=True):
+            if history_id != version.history_id:
+                raise SplittuneError(
+                    f"{url} runs history_id={history_id} and another server history_id={version.history_id}; "
+                    "stop the servers from before the last restore, recovery or change of job"
+                )
+    client.history_id = version.history_id
+    return version

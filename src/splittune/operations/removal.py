@@ -2,17 +2,20 @@
 
 from collections.abc import Collection
 
+from splittune.protocol.operator import HistoryHolders
 from splittune.protocol.status import JobState, PoolStatus
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
 
 
 def list_removal_blockers(
-    status: PoolStatus, history_holder_groups: Collection[Collection[str]], member_ids: Collection[str]
+    status: PoolStatus, history_holders: HistoryHolders, member_ids: Collection[str]
 ) -> list[str]:
     """Return the reasons to keep the data directories of member_ids; none if they may be deleted."""
     if status.state is JobState.UNAVAILABLE:
         return ["the pool is not serving, so it may need their data"]
+    if history_holders.has_unconfirmed_rollback:
+        return ["the pool has lost acked steps in a rollback, and they may hold those"]
     blockers = [
         f"{server.member_id} is still running"
         for server in status.servers
@@ -23,7 +26,7 @@ def list_removal_blockers(
     members = [(s.zone, s.figures) for s in others if s.figures and s.state == MemberState.SERVING]
     missing_counts = [f.missing_step_count for _, f in members if f.missing_step_count is not None]
     holder_zones = {}
-    if groups := [[s.zone for s in others if s.member_id in group] for group in history_holder_groups]:
+    if groups := [[s.zone for s in others if s.member_id in group] for group in history_holders.groups]:
         holder_zones["step history"] = min(
             groups, key=lambda zones: (min(len(zones), expected_count), len(set(zones)))
         )
@@ -38,6 +41,10 @@ def list_removal_blockers(
             blockers.append(f"the {name} is only in zone={zones[0]!r}")
     if not missing_counts:
         blockers.append("no server has checked the whole step history yet")
+    elif history_holders.missing_step_count > min(missing_counts):  # The status has earlier surveys.
+        blockers.append(
+            f"no reachable server holds {history_holders.missing_step_count} steps of the history"
+        )
     elif missing_count := max(missing_counts):
         blockers += [
             f"{member_id} may hold some of the {missing_count} steps that the pool's history lacks, so start "

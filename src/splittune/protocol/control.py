@@ -16,6 +16,8 @@ from splittune.protocol.messages import WeightKind
 
 # Every member applies a command on its event loop, so a longer list of device ids takes several rounds.
 REVOCATION_BATCH_SIZE = 10_000
+# A value of `RecordRollback.evidence`.
+LOST_OPTIMIZER_STATE = "the upgrade found no optimizer state of release 0.2.0 for some tiles"
 
 
 class _Command(msgspec.Struct, frozen=True, kw_only=True):
@@ -136,7 +138,7 @@ def _record_rollback(control: JobControl, command: RecordRollback, version: int)
     return replace(
         control,
         timeline=max(command.timeline, control.timeline + 1),
-        rollback_evidence=command.evidence,
+        rollback_evidence=command.evidence if command.suspends_access else control.rollback_evidence,
         is_access_unconfirmed=command.suspends_access or control.is_access_unconfirmed,
         command_versions=control.command_versions | {access_key: version},
     )

@@ -13,6 +13,7 @@
 | `POST /unseen-devices` with a `DeviceList`  | those without an acked step, linearizable            |
 | `GET /history-holders`                      | `HistoryHolders`                                     |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
+| `GET /job-checksums`                        | the SHA-256 of each of the job's binary files        |
 | `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
@@ -24,6 +25,8 @@ A checkpoint has both kinds of weights, unless `weights` selects one. A pin alwa
 `&weights=KIND` selects its default.
 
 `/steps` refuses a range with a record that no reachable server holds; `&skip_missing=true` omits it.
+
+With `history_id=ID` in its query, a request is refused by the servers of any other history.
 
 Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
 `GET /readyz` (the member is serving) have no prefix and need no credential.
@@ -52,6 +55,7 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
+    history_id: str = ""  # Changes with each restore and each recovery. Absent before release 0.3.1.
 
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):
@@ -60,6 +64,8 @@ class Checkpoint(PoolVersion, frozen=True, kw_only=True):
 
 class HistoryHolders(msgspec.Struct, frozen=True, kw_only=True):
     groups: list[list[str]]  # Each distinct set of reachable servers that holds some step's record.
+    missing_step_count: int = 0  # Of the steps that none of them holds.
+    has_unconfirmed_rollback: bool = False
 
 
 class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):

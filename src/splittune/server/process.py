@@ -23,6 +23,7 @@ from splittune.common.secrets import SecretsDirectory
 from splittune.device.notes.reader import read_notes
 from splittune.job.server_cost import estimate_server_cost
 from splittune.model.weight_arrays import FrontLoader
+from splittune.protocol.access import read_access_rules
 from splittune.replication.member import Member
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
@@ -36,6 +37,7 @@ from splittune.server.frontend.link import Start
 from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.heldout import HeldoutEvaluator
+from splittune.server.predecessor import retire_predecessor
 from splittune.server.rehearsal import RehearsalService
 from splittune.server.replies import HTTP_SERVER_OPTIONS, hide_client_errors
 from splittune.server.services import Services, open_services
@@ -95,6 +97,9 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             services.steps.poll_member(),
             services.steps.rollback_detector.commit_evidence_forever(),
             services.checkpoints.maintain_files(),
+            retire_predecessor(
+                read_access_rules(config.job.path).source_job_id, services.member, config.metadata
+            ),
             run_isolated("the automatic pin", AutomaticPin(services).maintain_pin),
             RehearsalService(
                 FrontLoader(config.job),

@@ -1,5 +1,9 @@
+import re
+from pathlib import Path
+
 import msgspec
 
+import splittune
 from splittune.replication.formats.pool_record import Holder, Manifest, decode_record, encode_record
 from tests.replication.rounds.test_plan import SETTINGS
 
@@ -40,3 +44,10 @@ def test_record_rebuilt_from_a_manifest_has_its_peak_member_count():
     record = decode_record(RELEASED_RECORD).shrink_pool(2).commit_round(manifest)
 
     assert record.get_min_member_count(SETTINGS) == 3
+
+
+def test_no_stored_type_has_a_boolean_literal():
+    """msgspec decodes one only from release 0.22, and pyproject.toml allows 0.20."""
+    paths = Path(splittune.__file__).parent.rglob("*.py")
+
+    assert [path for path in paths if re.search(r"Literal\[[^]]*\b(True|False)\b", path.read_text())] == []

@@ -21,8 +21,9 @@ from splittune.common.credentials import Credential
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.common.staging import check_directory_is_empty, stage_directory
+from splittune.job.checksums import has_checksums, verify_job_files
 from splittune.job.settings import JobDirectory
-from splittune.operations.client import OperatorClient
+from splittune.operations.client import OperatorClient, restrict_to_history, select_history
 from splittune.operations.downloads import download_file
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
 from splittune.protocol.status import HeldoutPoint, WarningKind
@@ -62,20 +63,25 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def create_backup(
-    job: JobDirectory, urls: Sequence[str], credential: Credential, output_directory: Path
+    job: JobDirectory,
+    urls: Sequence[str],
+    credential: Credential,
+    output_directory: Path,
+    timeout_seconds: float | None = None,
 ) -> BackupManifest:
     """Save one version that contains every step acked before the call. A failure leaves no backup."""
     settings = job.load_settings()
-    timeout_seconds = 3 * settings.pool.get_request_timeout_seconds()
+    timeout_seconds = timeout_seconds or 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", output_directory)
     if output_directory.resolve().is_relative_to(job.path.resolve()):
         raise InvalidInputError(f"output_directory={output_directory} must be outside {job.path}")
     with OperatorClient(urls, credential, timeout_seconds) as client:
-        job.check_job_id(client.get_version().job_id)
+        job.check_job_id(select_history(client, urls, credential).job_id)
         with stage_directory(output_directory, MANIFEST_NAME) as directory:
             output_directory.chmod(0o700)
             created_at = datetime.now(UTC)
-            download_file(urls, credential, "/state", directory / STATE_NAME, timeout_seconds)
+            request_path = restrict_to_history("/state", client.history_id)
+            download_file(urls, credential, request_path, directory / STATE_NAME, timeout_seconds)
             with (directory / STATE_NAME).open("rb") as file:
                 header = verify_state(file)
             pinned = header.pinned_checkpoint
@@ -83,10 +89,12 @@ def create_backup(
                 pinned = None
             if pinned:
                 path = directory / PINNED_NAME
-                download_file(urls, credential, "/checkpoint/pinned", path, timeout_seconds)
+                request_path = restrict_to_history("/checkpoint/pinned", client.history_id)
+                download_file(urls, credential, request_path, path, timeout_seconds)
             missing_step_ranges = _download_history(client, header.step_count, directory / HISTORY_NAME)
             heldout_curve = client.get_status().health.heldout_curve
             shutil.copytree(job.path, directory / JOB_NAME)
+            _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client)
             manifest = BackupManifest(
                 job_id=header.job_id,
                 version=header.version,
@@ -125,6 +133,21 @@ def verify_backup(directory: Path) -> BackupManifest:
         if sha256_by_path.get(name) != sha256 and not is_omitted:
             raise InvalidInputError(f"{directory / name} is missing or damaged; expected sha256={sha256}")
     return manifest
+
+
+def _verify_job_copy(copy: JobDirectory, source: JobDirectory, client: OperatorClient) -> None:
+    """A job from before release 0.3.1 has no checksums, so compare it with a server's copy."""
+    try:
+        verify_job_files(copy)
+    except SplittuneError:
+        verify_job_files(source)  # Its error names the file that the operator must replace.
+        raise
+    if client.history_id and not has_checksums(copy):
+        for name, sha256 in client.get_job_checksums().items():
+            if hash_file(copy.path / name) != sha256:
+                raise InvalidInputError(
+                    f"{source.path / name} differs from a server's copy, which has {sha256=}; one is damaged"
+                )
 
 
 def _download_history(client: OperatorClient, step_count: int, path: Path) -> list[StepRange]:

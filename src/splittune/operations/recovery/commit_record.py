@@ -17,8 +17,12 @@ import msgspec
 
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.operations.recovery.log_report import LogReport
-from splittune.operations.recovery.previous_pools import PreviousPool, check_pools_stopped, retire_pools
 from splittune.protocol.control import RecordRollback
+from splittune.replication.adapters.metadata.previous_pools import (
+    PreviousPool,
+    check_pools_stopped,
+    retire_pools,
+)
 from splittune.replication.formats.ancestry import Ancestry
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
@@ -91,7 +95,7 @@ async def recover_record(
     rollback = _build_rollback(record, old_records, abandoned)
     record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
     await check_pools_stopped(previous_pools)
-    await retire_pools(previous_pools, record)
+    await retire_pools(previous_pools, record.history_id)
     settings = max((report.shared_settings for report in reports), key=len)
     if settings := settings or (b"" if stored else default_settings):
         await store_shared_settings(record.job_id, settings, metadata)

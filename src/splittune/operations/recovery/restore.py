@@ -22,15 +22,20 @@ from splittune.job.settings import JobDirectory
 from splittune.operations.recovery.backup import (
     HISTORY_NAME,
     JOB_NAME,
+    MANIFEST_NAME,
     PINNED_NAME,
     STATE_NAME,
     BackupManifest,
     verify_backup,
 )
-from splittune.operations.recovery.previous_pools import PreviousPool, check_pools_stopped, retire_pools
 from splittune.protocol.control import RecordRollback
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.replication.adapters.disk import DirectoryDisk
+from splittune.replication.adapters.metadata.previous_pools import (
+    PreviousPool,
+    check_pools_stopped,
+    retire_pools,
+)
 from splittune.replication.formats.ancestry import BRANCH_ID_BYTES, Ancestry
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.history_coverage import HistoryCoverage
@@ -74,6 +79,12 @@ async def restore_backup(
     backup = verify_backup(backup_directory)
     with (backup_directory / STATE_NAME).open("rb") as file:
         header, _ = read_state(file)
+    if (backup.job_id, backup.version, backup.step_count) != (
+        header.job_id,
+        header.version,
+        header.step_count,
+    ):
+        raise InvalidInputError(f"{backup_directory / MANIFEST_NAME} is damaged: it contradicts {STATE_NAME}")
     record = await _read_restored_record(data_directory, header, member_id)
     if record is None:
         check_directory_is_empty("data_directory", data_directory)
@@ -84,7 +95,7 @@ async def restore_backup(
         settings = encode_shared_settings(JobDirectory(backup_directory / JOB_NAME).load_settings())
     await check_pools_stopped(previous_pools)
     record = record or await _fill_directory(backup_directory, data_directory, member_id, backup, header)
-    await retire_pools(previous_pools, record)
+    await retire_pools(previous_pools, record.history_id)
     await store_shared_settings(record.job_id, settings or b"{}", metadata)
     while not await metadata.compare_and_swap(POOL_KEY, None, encode_record(record)):
         if await _check_store_is_empty(metadata, record):

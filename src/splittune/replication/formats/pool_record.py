@@ -1,6 +1,7 @@
 """The pool's commit record in the metadata store, and the manifest that identifies a round."""
 
 import hashlib
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -233,8 +234,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     def check_not_fenced(self) -> None:
         if self.replaced_by:
             raise PoolMismatchError(
-                f"a restore or a recovery has replaced this pool with history_id={self.replaced_by}; "
-                "start this server with that pool's --etcd-prefix"
+                f"history_id={self.replaced_by} has replaced this pool, by a restore, a recovery or a "
+                "successor job; start this server with that pool's --etcd-prefix and --job-directory"
             )
         if self.fenced_by is not msgspec.UNSET:
             raise PoolMismatchError(
@@ -299,6 +300,16 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             peak_member_count=peak_count,
             durable_snapshot_version=self.get_next_watermark(),
         )
+
+    def request_rollback(self, evidence: str) -> "PoolRecord":
+        """End the epoch, and make the members start a later timeline. With evidence, they also stop."""
+        command = RecordRollback(
+            previous_timeline=None,
+            timeline=max((self.timeline or 0) + 1, time.time_ns()),
+            evidence=evidence,
+            suspends_access=bool(evidence),
+        )
+        return msgspec.structs.replace(self.raise_epoch(self.members), pending_rollback=command)
 
     def shrink_pool(self, member_count: int) -> "PoolRecord":
         """Raise the epoch too, so that members of one epoch agree on peak_member_count."""

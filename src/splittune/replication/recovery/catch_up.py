@@ -11,7 +11,8 @@ from contextlib import suppress
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import run_all
+from splittune.common.concurrency import get_time, run_all
+from splittune.protocol.control import LOST_OPTIMIZER_STATE, SetAccessConfirmed, get_value_keys
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.peer_messages import (
     FetchDeviceHistory,
@@ -29,6 +30,9 @@ from splittune.replication.state.replica import is_replay_cheaper
 
 RETRY_INTERVAL_SECONDS = 0.2
 _CONCURRENT_FETCH_COUNT = 32  # The trainer applies the parts that have arrived as one batch, on all threads.
+_HOLDER_TIMEOUT_SECONDS = (
+    120.0  # For the start of a server that may hold an earlier release's optimizer state.
+)
 _logger = logging.getLogger(__name__)
 
 
@@ -85,11 +89,28 @@ class StateTransfer:
         return True
 
     async def unify_optimizer_state(self, record: PoolRecord) -> None:
-        """If an earlier release committed record, return once its members have the same optimizer state."""
-        while record.has_separate_optimizer_state and not (
-            await self.catch_up(record) and await self._optimizer_state.adopt_states(record, record.members)
-        ):
+        """If an earlier release committed record, return once its members have the same optimizer state.
+
+        If no holder has some tile's state, the pool stops until an operator decides.
+        """
+        if not record.has_separate_optimizer_state:
+            return
+        context, states, deadline = self._context, self._optimizer_state, get_time() + _HOLDER_TIMEOUT_SECONDS
+        while True:
+            sources = [*{*record.members, *(peer.info for peer in context.peers.get_heartbeats().values())}]
+            absent_ids = {holder.member_id for holder in record.holders} - {s.member_id for s in sources}
+            if await self.catch_up(record) and await states.adopt_states(record, record.members):
+                has_all_answers = await states.adopt_states(record, sources) and not absent_ids
+                if states.is_complete or has_all_answers or record.pending_rollback or get_time() > deadline:
+                    break
+                self.missing_data = f"waiting for the optimizer state of {sorted(absent_ids)}"
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        # A restore with release 0.2.0 started no timeline, so earlier tickets would stop the pool.
+        [access_key] = get_value_keys(SetAccessConfirmed())
+        may_be_restored = access_key in context.replica.ledger.control.command_versions
+        if not record.pending_rollback and (may_be_restored or not states.is_complete):
+            evidence = "" if states.is_complete else LOST_OPTIMIZER_STATE
+            await context.view.swap_record(record, record.request_rollback(evidence))
 
     async def release_optimizer_state(self, record: PoolRecord) -> None:
         """Free what `unify_optimizer_state` has collected, once this member has applied the next round."""

@@ -3,11 +3,9 @@
 import asyncio
 import dataclasses
 import logging
-import time
 
 import msgspec
 
-from splittune.protocol.control import RecordRollback
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, decode_registration
 from splittune.replication.formats.ancestry import Ancestry
 from splittune.replication.formats.blob_file import compute_checksum
@@ -149,19 +147,16 @@ async def fence_restored_store(
             await metadata.compare_and_swap(POOL_KEY, value, encode_record(record))
         else:
             if relation is Relation.DIVERGED:
-                await request_stop(metadata, f"the disk of {member_id=} proves a commit that the pool lacks")
+                await _request_stop(metadata, f"the disk of {member_id=} proves a commit that the pool lacks")
             return
 
 
-async def request_stop(metadata: MetadataStore, evidence: str) -> None:
-    """End the epoch, and make the members record a rollback. Has no effect during another such stop."""
+async def _request_stop(metadata: MetadataStore, evidence: str) -> None:
+    """Has no effect during another such stop."""
     while (value := await metadata.get(POOL_KEY)) is not None:
         if (record := decode_record(value)).has_unconfirmed_rollback:
             return
-        timeline = max((record.timeline or 0) + 1, time.time_ns())
-        command = RecordRollback(previous_timeline=None, timeline=timeline, evidence=evidence)
-        record = msgspec.structs.replace(record.raise_epoch(record.members), pending_rollback=command)
-        if await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
+        if await metadata.compare_and_swap(POOL_KEY, value, encode_record(record.request_rollback(evidence))):
             return
 
 

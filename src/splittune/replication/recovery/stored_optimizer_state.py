@@ -26,6 +26,12 @@ class StoredOptimizerState:
         self._states: dict[int, bytes] = {}  # By tile index.
         self._lock = asyncio.Lock()
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether every tile has a state, or none needs one. Valid after `adopt_states`."""
+        replica = self._context.replica
+        return not replica.ledger.update_count or len(self._states) == len(replica.trainer.tile_sizes)
+
     async def adopt_states(self, record: PoolRecord, sources: Iterable[MemberInfo]) -> bool:
         """Give the replica, which is at record.version, what sources have. Return whether all answered."""
         context, has_all_answers = self._context, True

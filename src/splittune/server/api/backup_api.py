@@ -1,7 +1,10 @@
 """HTTP handlers that export what a backup or a successor job needs."""
 
+import asyncio
+
 from aiohttp import web
 
+from splittune.job.checksums import compute_job_checksums
 from splittune.protocol.access import AccessRules
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.server.api.downloads import ExportQueue, stream_file
@@ -18,7 +21,11 @@ class BackupApi:
     def build_routes(self) -> list[web.RouteDef]:
         return [
             web.get(OPERATOR_PREFIX + path, require_operator(handler, self._services), allow_head=False)
-            for path, handler in (("/state", self._get_state), ("/access-rules", self._get_access_rules))
+            for path, handler in (
+                ("/state", self._get_state),
+                ("/access-rules", self._get_access_rules),
+                ("/job-checksums", self._get_job_checksums),
+            )
         ]
 
     async def _get_access_rules(self, request: web.Request) -> web.StreamResponse:
@@ -31,6 +38,10 @@ class BackupApi:
             is_confirmed=not control.is_access_unconfirmed,
         )
         return encode_response(rules, is_json=True)
+
+    async def _get_job_checksums(self, request: web.Request) -> web.StreamResponse:
+        checksums = await asyncio.to_thread(compute_job_checksums, self._services.job)
+        return web.json_response(checksums)
 
     async def _get_state(self, request: web.Request) -> web.StreamResponse:
         async with self._exports.enter_export(request, self._services.checkpoints.export_state()) as path:

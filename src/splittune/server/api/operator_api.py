@@ -36,6 +36,7 @@ from splittune.protocol.operator import (
 )
 from splittune.protocol.status import PoolStatus
 from splittune.protocol.step_records import build_ack
+from splittune.replication.interface import PoolUnavailableError
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.api.downloads import ExportQueue, stream_bytes, stream_file
 from splittune.server.api.progress import report_progress, send_heartbeat
@@ -100,6 +101,8 @@ def require_operator(handler: Handler, services: Services, *, allows_monitor: bo
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
             authenticate_request(request, services.secrets.signer, *roles)
+            if request.query.get("history_id") not in (None, services.member.history_id):
+                raise PoolUnavailableError(f"this server runs history_id={services.member.history_id}")
             async with report_progress(services, lambda: send_heartbeat(request)):
                 return await handler(request)
         except REQUEST_ERRORS as error:
@@ -262,9 +265,17 @@ class OperatorApi:
         return web.Response(body=records.tobytes())
 
     async def _get_history_holders(self, request: web.Request) -> web.Response:
-        await self._services.member.wait_until_current()
-        survey = await self._services.member.history.survey_copies()
-        return encode_response(HistoryHolders(groups=survey.list_holder_groups()), is_json=True)
+        member = self._services.member
+        await member.wait_until_current()
+        survey = await member.history.survey_copies()
+        holders = HistoryHolders(
+            groups=survey.list_holder_groups(),
+            missing_step_count=sum(last + 1 - first for first, last in survey.find_missing_ranges()),
+            has_unconfirmed_rollback=bool(
+                member.ledger.control.rollback_evidence or member.get_pending_rollback()
+            ),
+        )
+        return encode_response(holders, is_json=True)
 
     async def _get_acks(self, request: web.Request) -> web.Response:
         query = _parse_query(request, _DeviceQuery)

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
+from splittune.protocol.control import LOST_OPTIMIZER_STATE
 from splittune.protocol.messages import RefusalCause
 from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind
 from splittune.protocol.step_records import REHEARSAL_SITE
@@ -64,6 +65,11 @@ def replace_server_warnings(status: PoolStatus) -> list[PoolWarning]:
 
 
 def describe_rollback(evidence: str) -> str:
+    if evidence == LOST_OPTIMIZER_STATE:
+        return (
+            f"the pool has stopped because {evidence}. It held part of the last steps' updates. Restore "
+            "the backup of the paused pool, or run `splittune confirm-access` to continue without that state"
+        )
     return (
         "the pool has stopped because it was rolled back and has lost acked steps. Put its later disks "
         "back, or repeat the lost revocations and site limits and run `splittune confirm-access`. "

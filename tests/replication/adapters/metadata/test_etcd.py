@@ -8,9 +8,11 @@ from aiohttp import test_utils, web
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import create_secrets
+from splittune.operations.pool_creation import create_pool
 from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings
 from splittune.replication.ports import MetadataUnavailableError
 from tests.support.etcd import EtcdCluster
+from tests.support.jobs import copy_tiny_job
 
 
 @pytest.fixture(scope="module")
@@ -52,6 +54,15 @@ def test_failover_quorum_loss_and_restore(tmp_path):
 
     with EtcdCluster(tmp_path, member_count=3, use_tls=True) as cluster:
         asyncio.run(run_scenario(cluster))
+
+
+def test_pool_is_created_while_the_first_member_is_paused(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    with EtcdCluster(tmp_path / "etcd", member_count=3) as cluster:
+        cluster.pause_member(0)
+        cluster.find_leader()
+
+        assert asyncio.run(create_pool(job, cluster.build_settings(timeout_seconds=60))).pool_id
 
 
 @pytest.mark.parametrize("fault", ["disconnect", "timeout", "error_status", "empty_object"])

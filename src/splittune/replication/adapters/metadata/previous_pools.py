@@ -60,11 +60,9 @@ async def check_pools_stopped(pools: Sequence[PreviousPool]) -> None:
             )
 
 
-async def retire_pools(pools: Sequence[PreviousPool], successor: PoolRecord) -> None:
+async def retire_pools(pools: Sequence[PreviousPool], history_id: str) -> None:
     for prefix, metadata, record in pools:
-        retired = msgspec.structs.replace(
-            record, format_version=FORMAT_VERSION, replaced_by=successor.history_id
-        )
+        retired = msgspec.structs.replace(record, format_version=FORMAT_VERSION, replaced_by=history_id)
         if not await metadata.compare_and_swap(POOL_KEY, encode_record(record), encode_record(retired)):
             raise InvalidInputError(
                 f"the pool with --etcd-prefix {prefix} has changed during the command; stop its servers first"
