@@ -6,6 +6,8 @@ import subprocess
 import pytest
 
 from splittune.cli.main import main
+from splittune.common.checked_file import DamagedFileError
+from splittune.job.checksums import verify_job_files
 from tests.device.test_recovery import delete_file, flip_middle_bit, truncate_file
 from tests.support.commands import build_command
 from tests.support.jobs import copy_tiny_job
@@ -52,3 +54,13 @@ def test_export_refuses_a_damaged_front(tmp_path, capsys):
     arguments = [f"--job-directory={job.path}", f"--output-directory={tmp_path / 'model'}"]
     assert main(["export", *arguments, "--url=https://127.0.0.1:1"]) == 1
     assert "is damaged" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, reason="a job from before release 0.3.1 has no checksum of its graphs")
+def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    (job.path / "checksums.json").unlink()
+    flip_middle_bit(job.bundle_directory / "front.onnx")
+
+    with pytest.raises(DamagedFileError):
+        verify_job_files(job)

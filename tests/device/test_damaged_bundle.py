@@ -2,6 +2,7 @@
 
 import shutil
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from safetensors import safe_open
@@ -115,3 +116,28 @@ def test_old_runtime_is_freed_before_that_of_a_new_job_is_loaded(pool, open_devi
         device.train(1)
 
     assert live_counts == [0, 0]
+
+
+def test_step_count_does_not_fall_during_a_repair(pool, open_device, tmp_path, monkeypatch):
+    def load_runtime(directory):
+        with ThreadPoolExecutor() as executor:
+            step_counts.append(executor.submit(lambda: device.step_count).result())
+        return FrontRuntime(directory)
+
+    step_counts = []
+    with open_device() as device:
+        device.train(3)
+        zero_file(find_file(tmp_path, "embedding.npy"))
+        monkeypatch.setattr("splittune.device.device.FrontRuntime", load_runtime)
+        device.train(1)
+
+    assert step_counts == [3]
+
+
+def test_digest_repairs_a_damaged_bundle(pool, open_device, tmp_path):
+    with open_device() as device:
+        device.train(3)
+    with open_device() as device:
+        flip_middle_bit(find_file(tmp_path, "front.safetensors"))
+        device.stop()
+        assert device.compute_digest() == pool.compute_expected_digest()

@@ -1,5 +1,7 @@
 """A device with no notes left, and the servers that a restarted device knows."""
 
+import threading
+
 import pytest
 
 from splittune.device import Device, FrontRuntime, RejectedError
@@ -77,3 +79,13 @@ def test_idle_device_learns_new_servers(pool, open_device, tmp_path):
         with pool.run_server() as url:
             assert device.train(1) == 0
     assert url in find_file(tmp_path, "job.json").read_text()
+
+
+def test_idle_device_gives_up_on_a_silent_pool_after_two_timeouts(pool, open_device):
+    is_released = threading.Event()
+    with open_device(notes=["only note"], min_request_timeout_seconds=0.5) as device:
+        device.train(2)
+        pool.faults["history"].extend([lambda execute: is_released.wait(60) and None] * 3)
+        assert device.train(1) == 0
+    is_released.set()
+    assert pool.faults["history"]

@@ -177,3 +177,14 @@ def test_each_note_gets_its_passes_when_the_file_changes(fake_pool, tmp_path):
         (tmp_path / "notes.txt").write_text("".join(f"pallet {index} short\n" for index in indexes))
         run_client(*fake_pool.arguments, f"--steps={step_count}")
     assert count_passes(fake_pool.payloads) == {4: 30}
+
+
+def test_log_of_another_device_is_refused_and_kept(fake_pool, tmp_path):
+    run_client(*fake_pool.arguments, "--steps=2")
+    (log_path,) = tmp_path.glob("state/*/acks.log")
+    content = log_path.read_bytes()
+    write_credential(tmp_path / "other.json", fake_pool.secrets.issue_credential("other"))
+
+    with pytest.raises(AssertionError, match="belongs to another device"):
+        run_client(*fake_pool.arguments, f"--credential={tmp_path / 'other.json'}", "--steps=0")
+    assert log_path.read_bytes() == content

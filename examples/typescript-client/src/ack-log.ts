@@ -15,7 +15,7 @@ export class AckLog {
 
   /**
    * Returns the logged acks, and drops all from the first torn record on, which `history` restores. Call before appending.
-   * A power loss can leave zeros in place of a record's seed or of its whole scalar.
+   * A power loss can leave zeros in place of any of a record's three 4-byte words.
    */
   recoverAcks(deriveSeed: (sequence: number) => number): Ack[] {
     const bytes = readFileSync(this.path);
@@ -29,7 +29,10 @@ export class AckLog {
     const acks: Ack[] = [];
     for (let offset = HEADER.length; offset + RECORD_BYTES <= bytes.length; offset += RECORD_BYTES) {
       const ack = { sequence: acks.length + 1, seed: Number(bytes.readBigUInt64LE(offset)), scalar: bytes.readFloatLE(offset + 8) };
-      if (ack.seed !== deriveSeed(ack.sequence) || ack.scalar === 0) break;
+      if ([0, 4, 8].some((start) => bytes.readUInt32LE(offset + start) === 0)) break;
+      if (ack.seed !== deriveSeed(ack.sequence)) {
+        throw new Error(`${this.path} belongs to another device, or is damaged at sequence=${ack.sequence}; without it, the pool's acks are restored`);
+      }
       acks.push(ack);
     }
     ftruncateSync(this.descriptor, HEADER.length + acks.length * RECORD_BYTES);

@@ -106,7 +106,6 @@ export class Front {
   }
 }
 
-/** Returns `u64(seed) || f32(scalar)`. */
 export function deriveSeed(jobId: string, deviceId: string, sequence: number): number {
   const sequenceBytes = Buffer.alloc(8);
   sequenceBytes.writeBigUInt64LE(BigInt(sequence));
@@ -114,6 +113,7 @@ export function deriveSeed(jobId: string, deviceId: string, sequence: number): n
   return Number(computeSha256([Buffer.from(jobId), deviceKey, sequenceBytes]).readBigUInt64LE() % 2n ** 53n);
 }
 
+/** Returns `u64(seed) || f32(scalar)`. */
 export function encodeAck(ack: Ack): Buffer {
   const bytes = Buffer.alloc(12);
   bytes.writeBigUInt64LE(BigInt(ack.seed));

@@ -9,7 +9,9 @@ from splittune.cli._values import parse_count
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--job-directory", type=Path, required=True, help="a copy that has secrets/ca.key")
     parser.add_argument(
-        "--host", action="append", help="a DNS name or IP address that browsers will use; repeatable"
+        "--host",
+        action="append",
+        help="a DNS name or IP address that browsers will use; repeatable (default: the current ones)",
     )
     parser.add_argument("--validity-days", type=parse_count, help="10 years if omitted")
 

@@ -13,6 +13,7 @@
 | `access.json`   | Access rules at the last `export` | `prepare` of a successor job       |
 """
 
+import contextlib
 import os
 import shutil
 import ssl
@@ -146,7 +147,14 @@ class SecretsDirectory:
     def reissue_server_certificate(
         self, *, hosts: Sequence[str] = (), validity_days: int = SERVER_VALIDITY_DAYS
     ) -> None:
-        """Replace the server key and certificate. Credentials and the previous certificate stay valid."""
+        """Replace the server key and certificate. Credentials and the previous certificate stay valid.
+
+        Without hosts, it keeps those of the previous certificate.
+        """
+        with contextlib.suppress(OSError, ValueError):  # A rotation also replaces a missing or damaged file.
+            extensions = x509.load_pem_x509_certificate(self.server_certificate_path.read_bytes()).extensions
+            names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+            hosts = hosts or [str(name.value) for name in names]
         self.write_certificate(
             self.server_certificate_path, hosts=hosts, validity_days=validity_days, is_peer=True
         )

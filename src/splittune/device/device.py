@@ -88,6 +88,7 @@ class Device:
         self._server_list_hash: int | None = 0  # Of the saved list; None if it may be outdated.
         self._attempt_start_time = 0.0  # Of the latest attempt of a step.
         self._session: JobSession | None = None
+        self._closed_step_count = 0  # Of the previous session, while the next one is being opened.
         with contextlib.ExitStack() as resources:
             resources.enter_context(lock_directory(self._directory.path))
             self._notes = NoteSource(notes, notes_format, self._directory.path)
@@ -129,12 +130,14 @@ class Device:
         with contextlib.suppress(RetryableError, DamagedFileError), self._hold_lock(deadline=0.0):
             return self._session.get_state().step_count if self._session else 0
         session = self._session
-        return session.step_count if session else 0
+        return session.step_count if session else self._closed_step_count
 
     def compute_digest(self) -> str | None:
         """Return the digest of the front, or None before the first bundle is downloaded."""
-        with self._lock:
+        with self._lock, contextlib.suppress(DamagedFileError):
             return self._session.get_state().compute_digest() if self._session else None
+        deadline = _get_deadline(self._options.min_request_timeout_seconds)  # An attempt repairs the bundle.
+        return self._retry_operation(lambda session: session.get_state().compute_digest(), deadline)
 
     def add_notes(self, texts: Iterable[str]) -> None:
         """Train on texts too. They are kept in memory only, but their pass counts are durable."""
@@ -339,9 +342,14 @@ class Device:
         """
         if time.monotonic() < self._next_job_poll_time:
             return False
+        timeout_seconds = self._options.min_request_timeout_seconds
+        end_time = time.monotonic() + 2 * timeout_seconds
         for _ in range(max(len(self._client.connection.servers.urls), _MIN_JOB_POLL_ATTEMPT_COUNT)):
+            if time.monotonic() >= end_time:
+                break
             try:
-                self._run_attempt(JobSession.restore_acks, time.time(), deadline, should_continue)
+                attempt_deadline = min(deadline, time.monotonic() + timeout_seconds)
+                self._run_attempt(JobSession.restore_acks, time.time(), attempt_deadline, should_continue)
                 self._next_job_poll_time = time.monotonic() + _JOB_POLL_SECONDS
                 self._server_list_hash = None
                 self._refresh_server_list()
@@ -384,6 +392,7 @@ class Device:
 
     def _close_session(self) -> None:
         if self._session is not None:
+            self._closed_step_count = self._session.step_count
             self._session.record_digest("exit")
 
     def _sleep_until(self, deadline: float) -> None:

@@ -9,9 +9,8 @@ import numpy as np
 import numpy.typing as npt
 import safetensors.numpy
 
-from splittune.common.checked_file import DamagedFileError
 from splittune.common.durability import hash_file
-from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME, compute_base_digest, decode_embedding
+from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME, decode_embedding, verify_base_digest
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.model.tensor_files import TensorReader, map_tensors
 
@@ -57,11 +56,7 @@ class FrontLoader:
         self._verify_hashes(lambda name: hash_file(self._bundle_directory / name))
 
     def _verify_hashes(self, get_sha256: Callable[[str], str]) -> None:
-        if compute_base_digest(get_sha256) != self.settings.base_digest:
-            raise DamagedFileError(
-                f"{self._bundle_directory} is damaged: {WEIGHTS_FILE_NAME}, {EMBEDDING_FILE_NAME} and the "
-                f"tokenizer lack base_digest={self.settings.base_digest}; restore them from a copy of the job"
-            )
+        verify_base_digest(self._bundle_directory, self.settings.base_digest, get_sha256)
 
 
 def load_front_arrays(job: JobDirectory) -> WeightArrays:

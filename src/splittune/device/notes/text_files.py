@@ -123,7 +123,7 @@ class TextReader:
         except UnicodeError as error:
             raise self._build_decode_error("", str(error)) from error
         if (offset := text.find("\0")) >= 0:
-            raise self._build_decode_error(text[:offset], "contains a NUL byte")
+            raise self._build_decode_error(text[:offset], "contains a NUL byte, as UTF-16 does (utf-16-le)")
         if self.is_utf16 and (match := _APPENDED_8_BIT_LINE.search(text)):
             cause = (
                 "text in another encoding was appended to this UTF-16 file; save it as UTF-8 and correct it"
