@@ -80,6 +80,9 @@ class FakeServices:
         path.rename(self.directory / checkpoint.sha256)
         self.ledger.control.pinned_checkpoint = checkpoint
 
+    async def check_pin_space(self, size_bytes):
+        pass
+
     def has_pinned_file(self):
         return True
 
@@ -110,6 +113,43 @@ def test_pin_lags_by_an_interval_and_stays_while_the_model_is_bad(tmp_path, kind
     services.warnings = [PoolWarning(kind, "")]
 
     assert services.train_days(2) == expected_versions
+
+
+def test_candidate_from_the_time_of_a_warning_is_never_pinned(tmp_path):
+    services = FakeServices(tmp_path)
+    services.train_days(3)
+    services.warnings = [PoolWarning("divergence", "")]
+    services.train_days(1)
+
+    services.warnings = []
+
+    assert services.train_days(2) == [2, 5]
+
+
+def test_returning_member_does_not_move_the_pin_backward(tmp_path):
+    services = FakeServices(tmp_path)
+    services.train_days(2)
+    [path] = tmp_path.glob(".candidate-*")
+    absent_path = path.rename(tmp_path / "absent")
+    assert services.train_days(3) == [1, 3, 4]
+
+    next(tmp_path.glob(".candidate-*")).unlink()
+    absent_path.rename(path)
+
+    assert services.train_days(2) == [4, 6]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="With one pin, only the warnings can tell a good model from a bad one."
+)
+@pytest.mark.parametrize("is_model_damaged", [False, True])
+def test_pin_is_the_last_good_model_even_if_the_warnings_are_wrong(tmp_path, is_model_damaged):
+    services = FakeServices(tmp_path)
+    services.train_days(3)
+
+    services.warnings = [] if is_model_damaged else [PoolWarning("regression", "")]
+
+    assert (services.train_days(3)[-1] <= 3) == is_model_damaged
 
 
 def test_pin_of_an_operator_is_never_replaced(tmp_path):

@@ -1,4 +1,4 @@
-"""Complete a note with a device's own front and the pool's pinned or latest checkpoint."""
+"""Complete a note with a device's own front and the operator's pinned checkpoint, or the latest weights."""
 
 import argparse
 import json

@@ -14,29 +14,47 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from splittune.common.checked_file import CheckedFile, DamagedFileError
 from splittune.common.errors import InvalidInputError
 from splittune.job.architecture import WeightShapes
 from splittune.model import tensor_files
-from splittune.model.weight_arrays import WeightArrays
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 
 FORMAT_VERSION = 2
 _LIVE_PREFIX = "live."
+_Tensors = Mapping[str, npt.NDArray[np.float32]]
 
 
 @dataclass(frozen=True)
 class CheckpointFile:
     pool_version: PoolVersion
-    weights: dict[WeightKind, WeightArrays]  # Views of the file.
+    weights: Mapping[WeightKind, _Tensors]
 
-    def get_weights(self, kind: WeightKind) -> WeightArrays:
+    def get_weights(self, kind: WeightKind) -> _Tensors:
         if kind not in self.weights:
             raise InvalidInputError(
                 f"the checkpoint of version={self.pool_version.version} has no {kind} weights; "
                 "one that the pool pinned automatically, or with release 0.2.0, has only the average"
             )
         return self.weights[kind]
+
+
+class _TensorGroup(_Tensors):
+    """Some tensors by their canonical names. It reads one only when that is looked up."""
+
+    def __init__(self, tensors: _Tensors, names: Sequence[str]) -> None:
+        self._tensors = tensors
+        self._names = {name.removeprefix(_LIVE_PREFIX): name for name in names}
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __getitem__(self, name: str) -> npt.NDArray[np.float32]:
+        return self._tensors[self._names[name]]
 
 
 def write_checkpoint(
@@ -64,13 +82,25 @@ def write_checkpoint(
 
 
 def map_checkpoint(path: Path) -> CheckpointFile:
-    """The result outlives the file's name. Raises InvalidInputError."""
+    """For a temporary file, whose name the result outlives. Raises InvalidInputError."""
     tensors, metadata = tensor_files.map_tensors(path, is_copy_on_write=True)  # As PyTorch requires.
-    weights = {
-        kind: {name.removeprefix(_LIVE_PREFIX): tensors[name] for name in names}
-        for kind, names in _group_names(list(tensors), metadata).items()
-    }
+    weights = {kind: dict(group) for kind, group in _group_tensors(tensors, metadata).items()}
     return CheckpointFile(decode_pool_version(metadata), weights)
+
+
+def open_checkpoint(path: Path, sha256: str | None = None) -> CheckpointFile:
+    """Read the file once. This call and each look-up of a tensor raise DamagedFileError if it has changed."""
+    file = CheckedFile(path)
+    if sha256 not in (None, file.sha256):
+        raise DamagedFileError(f"{path} is damaged: it has sha256={file.sha256}; expected {sha256}")
+    tensors = tensor_files.CheckedTensorReader(file)
+    return CheckpointFile(decode_pool_version(tensors.metadata), _group_tensors(tensors, tensors.metadata))
+
+
+def _group_tensors(tensors: _Tensors, metadata: Mapping[str, str]) -> dict[WeightKind, _Tensors]:
+    return {
+        kind: _TensorGroup(tensors, names) for kind, names in _group_names(list(tensors), metadata).items()
+    }
 
 
 def decode_pool_version(metadata: Mapping[str, str]) -> PoolVersion:

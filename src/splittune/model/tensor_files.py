@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from splittune.common.checked_file import CheckedFile
 from splittune.common.errors import InvalidInputError
 
 SIZE_FIELD_BYTES = 8  # The header follows its size, and the tensors follow the header.
@@ -82,7 +83,7 @@ class TensorReader(Mapping[str, npt.NDArray[np.float32]]):
         self._data_offset = get_data_offset(self._read_bytes(0, SIZE_FIELD_BYTES).tobytes())
         header = self._read_bytes(0, self._data_offset).tobytes()
         try:
-            self._entries, _ = decode_header(header)
+            self._entries, self.metadata = decode_header(header)
         except InvalidInputError as error:
             raise InvalidInputError(f"{path} is damaged: {error}") from error
 
@@ -108,3 +109,14 @@ class TensorReader(Mapping[str, npt.NDArray[np.float32]]):
         if len(content) != size_bytes:
             raise InvalidInputError(f"{self._path} is damaged: it lacks {size_bytes=} at {offset=}")
         return content
+
+
+class CheckedTensorReader(TensorReader):
+    """A look-up raises DamagedFileError if the tensor has changed since file was opened."""
+
+    def __init__(self, file: CheckedFile) -> None:
+        self._file = file
+        super().__init__(file.path)
+
+    def _read_bytes(self, offset: int, size_bytes: int) -> npt.NDArray[np.uint8]:
+        return np.frombuffer(self._file.read_range(offset, offset + size_bytes), np.uint8)

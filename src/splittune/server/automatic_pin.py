@@ -1,8 +1,8 @@
 """Keeps an older checkpoint pinned while no operator has pinned one, so that bad training can be undone.
 
 A recent checkpoint may already contain the damage. One member therefore saves a candidate, and pins it an
-interval later, unless the status then warns about the model. The pin is thus one to two intervals old
-(journal/0303). Losing a candidate only delays the next pin.
+interval later, unless the status warns about the model at either time. The pin is thus one to two intervals
+old (journal/0303). Losing a candidate only delays the next pin.
 """
 
 import asyncio
@@ -10,8 +10,9 @@ import logging
 import time
 from pathlib import Path
 
-from splittune.common.durability import commit_file, hash_file
-from splittune.model.checkpoint_files import map_checkpoint
+from splittune.common.checked_file import DamagedFileError
+from splittune.common.durability import commit_file, evict_cached_pages, hash_file
+from splittune.model.checkpoint_files import open_checkpoint
 from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.status import WarningKind
@@ -44,7 +45,7 @@ class AutomaticPin:
             try:
                 if self._member.is_serving:
                     await self._advance_pin()
-            except (PoolUnavailableError, OSError) as error:
+            except (PoolUnavailableError, DamagedFileError, OSError) as error:
                 _logger.warning("cannot pin a checkpoint automatically: %s", error)
 
     async def _advance_pin(self) -> None:
@@ -66,20 +67,36 @@ class AutomaticPin:
             await asyncio.to_thread(path.unlink, missing_ok=True)
         pinned = self._member.ledger.control.pinned_checkpoint
         # A pin is itself a version, so only the step count shows whether the weights have changed.
-        if is_responsible and self._member.ledger.step_count > await self._count_pinned_steps(pinned):
+        if (
+            is_responsible
+            and self._member.ledger.step_count > await self._count_pinned_steps(pinned)
+            and not await self._is_blocked()
+        ):
             async with self._services.checkpoints.export_latest([WeightKind.AVERAGE]) as (path, _):
+                await self._services.checkpoints.check_pin_space(0)
                 sha256 = await asyncio.to_thread(hash_file, path)
                 await asyncio.to_thread(commit_file, path, self._directory / (prefix + sha256))
 
-    async def _pin_candidate(self, path: Path, sha256: str, after_version: int) -> None:
+    async def _is_blocked(self) -> bool:
+        """Return whether the status warns about the model, and there is a pin to protect."""
+        if self._member.ledger.control.pinned_checkpoint is None:
+            return False
         status = await self._services.status.collect_status()
-        kinds = _BLOCKING_WARNING_KINDS.intersection(warning.kind for warning in status.warnings)
-        if kinds and status.pinned_checkpoint is not None:
+        if kinds := _BLOCKING_WARNING_KINDS.intersection(warning.kind for warning in status.warnings):
             _logger.warning("the pinned checkpoint stays as it is, because of %s", ", ".join(sorted(kinds)))
-        elif await asyncio.to_thread(hash_file, path) != sha256:
-            _logger.warning("%s is corrupt; saving a new candidate", path)
-        else:
-            version = map_checkpoint(path).pool_version.version
+        return bool(kinds)
+
+    async def _pin_candidate(self, path: Path, sha256: str, after_version: int) -> None:
+        if await self._is_blocked():
+            return
+        try:
+            await asyncio.to_thread(evict_cached_pages, path)
+            version = (await asyncio.to_thread(open_checkpoint, path, sha256)).pool_version.version
+        except (DamagedFileError, OSError) as error:
+            _logger.warning("%s; saving a new candidate", error)
+            return
+        # Another member may have advanced the pin while this one was absent.
+        if (pinned := self._member.ledger.control.pinned_checkpoint) is None or pinned.version < version:
             checkpoint = PinnedCheckpoint(version, sha256, is_automatic=True)
             await self._services.checkpoints.pin_file(path, checkpoint, after_version)
 
@@ -87,4 +104,4 @@ class AutomaticPin:
         if pinned is None or not self._services.checkpoints.has_pinned_file():
             return 0
         path = await self._services.checkpoints.fetch_verified_file(pinned.sha256)
-        return map_checkpoint(path).pool_version.step_count
+        return (await asyncio.to_thread(open_checkpoint, path, pinned.sha256)).pool_version.step_count

@@ -9,7 +9,6 @@ server rereads its copy at intervals, so that damage is repaired while other cop
 
 import asyncio
 import contextlib
-import errno
 import logging
 import math
 import os
@@ -21,13 +20,16 @@ from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 
 from splittune.common.durability import commit_file, evict_cached_pages, hash_file, sync_path
+from splittune.job.server_cost import ServerCost
 from splittune.model.checkpoint_files import write_checkpoint
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 from splittune.replication.formats.placement import COPY_COUNT
+from splittune.replication.formats.round_log import parse_entry_names
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
+from splittune.replication.ports import is_damage_error
 from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
 from splittune.server.reads import PoolReader
 
@@ -42,13 +44,20 @@ _SPARE_COPY_COUNT = 1  # Of the weights: covers the optimizer state, and the nex
 
 class CheckpointStore:
     def __init__(
-        self, directory: Path, member: Member, reader: PoolReader, peers: PeerClient, timeout_seconds: float
+        self,
+        directory: Path,
+        member: Member,
+        reader: PoolReader,
+        peers: PeerClient,
+        timeout_seconds: float,
+        cost: ServerCost,
     ) -> None:
         self.directory = directory
         self._member = member
         self._reader = reader
         self._peers = peers
         self._timeout_seconds = timeout_seconds
+        self._cost = cost
         self._export_lock = asyncio.Lock()
         self._fetch_lock = asyncio.Lock()
         self._pending_sha256s: list[str] = []  # Of this server's pins in progress; their files never expire.
@@ -94,6 +103,7 @@ class CheckpointStore:
     async def pin_file(self, path: Path, checkpoint: PinnedCheckpoint, after_version: int) -> None:
         """Like pin_latest, for a file in this store's directory, which is renamed."""
         sha256 = checkpoint.sha256
+        await self.check_pin_space(0)
         with contextlib.ExitStack() as stack:
             self._pending_sha256s.append(sha256)
             stack.callback(self._pending_sha256s.remove, sha256)
@@ -105,6 +115,22 @@ class CheckpointStore:
             await self._member.execute_command(SetPinnedCheckpoint(checkpoint, after_version=after_version))
             # No timeout bounds a pause before the commit, so success is reported only after this check.
             await self._replicate_file(sha256, peers)
+
+    async def check_pin_space(self, size_bytes: int) -> None:
+        """Raise PoolUnavailableError unless the log can reach its bound after size_bytes more are stored."""
+        max_log_bytes = self._cost.get_log_bytes(max(1, len(self._member.get_status().members)))
+
+        def measure_spare_bytes() -> int:
+            data_directory, log_bytes = self.directory.parent, 0
+            for entry in parse_entry_names(os.listdir(data_directory)):
+                with contextlib.suppress(FileNotFoundError):
+                    log_bytes += (data_directory / entry.file_name).stat().st_size
+            return shutil.disk_usage(self.directory).free - max(0, max_log_bytes - log_bytes)
+
+        if (missing_bytes := size_bytes - await asyncio.to_thread(measure_spare_bytes)) > 0:
+            raise PoolUnavailableError(
+                f"{self.directory} has {missing_bytes=} for a pinned checkpoint beside a full round log"
+            )
 
     def has_pinned_file(self) -> bool:
         """Return whether a checkpoint is pinned and this server has a durable copy."""
@@ -119,7 +145,7 @@ class CheckpointStore:
         async with self._fetch_lock:
             await self._discard_corrupt_file(sha256)
             path = await self._fetch_file(sha256)
-            os.utime(path)
+            await asyncio.to_thread(os.utime, path)
             return path
 
     async def maintain_files(self) -> None:
@@ -151,7 +177,7 @@ class CheckpointStore:
         if path.exists() and not await asyncio.to_thread(_is_file_intact, path, sha256):
             _logger.warning("%s is corrupt; replacing it with another server's copy", path)
             self._durable_sha256s.discard(sha256)
-            path.replace(path.with_suffix(".corrupt"))
+            await asyncio.to_thread(path.replace, path.with_suffix(".corrupt"))
 
     async def _fetch_file(self, sha256: str) -> Path:
         """Return the path of a durable local copy, downloading it if necessary. Needs _fetch_lock."""
@@ -162,6 +188,7 @@ class CheckpointStore:
             return path
         self._durable_sha256s.discard(sha256)
         status = self._member.get_status()
+        await self._create_directory()
         self._check_free_space(kind_count=1)
         others = [info for info in status.registered_members if info not in status.members]
         reasons = []
@@ -216,6 +243,7 @@ class CheckpointStore:
     async def _download_file(self, peer: MemberInfo, sha256: str) -> bool:
         request = self._peers.send_request("GET", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds)
         async with request as response, self._create_temporary_path() as path:
+            await self.check_pin_space(response.content_length or 0)
             with await asyncio.to_thread(lambda: path.open("wb")) as file:
                 async for chunk in response.content.iter_any():
                     await asyncio.to_thread(file.write, chunk)
@@ -227,12 +255,16 @@ class CheckpointStore:
 
     @contextlib.asynccontextmanager
     async def _create_temporary_path(self) -> AsyncIterator[Path]:
-        self.directory.mkdir(exist_ok=True)  # Exports and backups must work after it has been deleted.
+        await self._create_directory()
         path = self.directory / f".tmp{uuid.uuid4().hex}"
         try:
             yield path
         finally:
             await asyncio.to_thread(path.unlink, missing_ok=True)
+
+    async def _create_directory(self) -> None:
+        """It may have been deleted. The call would block the event loop if the file system is frozen."""
+        await asyncio.to_thread(self.directory.mkdir, exist_ok=True)
 
     def _publish_file(self, path: Path, sha256: str) -> None:
         self._durable_sha256s.discard(sha256)
@@ -242,7 +274,7 @@ class CheckpointStore:
 
     def _is_pinned_file_durable(self) -> bool:
         pinned = self._member.ledger.control.pinned_checkpoint
-        return pinned is not None and pinned.sha256 in self._durable_sha256s
+        return pinned is not None and pinned.sha256 in self._durable_sha256s and self._member.holds_copies
 
     async def _delete_expired_file(self) -> None:
         """Needs _fetch_lock."""
@@ -262,10 +294,10 @@ class CheckpointStore:
 
 def _is_file_intact(path: Path, sha256: str) -> bool:
     """Return whether the disk, rather than the page cache, holds content that matches sha256."""
-    evict_cached_pages(path)
     try:
+        evict_cached_pages(path)
         return hash_file(path) == sha256
     except OSError as error:
-        if error.errno != errno.EIO:
+        if not is_damage_error(error):
             raise
         return False

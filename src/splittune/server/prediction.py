@@ -1,19 +1,21 @@
-"""Next-token prediction on the pinned checkpoint, or on the latest version if none is pinned."""
+"""Next-token prediction on the checkpoint that an operator has pinned, or else on the latest version."""
 
 import asyncio
-import contextlib
 import time
-from collections.abc import AsyncIterator
 from concurrent.futures import Executor
 
 import numpy as np
 
+from splittune.common.checked_file import DamagedFileError
+from splittune.common.concurrency import run_until_first
+from splittune.engine.weight_store import MAX_DEFERRED_VERSION_COUNT
 from splittune.job.settings import JobSettings
-from splittune.model.checkpoint_files import CheckpointFile, map_checkpoint
+from splittune.model.checkpoint_files import CheckpointFile, open_checkpoint
 from splittune.model.definition import run_back
 from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause, WeightKind
+from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.server.admission.rate_limits import TokenBucket
 from splittune.server.checkpoints import CheckpointStore
@@ -57,34 +59,55 @@ class Predictor:
         try:
             async with self._lock:
                 await asyncio.sleep(self._core_seconds.get_delay_seconds(time.monotonic()))
-                async with self._select_weights(kind) as (version, kind, weights):
-                    start_time = time.monotonic()
-                    try:
-                        token_id = await asyncio.wrap_future(
-                            self._executor.submit(self._compute_token, weights, activations)
-                        )
-                    finally:
-                        self._core_seconds.consume(time.monotonic() - start_time, time.monotonic())
-                return Prediction(token_id=token_id, version=version, weights=kind)
+                await self._member.wait_until_current()
+                pinned = self._member.ledger.control.pinned_checkpoint
+                if pinned is None or pinned.is_automatic:
+                    self._pinned = None
+                    return await self._predict_on_latest(activations, kind or WeightKind.AVERAGE)
+                kind = kind or pinned.weights
+                token_id = await self._predict_on_pin(activations, kind, pinned.sha256)
+                return Prediction(token_id=token_id, version=pinned.version, weights=kind)
         finally:
             self._waiting_devices.remove(device_key)
 
-    @contextlib.asynccontextmanager
-    async def _select_weights(
-        self, kind: WeightKind | None
-    ) -> AsyncIterator[tuple[int, WeightKind, WeightSource]]:
-        await self._member.wait_until_current()
-        pinned = self._member.ledger.control.pinned_checkpoint
-        if pinned is None or pinned.is_automatic:
-            self._pinned, kind = None, kind or WeightKind.AVERAGE
-            async with self._reader.hold_applied() as (pool_version, held):
-                yield pool_version.version, kind, held.get_weights(kind)
-            return
-        if self._pinned is None or self._pinned[0] != pinned.sha256:
-            path = await self._checkpoints.fetch_verified_file(pinned.sha256)
-            self._pinned = pinned.sha256, await asyncio.to_thread(map_checkpoint, path)
-        kind = kind or pinned.weights
-        yield pinned.version, kind, self._pinned[1].get_weights(kind)
+    async def _predict_on_latest(self, activations: bytes, kind: WeightKind) -> Prediction:
+        async with self._reader.hold_applied() as (pool_version, held):
+            token_id = await run_until_first(
+                self._run_model(held.get_weights(kind), activations),
+                self._wait_for_blocked_commit(pool_version.version),
+            )
+        if token_id is None:  # A copy holds the version only while it is written.
+            async with self._checkpoints.export_latest([kind]) as (path, pool_version):
+                checkpoint = await asyncio.to_thread(open_checkpoint, path)
+                token_id = await self._run_model(checkpoint.get_weights(kind), activations)
+        return Prediction(token_id=token_id, version=pool_version.version, weights=kind)
+
+    async def _wait_for_blocked_commit(self, held_version: int) -> None:
+        """Return once a commit has waited for held_version for at least a round's target time."""
+        is_blocked = False
+        while not is_blocked:
+            is_blocked = self._member.ledger.version > held_version + MAX_DEFERRED_VERSION_COUNT
+            await asyncio.sleep(self._settings.pool.target_round_seconds)
+
+    async def _predict_on_pin(self, activations: bytes, kind: WeightKind, sha256: str) -> int:
+        if self._pinned is not None and self._pinned[0] == sha256:
+            try:
+                return await self._run_model(self._pinned[1].get_weights(kind), activations)
+            except DamagedFileError:
+                self._pinned = None
+        try:
+            path = await self._checkpoints.fetch_verified_file(sha256)
+            self._pinned = sha256, await asyncio.to_thread(open_checkpoint, path, sha256)
+            return await self._run_model(self._pinned[1].get_weights(kind), activations)
+        except (DamagedFileError, OSError) as error:
+            raise PoolUnavailableError(f"cannot read the pinned checkpoint: {error}") from error
+
+    async def _run_model(self, weights: WeightSource, activations: bytes) -> int:
+        start_time = time.monotonic()
+        try:
+            return await asyncio.wrap_future(self._executor.submit(self._compute_token, weights, activations))
+        finally:
+            self._core_seconds.consume(time.monotonic() - start_time, time.monotonic())
 
     @np.errstate(all="ignore")
     def _compute_token(self, weights: WeightSource, activations: bytes) -> int:

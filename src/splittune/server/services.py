@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from splittune.common.secrets import SecretsDirectory
 from splittune.engine.trainer import EngineTrainer, load_engine
 from splittune.engine.workers import lower_thread_priority
+from splittune.job.server_cost import estimate_server_cost
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.server_list import normalize_url
@@ -128,6 +129,7 @@ async def open_services(
             reader,
             peers,
             pool.get_request_timeout_seconds(),
+            estimate_server_cost(settings),
         )
         registry = ServerRegistry(metadata)
         reporter = ServerReporter(

@@ -1,0 +1,31 @@
+import asyncio
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+from splittune.server import prediction
+from splittune.server.prediction import Predictor
+from tests.server.test_automatic_pin import FakeServices
+
+
+def test_long_prediction_releases_the_version_that_a_commit_waits_for(tmp_path, monkeypatch):
+    services, is_released = FakeServices(tmp_path), threading.Event()
+    services.ledger.version = services.ledger.step_count = 9
+    services.settings.pool.target_round_seconds = 0.01
+    monkeypatch.setattr(prediction, "limit_blas_threads", lambda _: None)
+    monkeypatch.setattr(
+        Predictor, "_compute_token", lambda _, weights, __: is_released.wait(10) * int(weights["a"][0])
+    )
+
+    @contextlib.asynccontextmanager
+    async def hold_applied():
+        yield SimpleNamespace(version=5), SimpleNamespace(get_weights=lambda _: {"a": [7]})
+        is_released.set()
+
+    with ThreadPoolExecutor(1) as executor:
+        reader = SimpleNamespace(hold_applied=hold_applied)
+        predictor = Predictor(services.settings, services, reader, services, executor)
+        result = asyncio.run(predictor.predict_token(1, b"", None))
+
+    assert (result.token_id, result.version) == (1, 9)
