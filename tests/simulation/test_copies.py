@@ -213,14 +213,7 @@ def test_survivors_write_the_only_copy_before_they_lose_power(event, seed):
         await simulation.processes["s0"].member.execute_command(SetPaused(False))
 
 
-@pytest.mark.parametrize(
-    ("free_bytes_per_weight", "lost_count", "is_written"),
-    [(10, 4, True), (8, 4, False), (10, 3, False), (12, 3, True)],
-)
-def test_only_the_last_copy_may_take_all_free_space(
-    monkeypatch, caplog, free_bytes_per_weight, lost_count, is_written
-):
-    simulation, tile_size = Simulation(27, server_count=8), 10_000
+def use_large_tiles(monkeypatch, tile_size):
     export_tile, advance_tiles = SimulatedTrainer.export_tile, SimulatedTrainer.advance_tiles
 
     async def export_padded_tile(trainer, tile_index):
@@ -234,6 +227,17 @@ def test_only_the_last_copy_may_take_all_free_space(
     monkeypatch.setattr(SimulatedTrainer, "tile_sizes", (tile_size,) * TILE_COUNT)
     monkeypatch.setattr(SimulatedTrainer, "export_tile", export_padded_tile)
     monkeypatch.setattr(SimulatedTrainer, "advance_tiles", advance_padded_tiles)
+
+
+@pytest.mark.parametrize(
+    ("free_bytes_per_weight", "lost_count", "is_written"),
+    [(10, 4, True), (8, 4, False), (10, 3, False), (12, 3, True)],
+)
+def test_only_the_last_copy_may_take_all_free_space(
+    monkeypatch, caplog, free_bytes_per_weight, lost_count, is_written
+):
+    simulation, tile_size = Simulation(27, server_count=8), 10_000
+    use_large_tiles(monkeypatch, tile_size)
     simulation.free_bytes = dict.fromkeys(simulation.names, free_bytes_per_weight * tile_size * TILE_COUNT)
 
     @run_after_warm_up(simulation)

@@ -29,7 +29,7 @@ def break_disk(simulation, name, fault):
     if fault == "empty":
         disk.replace_files()
     elif fault == "delete snapshots":
-        disk.replace_files(item for item in disk.files.items() if not item[0].startswith("snapshot"))
+        disk.replace_files([item for item in disk.files.items() if not item[0].startswith("snapshot")])
     elif fault == "flip bits":
         corrupt_log(simulation, name)
 

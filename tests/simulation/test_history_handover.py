@@ -6,6 +6,7 @@ import pytest
 
 from splittune.protocol.control import SetPaused
 from splittune.replication.cluster import history_handover
+from splittune.replication.cluster.history_repair import HistoryRepair
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.peer_messages import FetchHistory
 from tests.simulation.harness import Simulation
@@ -35,6 +36,10 @@ async def fill_segments(simulation, monkeypatch, ack_count):
 
     monkeypatch.setattr(Peers, "send_request", send_slowly)
     monkeypatch.setattr(history_handover, "_POOL_STOP_TIMEOUT_SECONDS", 2.0)
+
+
+def prevent_copies(monkeypatch):
+    monkeypatch.setattr(HistoryRepair, "_copy_chunk", lambda *_, **__: asyncio.sleep(0, False))
 
 
 async def stop_servers(simulation, names):
@@ -89,8 +94,9 @@ def test_stop_of_most_servers_reports_the_history_that_only_their_disks_hold(
     @run_after_warm_up(simulation)
     async def stop_most_servers():
         await fill_segments(simulation, monkeypatch, 20)
+        prevent_copies(monkeypatch)
         staying_names, names = simulation.names[:3], simulation.names[3:]
-        for group in [names] if is_simultaneous else [[name] for name in names]:
+        for group in [names] if is_simultaneous else [names[:-1], names[-1:]]:
             await stop_servers(simulation, group)
         await asyncio.sleep(1)
         holder_lists = [list_holders(simulation, i) for i in range(count_sealed_segments(simulation))]
@@ -102,6 +108,78 @@ def test_stop_of_most_servers_reports_the_history_that_only_their_disks_hold(
             missing_count = simulation.processes[name].member.history_repair.missing_step_count
             assert missing_count >= SEGMENT_RECORD_COUNT * len(stopped_lists)
         await resume_pool(simulation, monkeypatch)
+
+
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_erasing_most_of_the_stopped_pool_loses_no_history(monkeypatch, is_simultaneous):
+    simulation, timeout_seconds = Simulation(86, server_count=8, device_count=16), 8.0
+
+    @run_after_warm_up(simulation)
+    async def stop_and_erase():
+        await fill_segments(simulation, monkeypatch, 12)
+        monkeypatch.setattr(
+            history_handover, "_POOL_STOP_TIMEOUT_SECONDS", timeout_seconds
+        )  # Above one copy.
+        names = simulation.names[1:]
+        groups = [names] if is_simultaneous else [[name] for name in names]
+        assert max([await stop_servers(simulation, group) for group in groups]) > 2 * timeout_seconds
+        assert all("s0" in list_holders(simulation, i) for i in range(count_sealed_segments(simulation)))
+        for name in names:
+            simulation.replace_disk(name)
+        await resume_pool(simulation, monkeypatch)
+
+
+@pytest.mark.parametrize(("stopped_count", "has_last_copy"), [(2, False), (3, True)])
+def test_stop_waits_without_limit_only_with_the_last_copy(monkeypatch, stopped_count, has_last_copy):
+    simulation = Simulation(87, server_count=6)
+
+    @run_after_warm_up(simulation)
+    async def stop_while_nobody_copies():
+        await fill_segments(simulation, monkeypatch, 8)
+        monkeypatch.setattr(history_handover, "SPARE_COPY_TIMEOUT_SECONDS", 5.0)
+        prevent_copies(monkeypatch)
+        processes = [simulation.processes[name] for name in list_holders(simulation, 0)[:stopped_count]]
+        for process in processes:
+            process.member.leave()
+        await asyncio.sleep(15)
+        assert [process.is_alive for process in processes] == [has_last_copy] * stopped_count
+        for process in processes:
+            process.kill()
+        await resume_pool(simulation, monkeypatch)
+
+
+def test_servers_that_stop_together_do_not_count_each_others_pinned_checkpoint():
+    simulation = Simulation(88, server_count=7)
+
+    @run_after_warm_up(simulation)
+    async def stop_all_holders():
+        holder_names, processes = simulation.names[:4], list(simulation.processes.values())
+        for process in processes:
+            process.member.set_checkpoint_probe(lambda name=process.name: name in holder_names)
+        for process in processes[:4]:
+            process.member.leave()
+        await asyncio.sleep(15)
+        assert all(process.is_alive for process in processes[:4])
+        holder_names += simulation.names[4:]
+        assert await stop_servers(simulation, simulation.names[:4]) < 3
+
+
+def test_server_with_a_full_disk_deletes_its_redundant_segments(monkeypatch):
+    simulation = Simulation(89, server_count=6)
+
+    @run_after_warm_up(simulation)
+    async def restart_others():
+        simulation.cut_power(simulation.names[3:])
+        await simulation.wait_for_acks(20)
+        simulation.disks["s0"].is_full = True
+        segments = range(count_sealed_segments(simulation))
+        kept_count = sum("s0" in list_holders(simulation, index) for index in segments)
+        for name in simulation.names:
+            simulation.start_server(name)
+        await simulation.wait_until(
+            lambda: sum("s0" in list_holders(simulation, index) for index in segments) < kept_count, 20
+        )
+        simulation.disks["s0"].is_full = False
 
 
 @pytest.mark.parametrize("server_count", [1, 7])
@@ -131,14 +209,15 @@ def test_stop_does_not_wait_for_a_round_that_cannot_commit():
             simulation.start_server(name)
 
 
-def test_stop_of_all_servers_in_turn_ends_without_moving_the_whole_history(monkeypatch):
+def test_stop_of_all_servers_in_turn_ends_although_the_last_ones_cannot_copy(monkeypatch):
     simulation = Simulation(82, server_count=10, device_count=16)
 
     @run_after_warm_up(simulation)
     async def stop_in_turn():
         await fill_segments(simulation, monkeypatch, 20)
-        durations = [await stop_servers(simulation, [name]) for name in simulation.names]
-        assert max(durations[5:]) < 5
+        prevent_copies(monkeypatch)
+        groups = [simulation.names[:6], *([name] for name in simulation.names[6:])]
+        assert max([await stop_servers(simulation, group) for group in groups]) < 5
         segments = range(count_sealed_segments(simulation))
         moved_count = sum(not {"s8", "s9"}.isdisjoint(list_holders(simulation, i)) for i in segments)
         assert moved_count < len(segments)

@@ -38,7 +38,7 @@ from splittune.replication.interface import (
 )
 from splittune.replication.membership.copies import count_copies, shrink_pool
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
-from splittune.replication.membership.supervisor import Supervisor
+from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.recovery.rescue import VersionRescue
@@ -435,8 +435,15 @@ class Member:
         timeout_seconds = _LEAVE_TIMEOUT_FACTOR * context.settings.lag_timeout_seconds
         await context.signal.wait_until(lambda: self._lifecycle.state.is_leaving)
         await wait_until_history_checked(context, timeout_seconds)
-        await self._wait_until_released(timeout_seconds)
-        await hand_over_history(context, self.history_repair.settled_server_count)
+        await self._wait_until_released(timeout_seconds + STOP_SIGNAL_SKEW_SECONDS)
+        await hand_over_history(
+            context, self.history_repair.settled_server_count, self._supervisor.has_pinned_checkpoint
+        )
+        if self.ledger.version:  # `VersionRescue` needs the version that was committed without this member.
+            await context.signal.wait_until(
+                lambda: context.replica.version == context.view.record.version,
+                context.settings.peer_timeout_seconds,
+            )
 
     async def _wait_until_released(self, timeout_seconds: float) -> None:
         """Return once the pool no longer needs this member, or cannot continue without it."""

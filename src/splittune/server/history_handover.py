@@ -8,6 +8,7 @@ import logging
 import time
 
 from splittune.protocol.status import ServerMetrics
+from splittune.replication.cluster.history_handover import SPARE_COPY_TIMEOUT_SECONDS
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
 from splittune.server.services import Services
@@ -19,12 +20,15 @@ _LOG_INTERVAL_SECONDS = 30.0
 
 async def wait_for_history_copies(services: Services) -> None:
     """Return once enough other servers have their shares and the checkpoint, or this one cannot help."""
-    next_log_time = 0.0
+    next_log_time, deadline = 0.0, time.monotonic() + SPARE_COPY_TIMEOUT_SECONDS
     while services.member.get_status().state not in (MemberState.CATCHING_UP, MemberState.COPYING_HISTORY):
         own_figures = services.status.reporter.build_report().figures
         if services.member.history_repair.gaps is None and not own_figures.has_pinned_checkpoint:
             break
         servers = (await services.status.collect_local_status()).servers
+        # A server with a failed disk will copy nothing.
+        peer_ids = {info.member_id for info in services.member.history.list_current_peers()}
+        servers = [server for server in servers if server.member_id in peer_ids]
         copying_ids = [server.member_id for server in servers if server.state == MemberState.COPYING_HISTORY]
         if not services.member.is_serving and not copying_ids:
             break
@@ -43,6 +47,8 @@ async def wait_for_history_copies(services: Services) -> None:
             if has_copy_by_id:
                 return
             break
+        if time.monotonic() >= deadline:
+            return
         if time.monotonic() >= next_log_time:
             next_log_time = time.monotonic() + _LOG_INTERVAL_SECONDS
             member_ids = ", ".join(key for key, has_copy in has_copy_by_id.items() if not has_copy)

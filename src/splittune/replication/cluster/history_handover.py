@@ -3,19 +3,22 @@
 A server marks its inventory as leaving before it asks for the others'. So of all holders of a step that stop
 together, the last one to do so counts none of the others.
 
-Only the number of absent servers distinguishes the removal of some from a stop of the whole pool, one server
-after another. Without a limit, that would move the whole history to the last server (journal/0371).
+The wait continues while the staying servers copy, however few they are. It ends at once if all servers stop.
+The pinned checkpoint is handed over in the same way (journal/0371, 0565).
 """
 
 import asyncio
 import logging
 import math
+from collections.abc import Callable
 
 from splittune.common.concurrency import get_time, run_until_first
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.placement import COPY_COUNT
 
+# Both are times without progress. The first applies if most of the pool is absent.
 _POOL_STOP_TIMEOUT_SECONDS = 20.0
+SPARE_COPY_TIMEOUT_SECONDS = 600.0  # If every step has a copy on a staying server.
 _POLL_INTERVAL_SECONDS = 0.5
 _CATCH_UP_POLL_INTERVAL_SECONDS = 0.05
 _LOG_INTERVAL_SECONDS = 30.0
@@ -51,44 +54,71 @@ async def wait_until_history_checked(context: MemberContext, timeout_seconds: fl
             _warn_about_last_copy(context, "this server has not caught up")
 
 
-async def hand_over_history(context: MemberContext, settled_server_count: int) -> None:
+async def hand_over_history(
+    context: MemberContext, settled_server_count: int, has_checkpoint: Callable[[], bool]
+) -> None:
     """Return once this disk may be erased, or the whole pool is stopping. Set `history.is_leaving` first.
 
-    settled_server_count is `HistoryRepair.settled_server_count`.
+    settled_server_count is `HistoryRepair.settled_server_count`. has_checkpoint returns whether this disk has
+    the pinned checkpoint.
     """
     history, step_count = context.history, context.history.earlier_step_count
-    if not (history.is_verified.is_set() and step_count):
+    if not (history.is_verified.is_set() and (step_count or has_checkpoint())):
         return
     # Servers that stop together must exit together, to confirm each other's copies of the last version.
     pool_stop = context.peers.membership_signal.wait_until(lambda: _is_pool_stopping(context))
-    if await run_until_first(pool_stop, _wait_for_copies(context, step_count, settled_server_count)):
-        _warn_about_last_copy(context, "most of the pool is stopping or unreachable")
+    if await run_until_first(
+        pool_stop, _wait_for_copies(context, step_count, settled_server_count, has_checkpoint)
+    ):
+        _warn_about_last_copy(context, "most of the pool is stopping, unreachable or unable to copy")
 
 
-async def _wait_for_copies(context: MemberContext, step_count: int, settled_server_count: int) -> bool:
+async def _wait_for_copies(
+    context: MemberContext, step_count: int, settled_server_count: int, has_checkpoint: Callable[[], bool]
+) -> bool:
     """Wait until other servers hold this disk's steps up to step_count. Return True after a timeout."""
-    history, deadline, next_log_time = context.history, math.inf, 0.0
-    while get_time() < deadline:
+    history, next_log_time = context.history, 0.0
+    previous_count, progress_time, majority_time = math.inf, get_time(), get_time()
+
+    def lacks_checkpoint_copies(copy_count: int) -> bool:
+        peers = context.peers.get_heartbeats().values()
+        holder_count = sum(peer.has_pinned_checkpoint and not peer.is_leaving for peer in peers)
+        return has_checkpoint() and holder_count < copy_count
+
+    while True:
         successor_count = len(history.list_staying_peers())
         absent_count = settled_server_count - successor_count
         # With two copies, a rolling restart need not wait, and the pool still survives the loss of a disk.
         copy_count = 2 if successor_count > 1 and absent_count <= COPY_COUNT else 1
         survey = await history.survey_copies()
-        if not (pending_count := survey.count_steps_to_hand_over(context.info, step_count, copy_count)):
+        pending_count = survey.count_steps_to_hand_over(context.info, step_count, copy_count)
+        if not (pending_count or lacks_checkpoint_copies(copy_count)):
             return False
+        # The staying servers may first copy the shares of other leaving ones.
+        if (total_count := survey.count_pending_copies(step_count, COPY_COUNT)) < previous_count:
+            progress_time = get_time()
+        previous_count = total_count
         if successor_count and absent_count <= max(COPY_COUNT, successor_count):
-            deadline = math.inf
+            has_last_copy = survey.count_steps_to_hand_over(
+                context.info, step_count, 1
+            ) or lacks_checkpoint_copies(1)
+            deadline = math.inf if has_last_copy else progress_time + SPARE_COPY_TIMEOUT_SECONDS
+            majority_time = get_time()
+        elif successor_count and lacks_checkpoint_copies(1):  # Its download shows no progress.
+            deadline = progress_time + SPARE_COPY_TIMEOUT_SECONDS
         else:
-            deadline = min(deadline, get_time() + _POOL_STOP_TIMEOUT_SECONDS)
+            deadline = max(progress_time, majority_time) + _POOL_STOP_TIMEOUT_SECONDS
+        if get_time() >= deadline:
+            return True
         if get_time() >= next_log_time:
             next_log_time = get_time() + _LOG_INTERVAL_SECONDS
             _logger.warning(
-                "delaying the stop until %d steps of the history have copy_count=%d on other servers",
+                "delaying the stop until %d steps of the history and any pinned checkpoint have "
+                "copy_count=%d on other servers, or all servers are stopping",
                 pending_count,
                 copy_count,
             )
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-    return True
 
 
 def _is_pool_stopping(context: MemberContext) -> bool:

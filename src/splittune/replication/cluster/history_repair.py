@@ -48,13 +48,13 @@ class _Assessment:
 
 
 class HistoryRepair:
-    def __init__(self, context: MemberContext, is_eligible: Callable[[], bool]) -> None:
-        """is_eligible returns this server's `Heartbeat.is_eligible`."""
+    def __init__(self, context: MemberContext, can_survey: Callable[[], bool]) -> None:
+        """can_survey returns whether this server is caught up and has a working disk, even a full one."""
         self.settled_server_count = 0  # Of the last survey that found all copies on staying servers.
         self._context = context
         self._history = context.history
         self._store = context.history.store
-        self._is_eligible = is_eligible
+        self._can_survey = can_survey
         self._assessment: _Assessment | None = None  # None before the first survey, and while none is needed.
         self._has_copied_share = False
         self._placement: list[list[str]] = []
@@ -129,7 +129,7 @@ class HistoryRepair:
     async def _survey_forever(self) -> None:
         while True:
             inputs = self._get_survey_inputs()
-            if self._is_eligible() and not self._history.is_leaving:
+            if self._can_survey() and not self._history.is_leaving:
                 await self._assess_copies()
             assessment = self._assessment
             is_idle = assessment is None or (
@@ -147,7 +147,7 @@ class HistoryRepair:
         history = self._history
         return (
             self._context.view.record.epoch,
-            self._is_eligible(),
+            self._can_survey(),
             set(history.list_current_peers()),
             set(history.list_staying_peers()),
             history.is_checked,

@@ -90,6 +90,11 @@ class HistorySurvey:
         sizes = np.minimum(self._last_numbers, step_count) + 1 - self._first_numbers
         return int(sizes.sum(where=is_pending & (sizes > 0)))
 
+    def count_pending_copies(self, step_count: int, copy_count: int) -> int:
+        """Return how many records staying servers must copy, for copy_count of each step up to step_count."""
+        sizes = np.maximum(np.minimum(self._last_numbers, step_count) + 1 - self._first_numbers, 0)
+        return int((sizes * np.maximum(copy_count - self._staying_counts, 0)).sum())
+
     def list_holders(self, step_number: int) -> list[MemberInfo]:
         index = int(self._last_numbers.searchsorted(step_number))
         return [info for info, is_held in self._is_held.items() if is_held[index : index + 1].any()]

@@ -132,7 +132,10 @@ class HistoryFiles:
             if not is_damage_error(error):
                 raise
             # The kernel reads a block before it changes part of it, so only a whole one replaces a bad one.
-            for block_offset, block in (await self._read_blocks(name, offset, len(rows))).items():
+            # A write beyond the end of the file also changes its last block.
+            last_offset = max(0, (await self._disk.list_sizes()).get(name, 0) - 1)
+            blocks = await self._read_blocks(name, min(offset, last_offset), 1)
+            for block_offset, block in (blocks | await self._read_blocks(name, offset, len(rows))).items():
                 if block is None:
                     await self._disk.write(name, block_offset, [bytes(_BLOCK_SIZE_BYTES)])
             await self._disk.write(name, offset, [rows])

@@ -8,9 +8,9 @@ from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.log_coverage import get_all_pieces
 from splittune.replication.formats.peer_messages import Heartbeat
-from splittune.replication.formats.placement import COPY_COUNT
+from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.formats.pool_record import PoolRecord
-from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.interface import MemberInfo, PoolUnavailableError
 
 _logger = logging.getLogger(__name__)
 
@@ -47,10 +47,20 @@ def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_s
                 pieces = coverage.get_pieces(*versions, is_holder=member_id in holder_ids)
                 for count in range(max_count, 0, -1):
                     pieces_by_count[count] |= pieces_by_count[count - 1] & pieces
-        # A heartbeat may precede its sender's last write.
-        return max(pieces_by_count.count(pieces_by_count[0]) - 1, max_count - len(ranks - writer_ranks))
+        # A heartbeat may precede its sender's last write. A quorum has max_count holders, in 2 zones.
+        zones = {record.holders[rank].zone for rank in ranks}
+        absent_zones = {record.holders[rank].zone for rank in ranks - writer_ranks}
+        min_count = max(max_count - len(ranks - writer_ranks), int(len(absent_zones) == 1 < len(zones)))
+        return max(pieces_by_count.count(pieces_by_count[0]) - 1, min_count)
 
     return min(map(count_set_copies, record.get_placement(tile_sizes).holder_sets))
+
+
+def reduces_copies(record: PoolRecord, members: Sequence[MemberInfo]) -> bool:
+    """Return whether members would store the state on fewer disks than record's, or newly in one zone."""
+    return len(members) < min(COPY_COUNT, len(record.members)) or not can_lose_any_zone(
+        (member.zone for member in members), (member.zone for member in record.members)
+    )
 
 
 async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSize:

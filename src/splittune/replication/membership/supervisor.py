@@ -14,6 +14,7 @@ from splittune.replication.cluster.history_repair import HistoryRepair
 from splittune.replication.cluster.pool_view import Connectivity
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import Heartbeat
+from splittune.replication.membership.copies import reduces_copies
 from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
 from splittune.replication.membership.lifecycle import Lifecycle
 from splittune.replication.ports import MetadataUnavailableError
@@ -24,6 +25,8 @@ _HEARTBEATS_PER_TIMEOUT = 5
 _MIN_INTERVAL_SECONDS = 0.005  # Combines the reactions to a burst of failure reports.
 _MAX_TIMEOUT_FACTOR = 8
 _DIAGNOSIS_FRACTION = 0.25  # Of the lag timeout. After waiting that long, a member looks for the cause.
+# A leave that reduces the copies may be the start of a stop of the whole pool, which needs no new epoch.
+STOP_SIGNAL_SKEW_SECONDS = 3.0
 _logger = logging.getLogger(__name__)
 
 
@@ -34,7 +37,7 @@ class Supervisor:
         self.unavailable_reason = "starting"  # Empty while this member may accept steps.
         self.is_copying_history = False  # Only that keeps this member from joining.
         self.has_pinned_checkpoint: Callable[[], bool] = lambda: False
-        self.history_repair = HistoryRepair(context, self._is_eligible)
+        self.history_repair = HistoryRepair(context, self._can_survey_history)
         self._context = context
         self._runner = runner
         self._transfer = transfer
@@ -106,10 +109,15 @@ class Supervisor:
 
     async def run_reconfiguration_loop(self) -> None:
         context, runner = self._context, self._runner
-        failure_epoch, failure_time = None, 0.0
+        failure_epoch, failure_time, reduction_time = None, 0.0, math.inf
         while True:
             record = context.view.record
             change = self.decide_change() if context.view.has_grace_period_elapsed else None
+            if change is not None and change.is_planned and reduces_copies(record, change.members):
+                reduction_time = min(reduction_time, get_time() + STOP_SIGNAL_SKEW_SECONDS)
+                change = change if get_time() >= reduction_time else None
+            else:
+                reduction_time = math.inf
             # Only the coordinator makes planned changes, and only once the copy count is restored.
             is_boundary_needed = (
                 change is not None
@@ -185,6 +193,10 @@ class Supervisor:
         if context.disk.pending_seconds > context.settings.lag_timeout_seconds / 2:
             return f"the disk has not answered for {context.disk.pending_seconds:.0f} s"
         return "the metadata store has not answered a write" if context.view.has_failed_swap else ""
+
+    def _can_survey_history(self) -> bool:
+        context = self._context
+        return self._lifecycle.state.is_caught_up and context.disk.holds_copies and context.view.is_connected
 
     def _is_eligible(self) -> bool:
         state = self._lifecycle.state

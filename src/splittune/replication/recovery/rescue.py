@@ -1,7 +1,7 @@
 """One rule: a member that cannot confirm COPY_COUNT durable copies of its version writes it (journal/0252).
 
-It writes an ordinary snapshot of all parts, while the pool waits and before its process exits. That needs
-neither the metadata store nor another member.
+So does one that finds them all in one other zone. It writes an ordinary snapshot of all parts, while the pool
+waits and before its process exits. That needs neither the metadata store nor another member.
 """
 
 import asyncio
@@ -16,8 +16,9 @@ from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 
 _POLL_INTERVAL_SECONDS = 0.25
-# The next commit restores the copies at less cost, so each remaining copy gives it the time of a round.
-_MIN_DELAY_PER_COPY_SECONDS = 0.75
+# The next commit restores the copies at less cost, so each remaining copy gives it some time.
+_DELAY_PER_COPY_SECONDS = 0.75
+_RETRY_INTERVAL_SECONDS = 4.0
 _CONFIRMATION_TIMEOUT_FRACTION = 0.4  # Of the peer timeout: two heartbeat intervals.
 _logger = logging.getLogger(__name__)
 
@@ -30,37 +31,53 @@ class VersionRescue:
         self._context = context
         self._count_copies = count_copies
         self._lock = asyncio.Lock()
-        self._written_version: int | None = None
 
     async def watch_copies_forever(self) -> None:
         context = self._context
-        delay_per_copy_seconds = max(_MIN_DELAY_PER_COPY_SECONDS, context.settings.target_round_seconds)
-        exposure: tuple[int, float] | None = None  # A version that lacks copies, and since when it does.
+        exposure: tuple[LogEntry, float] | None = None  # The snapshot that is needed, and since when.
         while True:
+            previous_version = context.view.record.version
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            record = context.view.record
-            copy_count = self._count_copies(context.peers.get_heartbeats())
-            if not self._must_write(record, copy_count):
+            record, heartbeats = context.view.record, context.peers.get_heartbeats()
+            copy_count = self._count_copies(heartbeats)
+            lacks_copies = copy_count < min(COPY_COUNT, len(record.holders)) or (
+                record.version == previous_version
+                and len({holder.zone for holder in record.holders}) > 1
+                and self._depends_on_other_zone(heartbeats)
+            )
+            if not lacks_copies or (entry := self._select_entry(record, copy_count)) is None:
                 exposure = None
-            elif exposure is None or exposure[0] != record.version:
+            elif exposure is None or exposure[0] != entry:
                 # After a pause of this process, one poll may precede the peers' heartbeats.
-                exposure = record.version, get_time()
-            elif get_time() - exposure[1] >= copy_count * delay_per_copy_seconds:
+                exposure = entry, get_time()
+            elif get_time() - exposure[1] >= min(copy_count, COPY_COUNT - 1) * _DELAY_PER_COPY_SECONDS:
                 if not (has_space := await self._make_space(copy_count)):
                     _logger.warning("the disk has no space to write version=%d from memory", record.version)
                 if not (has_space and await self._write_version(record, copy_count)):
-                    await asyncio.sleep(context.settings.lag_timeout_seconds)
+                    await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                 exposure = None
 
     async def secure_version(self) -> None:
-        """Apply the rule before an exit. Only heartbeats that arrive after the call confirm a copy."""
-        context = self._context
+        """Apply the rule before an exit. Only heartbeats that arrive after the call confirm a copy.
+
+        It also applies if the remaining holders are fewer or in one zone, since they may be about to stop.
+        """
+        context, record = self._context, self._context.view.record
         # A peer that is leaving too needs this member's heartbeats, even if this member has nothing to write.
         has_leaving_peer = any(peer.is_leaving for peer in context.peers.get_heartbeats().values())
-        if has_leaving_peer or self._must_write(context.view.record, 0):
+        if has_leaving_peer or self._select_entry(record, 0):
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
-            await self._write_version(context.view.record, self._count_copies(heartbeats))
+            copy_count = self._count_copies(heartbeats)
+            if copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
+                await self._write_version(context.view.record, copy_count)
+
+    def _depends_on_other_zone(self, heartbeats: Mapping[str, Heartbeat]) -> bool:
+        """Return whether the loss of one zone, which this member is not in, would leave no copy."""
+        return any(
+            not self._count_copies({key: peer for key, peer in heartbeats.items() if peer.info.zone != zone})
+            for zone in {peer.info.zone for peer in heartbeats.values()} - {self._context.info.zone}
+        )
 
     async def _make_space(self, copy_count: int) -> bool:
         """Return whether the disk can afford the snapshot.
@@ -70,34 +87,43 @@ class VersionRescue:
         log_writer = self._context.log_writer
         return await log_writer.reclaim_space() or (copy_count == 0 and await log_writer.has_snapshot_space())
 
-    def _must_write(self, record: PoolRecord, copy_count: int) -> bool:
+    def _select_entry(self, record: PoolRecord, copy_count: int) -> LogEntry | None:
+        """Return the snapshot with which this member can add a copy, if there is one."""
         context = self._context
-        if copy_count >= min(COPY_COUNT, len(record.holders)):
-            return False
-        if record.version != context.replica.version or record.version == self._written_version:
-            return False
+        version = min(part_version or 0 for part_version in context.replica.part_versions.values())
+        # Without any copy, an earlier version is the base for the rounds that other disks may still have.
+        if (
+            context.disk.error
+            or not 0 < version <= record.version
+            or (version < record.version and copy_count)
+        ):
+            return None
+        entry = record.get_round_entry(version + 1)._replace(kind=EntryKind.SNAPSHOT)
+        if not record.is_entry_needed(entry) or context.committed_log.is_intact(entry):
+            return None
         tile_sizes, member_ids = context.replica.trainer.tile_sizes, [h.member_id for h in record.holders]
         holds_all_tiles = context.info.member_id in member_ids and len(tile_sizes) == len(
             record.get_placement(tile_sizes).held_tiles[member_ids.index(context.info.member_id)]
         )
         coverage = context.committed_log.get_coverage(record)
-        return not coverage.has_all_pieces(record.snapshot_version, record.version, is_holder=holds_all_tiles)
+        has_copy = coverage.has_all_pieces(record.snapshot_version, version, is_holder=holds_all_tiles)
+        return None if has_copy else entry
 
     async def _write_version(self, record: PoolRecord, copy_count: int) -> bool:
         """Return False if the disk failed."""
         context = self._context
-        entry = LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.version + 1)
         parts = list(context.replica.part_versions)
         async with self._lock:
+            if (entry := self._select_entry(record, copy_count)) is None:
+                return True
+            version = entry.version - 1
+            content_id = record.get_content_id() if context.replica.version == record.version else b""
             try:
-                if self._must_write(record, copy_count) and await context.log_writer.write_snapshot(
-                    entry, parts, lambda: context.view.record.version == record.version
+                if await context.log_writer.write_snapshot(
+                    entry, parts, lambda: context.view.record.version == record.version, content_id
                 ):
-                    self._written_version = record.version
-                    _logger.warning(
-                        "version=%d had copy_count=%d; wrote it from memory", record.version, copy_count
-                    )
+                    _logger.warning("version=%d had copy_count=%d; wrote it from memory", version, copy_count)
             except OSError as error:
-                _logger.warning("cannot write version=%d from memory: %s", record.version, error)
+                _logger.warning("cannot write version=%d from memory: %s", version, error)
                 return False
         return True

@@ -98,7 +98,8 @@ class RoundAttempt:
             (group for s in scores for group in s.groups), plan.commands, state.ledger
         )
         arithmetics = collapse_arithmetics(list(state.arithmetics))
-        if arithmetics != state.ledger.arithmetic_history.get_arithmetics(state.ledger.version):
+        recorded_arithmetics = state.ledger.arithmetic_history.get_arithmetics(state.ledger.version)
+        if update.sessions and arithmetics != recorded_arithmetics:
             update = msgspec.structs.replace(update, arithmetics=arithmetics)
         self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
         await self.milestones.is_staged.wait()

@@ -30,6 +30,7 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.formats.start_files import derive_start_id
 from splittune.replication.rounds.channel import RoundChannel
+from splittune.replication.state.committed_log import EMPTY_LEDGER_UPDATE
 
 
 class RoundAbortedError(SplittuneError):
@@ -120,7 +121,9 @@ class RoundCommit:
         last_version = coverage.snapshot_version
         interval = context.settings.snapshot_interval_versions
         is_due = not last_version or record.version >= last_version + interval
-        if is_due and not context.log_writer.is_writing_snapshot:
+        if is_due and not (
+            context.log_writer.is_writing_snapshot or context.committed_log.has_unconfirmed_snapshot(record)
+        ):
             context.log_writer.submit_snapshot(
                 LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.version), self._parts
             )
@@ -149,6 +152,7 @@ class RoundCommit:
             start_ids=tuple(derive_start_id(member.incarnation) for member in record.members),
             timeline=control.timeline,
             is_rolled_back=is_rolled_back,
+            is_empty=result.updates[LEDGER_PART] == EMPTY_LEDGER_UPDATE or msgspec.UNSET,
             earlier_epochs=tuple(
                 (e, last) for e, last in epochs if e < record.epoch and last + 1 >= watermark
             ),

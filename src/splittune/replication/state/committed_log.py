@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
+from enum import Flag, auto
 
 import msgspec
 
@@ -27,16 +28,29 @@ from splittune.replication.formats.round_log import (
     list_snapshot_parts,
     parse_entry_names,
 )
+from splittune.replication.state.ledger import LedgerUpdate
 from splittune.replication.state.replica import is_replay_cheaper
 
+# With `PoolRecord.get_content_id`, the name of an empty blob in a snapshot that has one whole version.
+CONTENT_BLOB_PREFIX = "content/"
+EMPTY_LEDGER_UPDATE = msgspec.msgpack.encode(LedgerUpdate(b"", []))  # Of a round without steps or commands.
 _MAX_DELTA_SIZE_BYTES = 4 << 20
 _logger = logging.getLogger(__name__)
+
+
+class DeletionScope(Flag):
+    OBSOLETE = 0  # Entries below the watermark, and those of aborted rounds.
+    SUPERSEDED = auto()  # Torn files, and what the latest snapshot with a confirmed digest stands for.
+    UNCONFIRMED = auto()  # Later snapshots, which no vote has named, unless they were written as a last copy.
+    BEFORE_LAST_COPY = auto()  # What such a last copy stands for, although its digest is not confirmed.
 
 
 @dataclass
 class _Item:
     manifest_hash: bytes = b""  # Of a round.
-    part_count: int = 0  # Of a snapshot.
+    part_count: int = 0  # Of a snapshot, like the next two.
+    last_part_version: int = 0
+    content_id: bytes = b""  # See CONTENT_BLOB_PREFIX.
     is_foreign: bool = False  # It lacks some of this member's parts, as in a copy of another one's directory.
     file: BlobFile | None = None  # Opened by the first read.
     snapshot_parts: dict[str, tuple[int, str]] | None = None
@@ -60,9 +74,18 @@ class CommittedLog:
     def __contains__(self, entry: LogEntry) -> bool:
         return entry in self._items
 
-    def add_entry(self, entry: LogEntry, *, manifest_hash: bytes = b"", part_count: int = 0) -> None:
-        """Register a durable round by its manifest_hash, or a durable snapshot by its part_count."""
-        self._items[entry], self._selection = _Item(manifest_hash, part_count), None
+    def add_entry(
+        self,
+        entry: LogEntry,
+        *,
+        manifest_hash: bytes = b"",
+        part_count: int = 0,
+        last_part_version: int = 0,
+        content_id: bytes = b"",
+    ) -> None:
+        """Register a durable round by its manifest_hash, or a durable snapshot by the other arguments."""
+        self._items[entry] = _Item(manifest_hash, part_count, last_part_version, content_id)
+        self._selection = None
         if part_count and entry not in self._suspect_entries:
             self.is_damaged = False
 
@@ -94,10 +117,12 @@ class CommittedLog:
             self._unread_entries |= entries
             self._suspect_entries |= entries
 
+    def is_intact(self, entry: LogEntry) -> bool:
+        return entry in self._items and not (self._items[entry].is_foreign or entry in self._suspect_entries)
+
     def list_trusted_entries(self, record: PoolRecord) -> list[LogEntry]:
         """Return the entries that the coverage consists of."""
-        items = self._select_items(record).items()
-        return [entry for entry, item in items if not (item.is_foreign or entry in self._suspect_entries)]
+        return list(filter(self.is_intact, self._select_items(record)))
 
     async def load_entries(self, record: PoolRecord) -> None:
         """Register the readable entries that earlier processes wrote and that record needs."""
@@ -108,7 +133,13 @@ class CommittedLog:
                 _logger.warning("cannot read the round log: %s", error)
                 return
             self._unread_entries = set(entries) - self._items.keys() - self.open_entries
-        entries = sorted(filter(record.is_entry_needed, self._unread_entries))
+        is_holder = record.has_holder(self._member_id)
+        entries = [
+            entry
+            for entry in sorted(self._unread_entries)
+            if record.is_entry_needed(entry)
+            or (not is_holder and entry.kind is EntryKind.SNAPSHOT and record.is_entry_obsolete(entry))
+        ]
         last_entries = {entry.kind: entry for entry in entries}
         errors = []
         for entry in entries:
@@ -129,17 +160,21 @@ class CommittedLog:
             if entry.kind is EntryKind.ROUND:
                 rounds |= 1 << (entry.version - record.snapshot_version)
             else:
-                snapshot_version = max(snapshot_version, entry.version)
+                version = record.version + 1 if self._is_retained(record, entry) else entry.version
+                snapshot_version = max(snapshot_version, version)
                 if self._items[entry].part_count == self._part_count:
-                    full_snapshot_version = max(full_snapshot_version, entry.version)
+                    full_snapshot_version = max(full_snapshot_version, version)
         bits = rounds.to_bytes((rounds.bit_length() + 7) // 8, "little")
         return LogCoverage(
             record.commit_epoch, record.snapshot_version, bits, snapshot_version, full_snapshot_version
         )
 
     def has_last_manifest(self, record: PoolRecord) -> bool:
-        """Return whether this disk logged the round that record commits."""
-        return record.get_round_entry(record.version) in self._select_items(record)
+        """Return whether this disk logged the round that record commits, or a snapshot that names it."""
+        items, content_id = self._select_items(record), record.get_content_id()
+        return record.get_round_entry(record.version) in items or any(
+            item.content_id == content_id for item in items.values() if item.content_id
+        )
 
     async def read_delta(self, record: PoolRecord, part: int, held_version: int | None) -> PartDelta | None:
         """Return intact committed data that advances part from held_version, if this disk has any."""
@@ -166,11 +201,15 @@ class CommittedLog:
                 file, item = await self._open_file(entry, items[entry]), items[entry]
                 item.snapshot_parts = item.snapshot_parts or list_snapshot_parts(file, entry)
                 version, blob_name = item.snapshot_parts.get(name, (-1, ""))
+                is_retained = self._is_retained(record, entry)
                 if (
                     0 <= version <= record.version
-                    and is_useful(version)
+                    and is_useful(record.version if is_retained else version)
                     and (state := await self._read_blob(entry, file, blob_name))
                 ):
+                    if is_retained:
+                        update = memoryview(EMPTY_LEDGER_UPDATE if part == LEDGER_PART else b"")
+                        return PartDelta(version, memoryview(state), [update] * (record.version - version))
                     return PartDelta(version, memoryview(state), await read_updates(version))
             return None
 
@@ -185,20 +224,29 @@ class CommittedLog:
     def count_rounds(self) -> int:
         return sum(entry.kind is EntryKind.ROUND for entry in self._items)
 
-    async def delete_obsolete_entries(self, record: PoolRecord, *, includes_superseded: bool = False) -> None:
-        """With includes_superseded, also delete what this disk's latest snapshot stands for, and torn files.
+    def find_whole_snapshot(self, record: PoolRecord, version: int) -> LogEntry | None:
+        """Return an entry of version that has every part as it was before that round."""
+        entries = self.list_trusted_entries(record)
+        return next((e for e in entries if e.version == version and self._items[e].content_id), None)
 
-        Otherwise that waits for the watermark, by which time the pool has checked the snapshot's digest.
-        """
+    def has_unconfirmed_snapshot(self, record: PoolRecord) -> bool:
+        """Return whether this disk's latest snapshot has a state whose digest the pool has not checked."""
+        snapshots = self._list_snapshots(record)
+        return bool(snapshots) and not self._is_confirmed(record, snapshots[-1])
 
+    async def delete_obsolete_entries(
+        self, record: PoolRecord, scope: DeletionScope = DeletionScope.OBSOLETE
+    ) -> None:
         def is_deletable(entry: LogEntry) -> bool:
             # A round that lacks copies may be lost with one disk, and its parent is acked.
-            if entry in self.open_entries or record.lacks_copies:
+            if entry in self.open_entries or record.lacks_copies or self._is_retained(record, entry):
                 return False
-            return record.is_entry_obsolete(entry) or (
-                includes_superseded and self._is_superseded(record, entry)
-            )
+            if entry in (self._unread_entries or ()) and entry.kind is EntryKind.SNAPSHOT and not is_holder:
+                return False  # It may have to be retained.
+            return record.is_entry_obsolete(entry) or self._is_superseded(record, entry, scope)
 
+        if not (is_holder := record.has_holder(self._member_id)):
+            await self.load_entries(record)
         try:
             for entry in filter(is_deletable, await self._log.list_entries()):
                 self.remove_entry(entry)
@@ -206,21 +254,54 @@ class CommittedLog:
         except OSError as error:
             _logger.warning("cannot truncate the round log: %s", error)
 
-    def _is_superseded(self, record: PoolRecord, entry: LogEntry) -> bool:
-        if not record.is_entry_needed(entry) or entry in (self._unread_entries or ()):
+    def _is_retained(self, record: PoolRecord, entry: LogEntry) -> bool:
+        """Return whether entry is a former holder's snapshot that only empty rounds have followed."""
+        content_id = self._items[entry].content_id if entry in self._items else b""
+        return (
+            bool(content_id)
+            and content_id == record.get_content_id()
+            and entry.version <= record.version + 1
+            and not record.has_holder(self._member_id)
+        )
+
+    def _list_snapshots(self, record: PoolRecord) -> list[LogEntry]:
+        return sorted(e for e in self.list_trusted_entries(record) if e.kind is EntryKind.SNAPSHOT)
+
+    def _is_confirmed(self, record: PoolRecord, snapshot: LogEntry) -> bool:
+        # A logged manifest has this member's digest of the round's parent, and the pool has committed it.
+        return snapshot.version <= record.get_next_watermark() or any(
+            entry.kind is EntryKind.ROUND and entry.version > self._items[snapshot].last_part_version
+            for entry in reversed(self._select_items(record))
+        )
+
+    def _is_superseded(self, record: PoolRecord, entry: LogEntry, scope: DeletionScope) -> bool:
+        if not (scope and record.is_entry_needed(entry)) or entry in (self._unread_entries or ()):
             return False
-        snapshots = (e for e in self._select_items(record) if e.kind is EntryKind.SNAPSHOT)
-        latest_snapshot = max(snapshots, default=None)
-        if latest_snapshot is None or latest_snapshot not in self.list_trusted_entries(record):
+        snapshots = self._list_snapshots(record)
+        whole_snapshots = [e for e in snapshots if self._items[e].content_id]
+        confirmed = [
+            e
+            for e in snapshots
+            if self._is_confirmed(record, e)
+            or (DeletionScope.BEFORE_LAST_COPY in scope and e in whole_snapshots)
+        ]
+        if not confirmed:
             return False
-        if entry.kind is EntryKind.SNAPSHOT:
-            return entry != latest_snapshot
-        return entry.version < min(latest_snapshot.version, record.version)
+        if entry.kind is not EntryKind.SNAPSHOT:
+            return entry.version < min(confirmed[-1].version, record.version)
+        if entry in self._items and entry > confirmed[-1]:
+            return DeletionScope.UNCONFIRMED in scope and entry in snapshots and entry not in whole_snapshots
+        return entry != confirmed[-1]
 
     async def _read_item(self, record: PoolRecord, entry: LogEntry, *, is_last: bool) -> _Item | None:
         file, item = await self._log.open_entry(entry), _Item()
         if entry.kind is EntryKind.SNAPSHOT:
-            item.part_count = len(file.blob_names)
+            for name, (version, _) in list_snapshot_parts(file, entry).items():
+                if name.startswith(CONTENT_BLOB_PREFIX):
+                    item.content_id = bytes.fromhex(name.removeprefix(CONTENT_BLOB_PREFIX))
+                else:
+                    item.part_count += 1
+                    item.last_part_version = max(item.last_part_version, version)
         elif encoded_manifest := await file.read_blob(MANIFEST_BLOB):
             item.manifest_hash = msgspec.msgpack.decode(encoded_manifest, type=Manifest).compute_hash()
         if not (item.part_count or item.manifest_hash):
@@ -265,7 +346,11 @@ class CommittedLog:
     def _select_items(self, record: PoolRecord) -> dict[LogEntry, _Item]:
         """Return the entries that record needs, from after any epoch in which this disk has a wrong round."""
         if not (self._selection and self._selection[0] is record):
-            items = {entry: item for entry, item in self._items.items() if record.is_entry_needed(entry)}
+            items = {
+                entry: item
+                for entry, item in self._items.items()
+                if record.is_entry_needed(entry) or self._is_retained(record, entry)
+            }
             wrong_epochs = (
                 entry.epoch
                 for entry, item in items.items()

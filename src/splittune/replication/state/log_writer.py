@@ -18,10 +18,11 @@ from splittune.common.concurrency import ChangeSignal, get_time, run_all, run_un
 from splittune.job.server_cost import EXPORT_BYTES_PER_WEIGHT, SPARE_LOG_BYTES
 from splittune.replication.formats.pool_record import PoolRecord, get_part_blob_name
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, get_snapshot_blob_name
-from splittune.replication.state.committed_log import CommittedLog
+from splittune.replication.state.committed_log import CONTENT_BLOB_PREFIX, CommittedLog, DeletionScope
 from splittune.replication.state.replica import Replica
 
 _EXPORTED_PART_COUNT = 4  # At a time. A commit waits for these copies before it changes the weights.
+_ROUND_BYTES_PER_WEIGHT = 1
 
 
 class _Round(NamedTuple):
@@ -100,17 +101,22 @@ class LogWriter:
         await self._signal.wait_until(lambda: entry in self._committed_log or entry.epoch in self._errors)
         self.check_disk(entry.epoch)
 
-    async def reclaim_space(self, max_log_bytes: float = math.inf) -> bool:
+    async def reclaim_space(
+        self, max_log_bytes: float = math.inf, scope: DeletionScope = DeletionScope.SUPERSEDED
+    ) -> bool:
         """Return True if a copy of the whole state fits on the disk, and with the log in max_log_bytes.
 
-        Otherwise delete all entries that are superseded.
+        Otherwise delete the entries of scope.
         """
-        required_bytes = EXPORT_BYTES_PER_WEIGHT * sum(self._replica.trainer.tile_sizes)
+        weight_count = sum(self._replica.trainer.tile_sizes)
         with suppress(OSError):  # The next write reports a failed disk.
             unused_bytes = max_log_bytes - await self._log.get_size_bytes()
-            if min(await self._log.get_free_bytes(), unused_bytes) >= required_bytes:
+            free_bytes = await self._log.get_free_bytes()
+            if min(free_bytes, unused_bytes) >= EXPORT_BYTES_PER_WEIGHT * weight_count:
                 return True
-        await self._committed_log.delete_obsolete_entries(self._get_record(), includes_superseded=True)
+            if free_bytes < _ROUND_BYTES_PER_WEIGHT * weight_count:  # No round could confirm a digest.
+                scope |= DeletionScope.BEFORE_LAST_COPY
+        await self._committed_log.delete_obsolete_entries(self._get_record(), scope)
         return False
 
     async def has_snapshot_space(self) -> bool:
@@ -124,24 +130,35 @@ class LogWriter:
         await run_until_first(self._write_rounds(), self._write_snapshots())
 
     async def write_snapshot(
-        self, entry: LogEntry, parts: Sequence[int], is_needed: Callable[[], bool]
+        self, entry: LogEntry, parts: Sequence[int], is_needed: Callable[[], bool], content_id: bytes = b""
     ) -> bool:
         """Stream parts from the replica while rounds continue, and return False if that was abandoned.
 
-        Each part is stored with the version at which it was copied. Raises OSError.
+        Each part is stored with the version at which it was copied. With a content_id, that must be the
+        version before entry's. Raises OSError.
         """
+        versions = {entry.version - 1}
+
+        def get_blob_name(part: int) -> str:
+            version = self._replica.part_versions[part]
+            if version is None or version < entry.version - 1 or (content_id and version >= entry.version):
+                raise _SnapshotAbandonedError
+            versions.add(version)
+            return get_snapshot_blob_name(get_part_blob_name(part), version)
 
         async def export_parts() -> AsyncIterator[tuple[str, Buffer]]:
             replica = self._replica
             for start in range(0, len(parts), _EXPORTED_PART_COUNT):
                 batch = parts[start : start + _EXPORTED_PART_COUNT]
                 async with replica.lock:
-                    version = replica.version
-                    if version is None or version < entry.version - 1 or not is_needed():
+                    if not is_needed():
                         raise _SnapshotAbandonedError
+                    names = list(map(get_blob_name, batch))
                     states = await run_all(map(replica.export_part, batch))
-                for part, state in zip(batch, states, strict=True):
-                    yield get_snapshot_blob_name(get_part_blob_name(part), version), state
+                for name, state in zip(names, states, strict=True):
+                    yield name, state
+            if content_id:
+                yield CONTENT_BLOB_PREFIX + content_id.hex(), b""
 
         if entry in self._committed_log.open_entries:
             return False
@@ -152,7 +169,9 @@ class LogWriter:
                 except (_SnapshotAbandonedError, OSError):
                     await self._log.delete_entry(entry)
                     raise
-            self._committed_log.add_entry(entry, part_count=len(parts))
+            self._committed_log.add_entry(
+                entry, part_count=len(parts), last_part_version=max(versions), content_id=content_id
+            )
             return True
         return False
 
@@ -166,12 +185,32 @@ class LogWriter:
         snapshot = self._snapshot
         assert snapshot is not None
         try:
-            await self.reclaim_space(SPARE_LOG_BYTES)
-            await self.write_snapshot(*snapshot, lambda: self._snapshot is snapshot)
+            scope = DeletionScope.SUPERSEDED | DeletionScope.UNCONFIRMED
+            if await self.reclaim_space(SPARE_LOG_BYTES, scope) or not await self._link_snapshot(
+                snapshot.entry
+            ):
+                await self.write_snapshot(
+                    *snapshot, lambda: self._snapshot is snapshot and self._replica.version is not None
+                )
         except OSError as error:
             self._errors = {snapshot.entry.epoch: error}
         if self._snapshot is snapshot:
             self._snapshot = None
+
+    async def _link_snapshot(self, entry: LogEntry) -> bool:
+        """Return whether a snapshot of `VersionRescue` now serves as entry, which then takes no space."""
+        source = self._committed_log.find_whole_snapshot(self._get_record(), entry.version)
+        if source is None or source == entry or entry in self._committed_log.open_entries:
+            return source == entry
+        async with self._open_entry(entry):
+            try:
+                await self._log.link_entry(source, entry)
+            except OSError:  # Some file systems have no links.
+                await self._log.delete_entry(entry)
+                return False
+        part_count = len(self._replica.part_versions)
+        self._committed_log.add_entry(entry, part_count=part_count, last_part_version=entry.version - 1)
+        return True
 
     async def _write_rounds(self) -> None:
         while True:

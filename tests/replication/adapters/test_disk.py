@@ -1,0 +1,27 @@
+import asyncio
+from contextlib import closing
+
+import pytest
+
+from splittune.common.errors import InvalidInputError
+from splittune.replication.adapters.disk import DirectoryDisk
+
+
+def test_replaced_directory_is_used_only_once_it_is_reopened_and_locked(tmp_path):
+    path = tmp_path / "data"
+    with closing(DirectoryDisk(path)) as disk:
+        assert not asyncio.run(disk.reopen_directory())
+        path.rename(tmp_path / "old")
+        with closing(DirectoryDisk(path)):
+            with pytest.raises(OSError, match="was replaced"):
+                asyncio.run(disk.write("file", 0, [b"a"]))
+            with pytest.raises(InvalidInputError, match="in use"):
+                asyncio.run(disk.reopen_directory())
+
+        assert asyncio.run(disk.reopen_directory())
+
+        asyncio.run(disk.write("file", 0, [b"b"]))
+        assert (path / "file").read_bytes() == b"b"
+        DirectoryDisk(tmp_path / "old").close()
+        with pytest.raises(InvalidInputError, match="in use"):
+            DirectoryDisk(path)

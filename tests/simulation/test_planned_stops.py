@@ -1,0 +1,53 @@
+"""A planned stop leaves as many copies and zones as there were, however its signals are spread."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.harness import Simulation
+from tests.simulation.test_disk_monitoring import become_idle, restart_without_disks
+from tests.simulation.test_history_handover import stop_servers
+from tests.simulation.test_scenarios import run_after_warm_up
+
+
+def create_pool(server_count, has_zones):
+    """Return a simulation, and the names of the two halves of its servers."""
+    simulation = Simulation(server_count, server_count=server_count, device_count=2)
+    halves = simulation.names[: server_count // 2], simulation.names[server_count // 2 :]
+    if has_zones:
+        simulation.zones |= dict.fromkeys(halves[1], "late")
+    return simulation, *halves
+
+
+@pytest.mark.parametrize(("server_count", "has_zones"), [(3, False), (4, False), (6, True), (10, True)])
+@pytest.mark.parametrize(("skew_seconds", "is_idle"), [(0.5, True), (2.0, False), (20.0, True)])
+def test_stopped_pool_survives_the_loss_of_the_disks_that_stopped_last(
+    server_count, has_zones, skew_seconds, is_idle
+):
+    simulation, early_names, late_names = create_pool(server_count, has_zones)
+
+    @run_after_warm_up(simulation)
+    async def stop_in_two_groups():
+        if is_idle:
+            await become_idle(simulation)
+        for name in early_names:
+            simulation.processes[name].member.leave()
+        await asyncio.sleep(skew_seconds)
+        await stop_servers(simulation, simulation.names)
+        restart_without_disks(simulation, late_names)
+
+
+@pytest.mark.parametrize(("server_count", "has_zones"), [(4, False), (10, True)])
+def test_snapshot_of_a_stopped_server_outlasts_later_empty_rounds(server_count, has_zones):
+    simulation, early_names, late_names = create_pool(server_count, has_zones)
+
+    @run_after_warm_up(simulation)
+    async def stop_in_turn():
+        await become_idle(simulation)
+        for name in simulation.names:
+            await stop_servers(simulation, [name])
+        file_names = {name for name in simulation.disks[early_names[-1]].files if name.startswith("snapshot")}
+        restart_without_disks(simulation, late_names)
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(8)
+        assert file_names and file_names.isdisjoint(simulation.disks[early_names[-1]].files)

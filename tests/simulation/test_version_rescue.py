@@ -1,0 +1,125 @@
+"""The write of a version from memory, and the deletions that make space for snapshots."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from splittune.replication.formats.peer_messages import Envelope, RoundMessage
+from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.state import log_writer
+from tests.simulation.copy_checks import count_real_copies, list_real_copies
+from tests.simulation.harness import Simulation
+from tests.simulation.ports import TILE_COUNT, SimulatedDisk
+from tests.simulation.test_copies import use_large_tiles
+from tests.simulation.test_disk_monitoring import become_idle, break_disk, restart_without_disks
+from tests.simulation.test_scenarios import measure_commit_gap, restart_pool, run_after_warm_up
+
+
+def test_write_starts_within_two_seconds_with_the_round_time_of_a_large_model():
+    simulation = Simulation(1, server_count=5, target_round_seconds=23.5)
+
+    @run_after_warm_up(simulation)
+    async def lose_two_copies():
+        await become_idle(simulation)
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        for name in ("s2", "s3"):
+            simulation.kill_process(name)
+            simulation.replace_disk(name)
+        assert count_real_copies(simulation) == 2
+        await simulation.wait_until(lambda: count_real_copies(simulation) == 3, 2.1)
+        simulation.cut_links.clear()
+        restart_without_disks(simulation, [])
+
+
+def test_idle_pool_restores_the_copy_in_a_second_zone():
+    simulation = Simulation(2, server_count=4)
+    simulation.zones["s3"] = "small"
+
+    @run_after_warm_up(simulation)
+    async def lose_snapshots_then_zone():
+        await become_idle(simulation)
+        break_disk(simulation, "s3", "delete snapshots")
+        await simulation.wait_until(lambda: all("s3" in names for names in list_real_copies(simulation)), 4)
+        restart_without_disks(simulation, ["s0", "s1", "s2"])
+
+
+def test_survivor_that_is_behind_writes_its_version_if_no_copy_is_left():
+    simulation = Simulation(3, server_count=5, snapshot_interval_versions=1000)
+    names = ["s0", "s1", "s2", "s3"]
+
+    @run_after_warm_up(simulation)
+    async def lose_snapshots():
+        survivor = simulation.processes["s4"]
+        receive, version = survivor.network.receive, simulation.record.version + 3
+
+        def drop_later_rounds(header, body):
+            message = msgspec.msgpack.decode(header, type=Envelope).message
+            if not (isinstance(message, RoundMessage) and message.version > version):
+                receive(header, body)
+
+        survivor.network.receive = drop_later_rounds
+        await simulation.wait_until(lambda: simulation.record.version > version, 3)
+        simulation.cut_power(names)
+        for name in names:
+            break_disk(simulation, name, "delete snapshots")
+        await asyncio.sleep(3)
+        assert survivor.member.ledger.version == version
+        restart_pool(simulation)
+
+
+@pytest.mark.parametrize("free_bytes_per_weight", [9.2, 11])
+def test_pool_commits_after_the_last_copy_has_filled_the_disks(monkeypatch, free_bytes_per_weight):
+    simulation, tile_size = Simulation(4, server_count=8, snapshot_interval_versions=1000), 100_000
+    use_large_tiles(monkeypatch, tile_size)
+
+    @run_after_warm_up(simulation)
+    async def lose_holders():
+        await become_idle(simulation)
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        for disk in simulation.disks.values():
+            disk.capacity_bytes = disk.get_used_bytes() + int(free_bytes_per_weight * tile_size * TILE_COUNT)
+        for name in ("s0", "s2", "s4", "s6"):
+            simulation.replace_disk(name)
+        await simulation.wait_until(lambda: count_real_copies(simulation) >= 3, 5)
+        simulation.cut_links.clear()
+        simulation.is_idle = False
+        version = simulation.record.version
+        await simulation.wait_until(lambda: simulation.record.version > version + 2, 20)
+
+
+def test_log_keeps_its_entries_until_the_digest_of_the_next_snapshot_is_confirmed(monkeypatch):
+    simulation = Simulation(5, min_round_seconds=0.02)
+    monkeypatch.setattr(log_writer, "SPARE_LOG_BYTES", 1)  # As with a large model.
+
+    @run_after_warm_up(simulation)
+    async def snapshot_wrong_weights():
+        await become_idle(simulation)
+        process, record = simulation.processes["s2"], simulation.record
+        writer = process.member._context.log_writer
+        process.trainer.weights[0] = (1, 1)
+        writer.submit_snapshot(
+            LogEntry(EntryKind.SNAPSHOT, record.epoch, record.version + 1), range(-1, TILE_COUNT)
+        )
+        await simulation.wait_until(lambda: not writer.is_writing_snapshot)
+        await process.create_task(writer.reclaim_space(1))
+        files = simulation.disks["s2"].files
+        wrong_name = max(name for name in files if name.startswith("snapshot"))
+        simulation.replace_disk("s2", [item for item in files.items() if item[0] != wrong_name])
+        simulation.checkpoints.clear()
+        restart_without_disks(simulation, ["s0", "s1"])
+
+
+@pytest.mark.xfail(strict=True, reason="The first commit with new holders waits for their snapshots.")
+def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch):
+    simulation, sync_file = Simulation(6, server_count=4, lag_timeout_seconds=60), SimulatedDisk.sync
+
+    async def sync_slowly(disk, name):
+        await asyncio.sleep(5 * name.startswith("snapshot"))
+        await sync_file(disk, name)
+
+    @run_after_warm_up(simulation)
+    async def stop_member():
+        monkeypatch.setattr(SimulatedDisk, "sync", sync_slowly)
+        simulation.processes["s3"].member.leave()
+        assert await measure_commit_gap(simulation, 3) < 5
