@@ -1,0 +1,28 @@
+# An absent site was forgotten whenever rehearsal was off
+
+**Found by** an independent, model-labelled reading of the journal, and reproduced with `compare`: with a token budget, a site that stopped ended 15.6 points
+behind full training, against 2.3 without one.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A token budget | Generated steps would have spent it, so rehearsal was off. | The ledger counts generated tokens. They spend neither the budget nor a round's share of it. |
+| Near the peak rate | Rehearsal filled rounds to 60% at most, and its process had the lowest priority. | Generated steps queue at any load, and the process has a compute thread's priority. If they lag by a quarter of the average's window, the server refuses `begin` until it has caught up. |
+| No spare memory | A teacher was a copy of the back in memory. | It is a mapped file in the data directory, checked after each batch. Memory is the fallback for a full disk. |
+| A restart | The teacher was lost. | The server continues with the file, if the history still has the step record that it names. |
+
+**Choices.** A core generates about 800 tokens/s of the reference model. At two passes over each note, that would limit 24 servers to about 3,400 steps/s while a
+large site is absent, so a teacher that is behind repeats a batch up to four times. Several processes would need more memory. The refusals stop after 100 round times without a
+generated step, so a hung teacher cannot stop its server. Fetching a teacher from a peer was not built: a new server freezes the current average.
+
+**Result.** `python -m benchmarks.training_quality --cases saturated-pool budget-and-restarts`, one run each on real processes, before the forward products became float32. The limit is 4 points.
+
+| Case | Gap of the absent site | Of the other | Generated tokens |
+|---|---|---|---|
+| One compute thread, default round time, 64 devices on 4 cores without pauses | 2.7 | 0.5 | 80,612 |
+| A budget, and two kills of the server during the absence | 2.4 | 0.6 | 105,765 |
+
+**Tests.** `tests/server/test_rehearsal.py`, `tests/engine/rehearsal/`, and `test_generated_steps_spend_neither_the_budget_nor_a_rounds_share_of_it`. Lack of memory was
+tested only with a replaced reading of the free memory.
+
+**Cost.** By calculation, a saturated pool gives up to 26% of its tokens and one core of each server to rehearsal while sites are absent. A server's disk holds up to two more
+copies of the back. The ledger has one more counter.
