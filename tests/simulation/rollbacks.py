@@ -26,6 +26,7 @@ def roll_back(simulation, snapshots, names):
     simulation.damaged_names.update(simulation.disks)
     simulation.metadata_values.clear()
     simulation.metadata_values.update(snapshots.metadata_values)
+    simulation.peak_member_count = simulation.record.get_peak_member_count()
 
 
 def start_servers(simulation, names):
@@ -68,11 +69,14 @@ async def abandon_history(simulation, epoch_count):
     await execute_command(simulation, SetAccessConfirmed())
 
 
-async def return_abandoned_server(simulation):
+async def return_abandoned_server(simulation, delay_seconds=0):
     """Start the server of `abandon_history`, and check that it exits alone and keeps its data."""
+    await asyncio.sleep(delay_seconds)
     files = dict(simulation.disks["abandoned"].files)
     simulation.start_server("abandoned")
-    await asyncio.wait_for(simulation.processes["abandoned"].task, 150)
+    async with asyncio.timeout(150):
+        while not simulation.errors:  # A crash point may restart the server first.
+            await asyncio.sleep(0.01)
     error = simulation.errors.pop()
     assert isinstance(error, PoolMismatchError) and "differs from the pool's" in str(error), error
     assert simulation.disks["abandoned"].files == files

@@ -13,6 +13,7 @@ from unittest import mock
 from splittune.replication.state.statistics import TrainingStatistics
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
+from tests.simulation.rollbacks import abandon_history, return_abandoned_server
 from tests.support.history import use_small_segments
 
 _PROGRESS_INTERVAL_COUNT = 250
@@ -289,6 +290,11 @@ def run_schedule(seed):
 
     async def inject_faults():
         rng = simulation.rng
+        returning = None
+        if seed // 800 % 2:  # A server of an abandoned history starts during the other faults.
+            simulation.fault_counts["abandoned histories"] += 1
+            await abandon_history(simulation, rng.randint(1, 3))
+            returning = asyncio.create_task(return_abandoned_server(simulation, rng.random() * 10))
         await asyncio.sleep(rng.random() * 4)
         faults = rng.choices(FAULTS, k=rng.randint(2, 7)) + rng.choices(SLOWDOWNS, k=rng.randint(0, 2))
         faults += [throttle_disks] * rng.randint(0, 2)
@@ -300,6 +306,9 @@ def run_schedule(seed):
             fault(simulation)
             await asyncio.sleep(rng.expovariate(1 / 1.2))
         await asyncio.sleep(16 if seed // 400 % 2 else 2)  # Until the last delayed fault has started.
+        if returning:
+            await returning
+            del simulation.processes["abandoned"], simulation.disks["abandoned"]
         simulation.crash_triggers.clear()
         for process in list(simulation.processes.values()):
             process.resume()
