@@ -94,7 +94,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # Releases before 0.3.1 wrote none of the following.
     branches: bytes | msgspec.UnsetType = msgspec.UNSET  # See `Ancestry`.
     start_ids: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET  # Of the holders' processes.
-    timeline: int | msgspec.UnsetType = msgspec.UNSET  # This and the next describe the parent's `JobControl`.
+    # These two describe the parent's `JobControl`, after this round's `RecordRollback` commands.
+    timeline: int | msgspec.UnsetType = msgspec.UNSET
     is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property

@@ -15,6 +15,7 @@ import msgspec
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import get_time, run_until_first
 from splittune.common.errors import SplittuneError
+from splittune.protocol.control import Command, RecordRollback, apply_command
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.blob_file import compute_checksum, compute_checksums
 from splittune.replication.formats.peer_messages import Topic
@@ -53,6 +54,10 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
 
     manifest_hash: bytes
     snapshot_version: int  # Of the epoch's latest durable snapshot.
+
+
+class _RoundCommands(msgspec.Struct):
+    commands: list[Command]  # Of a `LedgerUpdate`.
 
 
 class RoundCommit:
@@ -135,6 +140,9 @@ class RoundCommit:
         watermark = record.get_next_watermark() if self._has_same_holders else version
         epochs = record.list_logged_epochs() if self._has_same_holders else ()
         control = self._context.replica.ledger.control
+        for command in msgspec.msgpack.decode(result.updates[LEDGER_PART], type=_RoundCommands).commands:
+            if isinstance(command, RecordRollback):  # An operator may stop the servers before the next round.
+                control = apply_command(control, command, version)
         is_rolled_back = bool(control.rollback_evidence)
         return Manifest(
             parent_hash=record.manifest_hash,

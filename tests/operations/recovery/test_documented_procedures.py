@@ -1,0 +1,226 @@
+"""The shell commands of docs/recovery.md, with real servers and etcd. A directory stands for each machine."""
+
+import contextlib
+import re
+import shlex
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from splittune.cli.main import main
+from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
+from splittune.job.settings import JobDirectory, apply_overrides
+from splittune.model.preparation.settings_files import write_settings
+from splittune.operations.client import OperatorClient
+from splittune.protocol.access import AccessRules, write_access_rules
+from splittune.protocol.control import SetAccessConfirmed
+from splittune.protocol.messages import Grant
+from tests.support.etcd import EtcdCluster
+from tests.support.jobs import copy_tiny_job
+from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
+
+MANUAL = (Path(__file__).parents[3] / "docs" / "recovery.md").read_text()
+# The test itself stops the servers before a procedure, and starts them after it.
+SHELL_FUNCTIONS = f"""
+seq() {{ echo 1 2; }}
+systemctl() {{ :; }}
+chown() {{ :; }}
+export -f systemctl chown
+ssh() {{ bash -c "$(printf %s "$2" | sed -E "s#(/var/lib|/etc)/splittune#$PWD/${{1#root@}}#g")"; }}
+run_on_server() {{ ssh root@server-$1 ". /etc/splittune/server.env; {shlex.join(SPLITTUNE_COMMAND)} $2"; }}
+"""
+
+
+class Machines:
+    def __init__(self, directory, etcd, pool, client):
+        self.directory, self.etcd, self.pool, self.client = directory, etcd, pool, client
+        self.device = RawDevice(pool.job, pool.urls[0], "handheld")
+        for number, server in enumerate(pool.servers, 1):
+            server.member_id, server.data_directory = f"server-{number}", directory / f"server-{number}/data"
+            server.data_directory.parent.mkdir()
+            server.data_directory.with_name("server.env").write_text(
+                f'JOB_OPTIONS="--job-directory {pool.job.path}"\n'
+                f'MEMBER_OPTIONS="--data-directory {server.data_directory} --member-id {server.member_id}"\n'
+                f'ETCD_OPTIONS="--etcd {etcd.endpoints[0]}"\n'
+            )
+
+    def stop_servers(self):
+        self.pool.stop_servers(signal.SIGKILL)
+        self.device.connection.close()
+
+    def run_procedure(self, heading):
+        commands = re.search(rf"## {heading}\n.*?```sh\n(.*?)```", MANUAL, re.DOTALL)[1]
+        subprocess.run(["bash", "-ec", SHELL_FUNCTIONS + commands], cwd=self.directory, check=True)
+        for server in self.pool.servers:
+            text = server.data_directory.with_name("server.env").read_text()
+            server.extra_arguments = [f"--etcd-prefix={p}" for p in re.findall(r"--etcd-prefix (\S+)", text)]
+
+    def create_backup(self):
+        shutil.rmtree(self.directory / "backup", ignore_errors=True)
+        options = f"--job-directory={self.pool.job.path}", f"--output-directory={self.directory / 'backup'}"
+        return main(["backup", *options, *(f"--url={url}" for url in self.pool.urls)])
+
+    def run_refused_server(self, *arguments):
+        """Return the last message of the second server, which must exit with those further arguments."""
+        server = self.pool.servers[1]
+        usual_arguments, server.extra_arguments = (
+            server.extra_arguments,
+            [*server.extra_arguments, *arguments],
+        )
+        self.pool.start_server(1)
+        assert server.get_process().wait(TIMEOUT_SECONDS) == 1
+        server.process, server.extra_arguments = None, usual_arguments
+        return server.describe_log()
+
+    def run_edited_server(self):
+        job = JobDirectory(shutil.copytree(self.pool.job.path, self.directory / "edited", dirs_exist_ok=True))
+        write_settings(job, apply_overrides(job.load_settings(), {"training": {"learning_rate": 0.00123}}))
+        return self.run_refused_server(f"--job-directory={job.path}")
+
+
+@pytest.fixture
+def machines(tmp_path):
+    job = copy_tiny_job(tmp_path / "job", pool={"peer_timeout_seconds": 3.0})
+    with (
+        EtcdCluster(tmp_path / "etcd") as etcd,
+        LocalPool(
+            job, tmp_path / "pool", server_count=2, thread_count=1, etcd_endpoints=etcd.endpoints
+        ) as pool,
+        OperatorClient(pool.urls, pool.operator_credential, TIMEOUT_SECONDS) as client,
+    ):
+        machines = Machines(tmp_path, etcd, pool, client)
+        pool.start_servers()
+        with contextlib.closing(machines.device.connection):
+            yield machines
+
+
+def test_recovery_works_twice_and_keeps_the_fixed_settings(machines):
+    for count in (1, 2):
+        machines.device.take_step()
+        machines.stop_servers()
+        machines.etcd.kill_all_members()
+        shutil.rmtree(machines.etcd.members[0].data_directory)
+        machines.etcd.start_all_members()
+        if count == 1:
+            assert "is behind" in machines.run_edited_server()
+        for path in list(machines.directory.glob("**/reports/server-2.json")):
+            shutil.copy(path, path.with_name("server-3.json"))  # That machine is now unreachable.
+
+        machines.run_procedure("Recover etcd's data")
+
+        if count == 2:
+            assert "training.learning_rate=0.00123" in machines.run_edited_server()
+        machines.pool.start_servers()
+        assert machines.client.read_device_acks("handheld") == machines.device.acks
+
+
+def test_restore_works_twice_and_retires_the_previous_pool(machines, capsys):
+    for _ in range(2):
+        machines.device.take_step()
+        assert machines.create_backup() == 0
+        machines.stop_servers()
+        previous_arguments = machines.pool.servers[1].extra_arguments
+
+        machines.run_procedure("Restore a backup")
+
+        if previous_arguments:
+            old_directory = max(machines.directory.glob("server-2/data.*"))
+            message = machines.run_refused_server(*previous_arguments, f"--data-directory={old_directory}")
+            assert "has replaced this pool" in message
+            assert "training.learning_rate=0.00123" in machines.run_edited_server()
+        machines.pool.start_servers()
+        machines.client.execute_command(SetAccessConfirmed())
+        assert machines.client.read_device_acks("handheld") == machines.device.acks
+
+    command = ["restore", f"--backup-directory={machines.directory / 'backup'}", "--etcd-prefix=/other/"]
+    command += [f"--data-directory={machines.directory / 'other'}", "--member-id=other"]
+    assert main([*command, *machines.etcd.build_serve_arguments()]) == 1
+    assert "still run" in capsys.readouterr().err
+    machines.device.take_step()
+
+
+def test_later_disks_end_a_rollback_for_good(machines, capsys):
+    def copy_disks(source_name, destination_name):
+        for server in machines.pool.servers:
+            shutil.rmtree(
+                destination := server.data_directory.with_name(destination_name), ignore_errors=True
+            )
+            shutil.copytree(server.data_directory.with_name(source_name), destination)
+
+    pool, device = machines.pool, machines.device
+    machines.stop_servers()
+    copy_disks("data", "earlier")
+    machines.etcd.save_backup(machines.directory / "earlier.db")
+    pool.start_servers()
+    device.take_step()
+    ticket = device.obtain_grant().ticket
+    machines.stop_servers()
+    copy_disks("data", "later")
+    copy_disks("earlier", "data")
+    machines.etcd.restore_backup(machines.directory / "earlier.db")
+    pool.start_servers()
+    other = RawDevice(pool.job, pool.urls[0], "other")
+    with contextlib.closing(other.connection):
+        other.take_step()
+        other_ticket = other.obtain_grant().ticket
+    assert retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused").cause == "paused"
+    assert any(any(w.kind == "rollback" for w in machines.client.get_status().warnings) for _ in range(3000))
+    operator_options = f"--url={pool.urls[0]}", f"--credential={pool.secrets.operator_credential_path}"
+    assert main(["check-removal", "server-3", *operator_options, "--timeout-seconds=120"]) == 1
+    assert "rollback" in capsys.readouterr().out
+    pool.stop_servers()
+    machines.stop_servers()
+    copy_disks("later", "data")
+
+    machines.run_procedure("Recover etcd's data")
+
+    pool.start_servers()
+    with contextlib.closing(other.connection):
+        assert retry_refusals(lambda: other.begin_step(last_ticket=other_ticket)).cause == "diverged"
+    assert isinstance(retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused"), Grant)
+
+
+def test_backup_refuses_a_damaged_job_and_servers_of_two_histories(machines, capsys):
+    pool, directory = machines.pool, machines.directory
+    assert machines.create_backup() == 0
+    job = JobDirectory(shutil.copytree(pool.job.path, directory / "damaged"))
+    content = job.back_weights_path.read_bytes()
+    job.back_weights_path.write_bytes(content[:-4] + bytes([content[-4] ^ 1]) + content[-3:])
+    command = ["backup", f"--job-directory={job.path}", f"--output-directory={directory / 'refused'}"]
+    for _ in range(2):
+        assert main([*command, f"--url={pool.urls[0]}", "--timeout-seconds=120"]) == 1
+        assert str(job.back_weights_path) in capsys.readouterr().err
+        (job.path / "checksums.json").unlink(missing_ok=True)  # As in a job of release 0.3.0.
+
+    pool.kill_server(1)
+    server = pool.servers[1]
+    server.data_directory, server.etcd_endpoints = directory / "restored", ()
+    command = ["restore", f"--backup-directory={directory / 'backup'}", f"--member-id={server.member_id}"]
+    command += [f"--data-directory={server.data_directory}", f"--metadata-file={pool._metadata_path}"]
+    assert main(command) == 0
+    pool._metadata_path.unlink()  # As if the store had failed at the last write.
+    assert main(command) == 0
+    server.extra_arguments = ["--single-server"]
+    pool.start_server(1)
+    for url in pool.urls:
+        with OperatorClient([url], pool.operator_credential, TIMEOUT_SECONDS) as client:
+            client.get_version()
+
+    assert machines.create_backup() == 1
+    assert "another server history_id" in capsys.readouterr().err
+
+
+def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tmp_path):
+    machines.stop_servers()
+    job = copy_tiny_job(tmp_path / "job-2", job_id="successor")
+    source_job_id = machines.pool.job.load_settings().job_id
+    write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
+    options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
+    with LocalPool(job, tmp_path / "pool-2", **options) as pool, pool.create_client() as client:
+        pool.start_servers()
+        client.execute_command(SetAccessConfirmed())
+
+        assert "has replaced this pool" in machines.run_refused_server()
