@@ -181,6 +181,37 @@ def test_members_with_different_round_times_agree_on_the_coordinator(monkeypatch
         assert (simulation.record.epoch, process.demotion) == (epoch, Demotion.NONE)
 
 
+def delay_tiles(patch, simulation, name, delay_seconds):
+    """Delay only the tiles that one server sends, as a slow uplink does."""
+    network, send = simulation.processes[name].network, simulation.processes[name].network.send
+
+    def send_later(address, header, body=b"", priority=0):
+        simulation.loop.call_later(delay_seconds if body else 0, send, address, header, body)
+
+    patch.setattr(network, "send", send_later)
+
+
+@pytest.mark.parametrize(
+    "server_count",
+    [
+        5,
+        pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="a pool of three waits for all members")),
+    ],
+)
+def test_member_with_a_slow_uplink_is_rarely_tried_again(monkeypatch, server_count):
+    simulation = create_busy_pool(8, server_count)
+
+    @run_after_warm_up(simulation)
+    async def slow_down_uplink():
+        normal_period = await measure_period(simulation, 20)
+        with monkeypatch.context() as patch:
+            delay_tiles(patch, simulation, "s2", 1.5)
+            await measure_period(simulation, 20)
+            version = simulation.record.version
+            await asyncio.sleep(25)
+            assert simulation.record.version - version > 0.7 * 25 / normal_period
+
+
 def collect_demotions_of_a_uniformly_slow_pool(seed):
     simulation, demoted_names = create_busy_pool(seed, 8), set()
 

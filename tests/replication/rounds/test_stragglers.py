@@ -82,3 +82,12 @@ def test_member_that_is_always_late_replaces_one_that_was_late_twice():
     add_rounds(policy, 4, [3])
 
     assert policy.get_ranks_with(Demotion.NO_TILES) == {3}
+
+
+def test_only_long_delays_extend_the_hold_and_by_three_minutes_at_most():
+    for delay_seconds, hold_seconds in [(2.0, 0), (3.0, 20), (100.0, 180)]:
+        policy = create_policy(3, target_round_seconds=1.0)
+        policy.extend_hold({Topic.GRADIENT: {0: 0.0, 1: 0.0, 2: delay_seconds}}, 1000)
+
+        assert policy.get_hold_round_count(1000 + hold_seconds) == 64
+        assert not hold_seconds or policy.get_hold_round_count(999 + hold_seconds) > 10**9

@@ -160,7 +160,7 @@ class RoundAttempt:
         if Topic.PLAN in channel.mailbox.arrival_times:
             return
         self.phase_end_times["take"] = get_time()
-        if not self.verdicts and channel.version != state.confirming_version:
+        if not self.verdicts and channel.version != state.empty_version:
             self.verdicts = dict.fromkeys(state.step_source.take_steps(channel.version - 1))
         identities = encode_identities(list(self.verdicts))
         proposal = Proposal(identities, self._take_commands(), state.trainer.arithmetic, state.late_ranks)

@@ -165,7 +165,7 @@ class RoundCoordinator:
             is_size_limited=self._selection.is_size_limited,
             late_ranks=sorted(late_ranks | (self._expected_ranks - step_counts.keys())),
             arithmetics=() if state.arithmetics else arithmetics,
-            hold_round_count=state.policy.hold_round_count,
+            hold_round_count=state.policy.get_hold_round_count(get_time()),
         )
 
     def _list_open_rounds(self) -> list[StepSelection]:

@@ -20,7 +20,7 @@ class EpochState:
     step_source: StepSource
     activity: ActivityMonitor
     policy: DemotionPolicy
-    confirming_version: int | None = None  # Its round gets no step of this member; see `non_finite_steps`.
+    empty_version: int | None = None  # Of a round in which this member takes no step.
     arithmetics: tuple[Arithmetic, ...] = ()  # By rank, from the epoch's first plan.
     late_ranks: list[int] | None = None  # This member's last measurement, until it has reported that.
     selections: list[StepSelection] = field(default_factory=list)  # Of the rounds that it last coordinated.

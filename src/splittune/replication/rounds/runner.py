@@ -27,7 +27,7 @@ from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.epoch import EpochState, Milestones
 from splittune.replication.rounds.non_finite_steps import NonFiniteSteps, rehash_tiles
 from splittune.replication.rounds.plan import Verdict
-from splittune.replication.rounds.stragglers import Demotion, DemotionPolicy
+from splittune.replication.rounds.stragglers import EXTENDED_HOLD_ROUND_COUNT, Demotion, DemotionPolicy
 
 _MAX_OMISSION_COUNT = 2  # After this many consecutive plans without this member, its clients try another.
 _MAX_PROPOSED_COMMAND_COUNT = 128  # Every member applies a round's commands on its event loop.
@@ -141,7 +141,7 @@ class EpochRunner:
             await self._load_state(record)
             if self._non_finite_steps.held_steps:
                 await context.activity.track_operation(rehash_tiles(context.replica, record.version))
-                state.confirming_version = record.version + 1
+                state.empty_version = record.version + 1
             self._is_loading = False
             await run_until_first(self._open_rounds(record, state), self._commit_rounds(record))
         finally:
@@ -214,6 +214,11 @@ class EpochRunner:
                 self._withdraw_commands(version)
             if omission_count >= _MAX_OMISSION_COUNT:
                 self.refuse_pending_work()
+            is_hold_extended = attempt.plan.hold_round_count == EXTENDED_HOLD_ROUND_COUNT
+            if is_hold_extended and rank in state.policy.get_ranks_with(Demotion.NO_STEPS):
+                # Behind a load balancer it still gets steps, and a round would wait for their gradients.
+                context.step_source.refuse_steps(RefusalCause.UNAVAILABLE)
+                state.empty_version = version + 1
             parent = attempt.milestones
             del attempt, channel  # An idle pool would retain the round's uploads and tiles.
 
@@ -269,6 +274,8 @@ class EpochRunner:
         finally:
             await cancel_tasks([result])
         attempt.phase_end_times["commit"] = get_time()
+        if self.policy:
+            self.policy.extend_hold(attempt.channel.mailbox.arrival_times, get_time())
         return record
 
     async def _watch_lag(self, version: int) -> NoReturn:

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from statistics import median_low
 
 from splittune.replication.formats.peer_messages import Topic
 
@@ -18,6 +19,10 @@ _MEMBERS_PER_DEMOTION = 4  # A smaller pool demotes one member, and never takes 
 _HOLD_ROUND_COUNT = 64  # Only its duties can show whether a member has recovered.
 # Long rounds get a shorter hold, since a demotion lengthens the exchange of the other members (journal/0362).
 _MAX_HOLD_SECONDS = 180.0
+# Trying a member again costs as much as its late rounds did, so long delays extend the hold (journal/0611).
+_TOLERATED_DELAY_ROUNDS = 2.0
+_HOLD_PER_DELAY = 20.0
+EXTENDED_HOLD_ROUND_COUNT = 1 << 62
 _logger = logging.getLogger(__name__)
 
 
@@ -65,8 +70,10 @@ class DemotionPolicy:
     """The demotions of one epoch. They are a pure function of its plans."""
 
     def __init__(self, member_ids: Sequence[str], target_round_seconds: float) -> None:
-        self.hold_round_count = min(_HOLD_ROUND_COUNT, math.ceil(_MAX_HOLD_SECONDS / target_round_seconds))
+        self._hold_round_count = min(_HOLD_ROUND_COUNT, math.ceil(_MAX_HOLD_SECONDS / target_round_seconds))
         self._states = [_MemberTiming(member_id) for member_id in member_ids]
+        self._tolerated_delay_seconds = _TOLERATED_DELAY_ROUNDS * target_round_seconds
+        self._hold_end_time = -math.inf  # Local: it acts only through the plans that this member makes.
 
     @property
     def coordinator_rank(self) -> int:
@@ -76,9 +83,20 @@ class DemotionPolicy:
     def get_ranks_with(self, min_demotion: Demotion) -> frozenset[int]:
         return frozenset(rank for rank, state in enumerate(self._states) if state.demotion >= min_demotion)
 
+    def get_hold_round_count(self, now: float) -> int:
+        """Return the value for this member's next plan."""
+        return EXTENDED_HOLD_ROUND_COUNT if now < self._hold_end_time else self._hold_round_count
+
+    def extend_hold(self, arrival_times: Mapping[Topic, Mapping[int, float]], now: float) -> None:
+        """Account for the time by which a round's last tiles followed most others."""
+        topic_times = (arrival_times.get(topic, {}).values() for topic in (Topic.GRADIENT, Topic.UPDATE))
+        delay_seconds = sum(max(times) - median_low(times) for times in topic_times if times)
+        hold_seconds = _HOLD_PER_DELAY * max(0.0, delay_seconds - self._tolerated_delay_seconds)
+        self._hold_end_time = min(max(self._hold_end_time, now) + hold_seconds, now + _MAX_HOLD_SECONDS)
+
     def add_round(self, late_ranks: Collection[int], hold_round_count: int | None = None) -> None:
         """hold_round_count is the coordinator's. A rolling restart can change target_round_seconds."""
-        hold_round_count = hold_round_count or self.hold_round_count
+        hold_round_count = hold_round_count or self._hold_round_count
         for rank, state in enumerate(self._states):
             if rank in late_ranks:
                 state.late_score, state.timely_round_count = state.late_score + 1, 0
