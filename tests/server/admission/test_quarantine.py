@@ -6,7 +6,7 @@ from splittune.protocol.identifiers import derive_device_key
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.replication.state.outliers import MAX_SUSPECT_COUNT
 from splittune.server.admission.quarantine import is_device_deferred
-from tests.support.rounds import ScoredStep, commit_round
+from tests.support.rounds import ScoredStep, build_update, commit_round
 
 HONEST_STEPS = [ScoredStep(f"honest-{index}", "site", 2.0) for index in range(33)]
 FAULTY_STEP, FAULTY_KEY = ScoredStep("faulty", "site", 12.0), derive_device_key("faulty")
@@ -63,3 +63,11 @@ def test_earlier_outliers_that_fill_the_table_hide_no_later_one(later_count, uni
 
     assert set(map(derive_device_key, later_ids)) <= ledger.statistics.outliers.max_score_times.keys()
     assert is_device_deferred(ledger, derive_device_key(later_ids[-1]), unix_time)
+
+
+def test_step_counts_as_soon_as_it_is_acked(ledger):
+    assert not is_device_deferred(ledger, FAULTY_KEY, 1600)
+
+    ledger.apply_update(msgspec.msgpack.encode(build_update(ledger, [FAULTY_STEP], unix_time=1600)))
+
+    assert is_device_deferred(ledger, FAULTY_KEY, 1600)

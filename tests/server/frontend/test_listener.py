@@ -278,3 +278,20 @@ def test_anonymous_headers_share_one_memory_limit(tmp_path, monkeypatch):
 
     monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_BYTES", 4 << 20)
     uvloop.run(run_test())
+
+
+@pytest.mark.parametrize("header_bytes", [9_000, 15_000])
+def test_anonymous_headers_do_not_displace_a_first_upload(tmp_path, monkeypatch, header_bytes):
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            for _ in range(60):
+                await server.send_bytes(b"GET /1 HTTP/1.1\r\nName: " + b"a" * header_bytes)
+            headers = f"Name: {'a' * 16_000}\r\n" * 4  # Like a body, these bytes precede the authentication.
+            for device_key in range(5):
+                assert (
+                    await read_status(await server.send_bytes(format_upload(device_key, 0, headers))) == 200
+                )
+
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_COUNT", 50)
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_BYTES", 500_000)
+    uvloop.run(run_test())

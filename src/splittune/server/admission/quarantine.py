@@ -11,6 +11,8 @@ _MAX_DELAY_SECONDS = 600.0
 
 def is_device_deferred(ledger: Ledger, device_key: int, unix_time: float) -> bool:
     """Return whether the device must not get a grant yet."""
+    if len(ledger.statistics.outliers.rows):
+        ledger.update_statistics()  # They otherwise include a round only after its acks.
     step_times = ledger.statistics.outliers.max_score_times
     if device_key not in step_times or _is_model_outlying(ledger):
         return False

@@ -146,14 +146,18 @@ class HttpsListener:
             self._anonymous[connection] = asyncio.create_task(self._start_tls(accepted_socket, connection))
 
     def _count_anonymous_bytes(self, connection: web.RequestHandler, data: bytes) -> None:
-        """Beyond the limit, close the anonymous connections that have sent the most."""
+        """Beyond the limit, close the connections that started sending first, except those that sent little.
+
+        The newest may be a device's upload, whose token its handler has yet to check.
+        """
         if connection in self._anonymous:
             size_bytes = len(data) + _LINE_OVERHEAD_BYTES * data.count(b"\n")
             self._received_bytes[connection] += size_bytes
             self._total_received_bytes += size_bytes
+            exempt_bytes = _MAX_ANONYMOUS_BYTES // (2 * _MAX_ANONYMOUS_COUNT)
             while self._total_received_bytes > _MAX_ANONYMOUS_BYTES:
-                [(largest, _)] = self._received_bytes.most_common(1)
-                self._abort_connection(largest)
+                sizes = self._received_bytes.items()
+                self._abort_connection(next(other for other, size in sizes if size > exempt_bytes))
 
     async def _start_tls(
         self, accepted_socket: socket.socket, connection: web.RequestHandler
