@@ -185,6 +185,7 @@ class DiskImage:
         self.is_hung = False  # Every call waits.
         self.unreadable_names = set()  # Reading one of these files raises EIO, until it is deleted.
         self.capacity_bytes = None
+        self.directory_id = 0  # After a change, calls fail until `reopen_directory`.
         self.latency_seconds = 0.01
 
     def get_used_bytes(self):
@@ -216,6 +217,7 @@ class SimulatedDisk:
     def __init__(self, process, image):
         self.process = process
         self.image = image
+        self._directory_id = image.directory_id
 
     async def write(self, name, offset, buffers):
         self.process.check_alive()
@@ -269,8 +271,9 @@ class SimulatedDisk:
         self.image.files[new_name] = self.image.files[name]
 
     async def reopen_directory(self):
-        await self._reach_disk()
-        return False
+        await self._reach_medium()
+        previous_id, self._directory_id = self._directory_id, self.image.directory_id
+        return previous_id != self._directory_id
 
     async def get_free_bytes(self):
         await self._reach_disk()
@@ -292,6 +295,11 @@ class SimulatedDisk:
         self._reach_point("delete", name)
 
     async def _reach_disk(self):
+        await self._reach_medium()
+        if self._directory_id != self.image.directory_id:
+            raise OSError(errno.ESTALE, "the data directory was replaced")
+
+    async def _reach_medium(self):
         while self.image.is_hung:
             await asyncio.sleep(0.5)
             self.process.check_alive()

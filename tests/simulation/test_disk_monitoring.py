@@ -132,6 +132,7 @@ def test_running_server_does_not_touch_a_directory_of_another_pool():
         await become_idle(simulation)
         simulation.damaged_names.add("s2")
         simulation.disks["s2"].replace_files(other.disks["s2"].files)
+        simulation.disks["s2"].directory_id += 1
         await asyncio.sleep(10)
         assert "another pool" in simulation.processes["s2"].member.get_status().detail
         assert get_member_ids(simulation) == ["s0", "s1"]

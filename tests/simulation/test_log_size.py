@@ -7,6 +7,8 @@ from collections import Counter
 import pytest
 
 from splittune.job.pool_settings import get_max_logged_round_count
+from splittune.replication.formats import blob_file
+from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.state import log_writer
 from tests.simulation.harness import Simulation
@@ -59,7 +61,6 @@ def check_bound(simulation, peak_counts):
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.xfail(reason="with some random streams, a log has one round more than its bound", strict=False)
 def test_log_is_bounded_while_members_leave_and_join(seed, peak_counts, no_spare_space):
     simulation = Simulation(seed, server_count=9, zone_count=3)
 
@@ -83,6 +84,36 @@ def test_log_is_bounded_while_snapshots_are_slower_than_rounds(peak_counts, full
     @run_after_warm_up(simulation)
     async def commit_rounds():
         await simulation.wait_until(lambda: simulation.record.version > 100)
+
+    check_bound(simulation, peak_counts)
+
+
+def test_log_is_bounded_if_a_new_epoch_abandons_the_awaited_snapshot(
+    peak_counts, no_spare_space, monkeypatch
+):
+    simulation, sync_file = Simulation(7, server_count=4), SimulatedDisk.sync
+
+    async def sync_after_epoch_change(disk, name):
+        if not name.startswith("snapshot"):
+            return await sync_file(disk, name)
+        writer = disk.process.member._context.log_writer
+        is_blocked = disk.process.name == "s3"
+        while is_blocked and writer._snapshot and writer._snapshot.entry.epoch in blocked_epochs:
+            await asyncio.sleep(0.002)
+        disk.image.synced_files[name] = disk.image.files[name]
+
+    blocked_epochs = []
+    monkeypatch.setattr(SimulatedDisk, "sync", sync_after_epoch_change)
+    monkeypatch.setattr(blob_file, "_WRITE_SIZE_BYTES", 1)  # So a snapshot has a sync before its last part.
+    monkeypatch.setattr(blob_file, "_SYNC_INTERVAL_BYTES", 1)
+
+    @run_after_warm_up(simulation)
+    async def change_holders():
+        blocked_epochs.append(simulation.record.epoch)
+        monkeypatch.setattr(PoolRecord, "add_snapshot", lambda record, _: record)  # The watermark stays.
+        await asyncio.sleep(4)
+        simulation.processes["s1"].send_delay_seconds = 0.1  # The new snapshot ends before its round.
+        simulation.kill_process("s0")
 
     check_bound(simulation, peak_counts)
 

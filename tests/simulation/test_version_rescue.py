@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from splittune.replication.formats.peer_messages import Envelope, RoundMessage
+from splittune.replication.formats.peer_messages import Envelope, RoundMessage, Topic
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.state import log_writer
 from tests.simulation.copy_checks import count_real_copies, list_real_copies
@@ -45,7 +45,7 @@ def test_idle_pool_restores_the_copy_in_a_second_zone():
 
 
 def test_survivor_that_is_behind_writes_its_version_if_no_copy_is_left():
-    simulation = Simulation(3, server_count=5, snapshot_interval_versions=1000)
+    simulation = Simulation(3, server_count=5)
     names = ["s0", "s1", "s2", "s3"]
 
     @run_after_warm_up(simulation)
@@ -53,13 +53,17 @@ def test_survivor_that_is_behind_writes_its_version_if_no_copy_is_left():
         survivor = simulation.processes["s4"]
         receive, version = survivor.network.receive, simulation.record.version + 3
 
-        def drop_later_rounds(header, body):
+        def drop_later_scores(header, body):
             message = msgspec.msgpack.decode(header, type=Envelope).message
-            if not (isinstance(message, RoundMessage) and message.version > version):
+            if not (
+                isinstance(message, RoundMessage)
+                and message.topic is Topic.SCORES
+                and message.version > version
+            ):
                 receive(header, body)
 
-        survivor.network.receive = drop_later_rounds
-        await simulation.wait_until(lambda: simulation.record.version > version, 3)
+        survivor.network.receive = drop_later_scores
+        await simulation.wait_until(lambda: survivor.member.get_status().committed_version > version, 3)
         simulation.cut_power(names)
         for name in names:
             break_disk(simulation, name, "delete snapshots")
@@ -78,10 +82,14 @@ def test_pool_commits_after_the_last_copy_has_filled_the_disks(monkeypatch, free
         await become_idle(simulation)
         simulation.cut_links.update((name, "metadata") for name in simulation.names)
         for disk in simulation.disks.values():
+            disk.latency_seconds = 1.0  # So each survivor starts to write before another has finished.
             disk.capacity_bytes = disk.get_used_bytes() + int(free_bytes_per_weight * tile_size * TILE_COUNT)
         for name in ("s0", "s2", "s4", "s6"):
             simulation.replace_disk(name)
-        await simulation.wait_until(lambda: count_real_copies(simulation) >= 3, 5)
+        await asyncio.sleep(5)
+        assert count_real_copies(simulation)
+        for disk in simulation.disks.values():
+            disk.latency_seconds = 0.01
         simulation.cut_links.clear()
         simulation.is_idle = False
         version = simulation.record.version

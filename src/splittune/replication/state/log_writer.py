@@ -217,10 +217,17 @@ class LogWriter:
             await self._signal.wait_until(self._is_round_ready)
             if self._is_log_full() and not await self.reclaim_space(SPARE_LOG_BYTES) and self._is_log_full():
                 await self._signal.wait_until(lambda: not self.is_writing_snapshot)
-                await self.reclaim_space(SPARE_LOG_BYTES)
+                if not await self.reclaim_space(SPARE_LOG_BYTES) and self._is_log_full():
+                    self._skip_decided_round()
             if self._is_round_ready():  # A later round may have replaced it.
                 await self._write_next_round()
             self._signal.notify()
+
+    def _skip_decided_round(self) -> None:
+        """Keep the space of the last round for one whose commit may need this disk."""
+        pending, record = self._next_round, self._get_record()
+        if pending and (pending.entry.epoch, pending.entry.version) <= record.position:
+            self._next_round = None
 
     def _is_round_ready(self) -> bool:
         pending = self._next_round
