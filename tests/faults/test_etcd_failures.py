@@ -68,7 +68,8 @@ def test_servers_refuse_to_run_on_an_old_etcd_backup(deployment: Deployment, tmp
         deployment.pool.start_server(index)
     assert_servers_exit()
     record = deployment.read_record()
-    assert record.fenced_by and record == replace(old_record, fenced_by=record.fenced_by)
+    assert record.fenced_by and record.fenced_version > old_record.version
+    assert record == replace(old_record, fenced_by=record.fenced_by, fenced_version=record.fenced_version)
 
     deployment.etcd.restore_backup(tmp_path / "current.db")
     deployment.start_servers()

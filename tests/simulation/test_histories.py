@@ -132,6 +132,8 @@ def test_server_that_proves_a_restore_within_one_epoch_stops_the_others(is_runni
             await asyncio.sleep(30)
 
         assert ["is behind" in error for error in pop_mismatch_errors(simulation)] == [True] * 3
+        with pytest.raises(InsufficientEvidenceError, match="member_id=s2 has proven"):
+            await recover_store(simulation, ["s2"], is_erased=False)
         await recover_store(simulation, is_erased=False)
         start_servers(simulation, simulation.names)
 
@@ -272,6 +274,20 @@ def test_recovery_refuses_reports_that_do_not_cover_the_last_round(fault):
             await recover_store(simulation, reports=reports)
 
     simulation.run(recover_twice)
+
+
+def test_recovery_accepts_disks_that_were_emptied_and_filled_under_their_servers():
+    simulation = Simulation(86)
+
+    @run_after_warm_up(simulation)
+    async def empty_disks_in_turn():
+        simulation.damaged_names.update(simulation.names)
+        for disk in simulation.disks.values():
+            disk.replace_files({})
+            await asyncio.sleep(15)
+            await simulation.wait_for_full_pool()
+        await recover_store(simulation)
+        start_servers(simulation, simulation.names)
 
 
 @pytest.mark.parametrize("crash_point", ["before swap", "write snapshot"])

@@ -67,7 +67,6 @@ def run_command(arguments: argparse.Namespace) -> int:
                 select_last_round(reports, tile_sizes, lost_ids, allows_loss=allows_loss, stored=stored),
                 base_digest,
                 tile_sizes,
-                lost_ids,
                 allows_loss=allows_loss,
                 previous_pools=previous_pools,
                 default_settings=encode_shared_settings(settings),

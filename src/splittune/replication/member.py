@@ -26,7 +26,7 @@ from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.pool_record import LostCommitError, PoolRecord
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.formats.spilled_tiles import SpilledTiles
-from splittune.replication.formats.start_files import StartFiles
+from splittune.replication.formats.start_files import START_FILE_NAMES, StartFiles
 from splittune.replication.interface import (
     MemberInfo,
     MemberSettings,
@@ -120,6 +120,7 @@ class Member:
         )
         self._metadata = metadata
         self._shared_settings = b""
+        self._is_start_recorded = False
         self._rescue = VersionRescue(self._context, self._count_copies)
         self._transfer = StateTransfer(self._context)
         self._runner = EpochRunner(self._context, self._transfer)
@@ -319,11 +320,31 @@ class Member:
                     )
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
+    async def _record_start(self) -> None:
+        self._is_start_recorded = True
+        try:
+            await self._start_files.record_start(self._context.info.incarnation, self._shared_settings)
+        except OSError:  # A full disk must still be read.
+            self._is_start_recorded = False
+
+    async def _restore_start_files_forever(self) -> None:
+        """The files tell a recovery that this disk knows its member's last round, so they wait for that."""
+        context = self._context
+        while True:
+            await context.signal.wait_until(
+                lambda: (
+                    not self._is_start_recorded
+                    and self.holds_copies
+                    and context.committed_log.has_last_manifest(context.view.record)
+                )
+            )
+            await self._record_start()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     async def _run_tasks(self, check_settings: Callable[[], Awaitable[bytes]] | None) -> None:
         await self._open_pool()
         self._shared_settings = await check_settings() if check_settings else b""
-        with suppress(OSError):  # A full disk must still be read. A recovery then counts it as lost.
-            await self._start_files.record_start(self._context.info.incarnation, self._shared_settings)
+        await self._record_start()
         await self.history.store.load_coverage()
         await run_until_first(
             self._context.view.poll_forever(self._supervisor.get_connectivity),
@@ -334,6 +355,7 @@ class Member:
             self._flush_history_forever(),
             self._truncate_log_forever(),
             self._commit_rollbacks_forever(),
+            self._restore_start_files_forever(),
             self._context.log_writer.write_forever(),
             scrub_log_forever(
                 self._context.log, self._context.committed_log, lambda: self._context.view.record
@@ -364,6 +386,9 @@ class Member:
         def update_files(lost_names: Collection[str], found_names: Collection[str]) -> None:
             context.committed_log.update_files(lost_names, found_names)
             self.history_repair.update_files(lost_names, found_names)
+            if not START_FILE_NAMES.isdisjoint(lost_names):
+                self._is_start_recorded = False
+                context.signal.notify()
 
         await context.disk.monitor_forever(check_directory, update_files)
 

@@ -53,7 +53,6 @@ async def recover_record(
     manifest: Manifest,
     base_digest: bytes,
     tile_sizes: Sequence[int],
-    lost_member_ids: Collection[str] = (),
     *,
     allows_loss: bool = False,
     previous_pools: Sequence[PreviousPool] = (),
@@ -89,7 +88,6 @@ async def recover_record(
         recovery_id=secrets.token_hex(4),
         epoch=epoch,
         is_deliberate=allows_loss or bool(abandoned) or any(map(_has_uncommitted_choice, old_records)),
-        lost_member_ids=tuple(sorted(set(lost_member_ids))),
         unacked_rounds=unacked_rounds,
     )
     rollback = _build_rollback(record, old_records, abandoned)
@@ -126,6 +124,8 @@ def _has_lost_commits(
     if old.pool_id != record.pool_id:
         # A pool that was created after the store's data was lost may be replaced until it has acked a step.
         return old.step_count > 0
+    if _is_behind_fence(record, old):
+        return True
     if not _is_dropped_child(old, record):
         return not record.contains_record(old)
     # No server acks a round that lacks copies. But the store may be restored from before it had them all.
@@ -133,6 +133,12 @@ def _has_lost_commits(
     lacking_ids = {r.member_id for r in reports if all(item.entry != entry for item in r.entries)}
     ranks = [rank for rank, holder in enumerate(old.holders) if holder.member_id not in lacking_ids]
     return old.get_placement(tile_sizes).is_quorum(ranks)
+
+
+def _is_behind_fence(record: PoolRecord, old: PoolRecord) -> bool:
+    """Release 0.3.0 stored no fenced_version."""
+    proven_version = old.version + 1 if old.fenced_version is msgspec.UNSET else old.fenced_version
+    return bool(old.fenced_by) and record.version < proven_version
 
 
 def _is_dropped_child(old: PoolRecord, record: PoolRecord) -> bool:
@@ -143,6 +149,13 @@ def _check_replacement(old: PoolRecord, prefix: str | None, record: PoolRecord, 
     """Raise unless an operator has chosen to give up old's commits. prefix is None for the target store."""
     is_same_pool = old.pool_id == record.pool_id
     is_descendant = is_same_pool and old.contains_record(record)
+    if is_same_pool and _is_behind_fence(record, old) and record.contains_record(old):
+        if allows_loss:
+            return
+        raise InsufficientEvidenceError(
+            f"member_id={old.fenced_by} has proven a commit after version={record.version}, the last one in "
+            "the reports; add its report, or pass --allow-possible-loss to give up those commits"
+        )
     if old.has_unconfirmed_rollback and not is_descendant:  # The reports are of its later disks.
         return
     if allows_loss and (
@@ -211,11 +224,12 @@ def select_last_round(
     manifests = {manifest.compute_hash(): manifest for manifest in _count_manifests(reports)}
     known_ids = {*(report.member_id for report in reports), *lost_member_ids}
     parent = manifests.get(latest.parent_hash)
-    if outdated_ids := sorted(r.member_id for r in reports if _is_outdated(r, latest, parent)):
+    outdated_ids = sorted(r.member_id for r in reports if _is_outdated(r, latest, parent))
+    if outdated_ids and not allows_loss:
         raise InsufficientEvidenceError(
             f"the reports of {outdated_ids} are older than version={latest.version}, or of other disks than "
-            "those that took part in it; make new reports, or delete them and name those members with "
-            "--lost-member"
+            "those that took part in it; make new reports, replace them with --lost-member, or pass "
+            "--allow-possible-loss"
         )
     holders = (*latest.holders, *(parent.holders if parent else ()))
     if unknown_ids := sorted({holder.member_id for holder in holders} - known_ids):

@@ -68,7 +68,6 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True):
     recovery_id: str
     epoch: int  # Above every earlier one.
     is_deliberate: bool  # See `Branch`.
-    lost_member_ids: tuple[str, ...]
     unacked_rounds: tuple[tuple[int, int], ...]  # Each (epoch, version) whose parent the recovery dropped.
 
 
@@ -152,6 +151,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
     # The members must commit it, and serve no device before.
     pending_rollback: RecordRollback | msgspec.UnsetType = msgspec.UNSET
+    fenced_version: int | msgspec.UnsetType = msgspec.UNSET  # The last commit that fenced_by proves.
     recovery: Recovery | msgspec.UnsetType = msgspec.UNSET
     # The history_id of a record in another store. No server uses this record any longer.
     replaced_by: str | msgspec.UnsetType = msgspec.UNSET

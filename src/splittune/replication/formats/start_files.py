@@ -5,6 +5,7 @@ from splittune.replication.ports import Disk
 
 _STARTS_NAME = "starts"
 _SETTINGS_NAME = "settings"
+START_FILE_NAMES = frozenset([_STARTS_NAME, _SETTINGS_NAME])
 _START_ID_BYTES = 4
 _MAX_READ_BYTES = 1 << 16
 

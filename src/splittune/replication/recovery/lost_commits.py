@@ -23,12 +23,19 @@ class Relation(Enum):
 
 @dataclass(frozen=True, kw_only=True)
 class CommitEvidence:
-    member_id: str = ""
     entries: Sequence[LogEntry]
     last_manifest: Manifest | None
     last_step_number: int
     known_record: PoolRecord | None = None  # The last one that a running server has seen.
     has_other_steps: bool = False  # A peer has another record for one of this disk's steps.
+
+    def find_proven_version(self, record: PoolRecord) -> int:
+        """Return the last version that this evidence or its ancestor record shows to be committed."""
+        return max(
+            record.version + (self.last_step_number > record.step_count),
+            self.known_record.version if self.known_record else 0,
+            *(entry.version - 1 for entry in self.entries),
+        )
 
     def compare_with(self, record: PoolRecord) -> Relation:
         """record must have been read after this evidence was written."""
@@ -49,11 +56,8 @@ class CommitEvidence:
             ancestry, epoch = known.ancestry, known.epoch
         elif manifest:
             ancestry = manifest.ancestry
-        if record.ancestry.has_abandoned(ancestry) or (
-            (recovery := record.recovery)
-            and epoch < recovery.epoch
-            and (recovery.is_deliberate or self.member_id in recovery.lost_member_ids)
-        ):
+        is_before_choice = record.recovery and record.recovery.is_deliberate and epoch < record.recovery.epoch
+        if is_before_choice or record.ancestry.has_abandoned(ancestry):
             return Relation.ABANDONED
         is_descendant = (
             epoch >= record.commit_epoch
@@ -65,7 +69,7 @@ class CommitEvidence:
 
 
 async def read_commit_evidence(
-    log: RoundLog, history_files: HistoryFiles, record: PoolRecord, member_id: str = ""
+    log: RoundLog, history_files: HistoryFiles, record: PoolRecord
 ) -> CommitEvidence:
     """Omit the entries of which the recovery of record has shown that they follow no acked round."""
     unacked_rounds = record.recovery.unacked_rounds if record.recovery else ()
@@ -75,7 +79,6 @@ async def read_commit_evidence(
         if manifest := await read_manifest(log, entry):
             break
     return CommitEvidence(
-        member_id=member_id,
         entries=entries,
         last_manifest=manifest,
         last_step_number=await history_files.get_last_step_number(),

@@ -67,7 +67,7 @@ async def roll_record_forward(
     pool_id = await log.read_pool_id()
     if pool_id not in (None, record.pool_id) or all(m.member_id != member_id for m in record.members):
         return
-    evidence = await read_commit_evidence(log, history_files, record, member_id)
+    evidence = await read_commit_evidence(log, history_files, record)
     if (relation := evidence.compare_with(record)) not in (Relation.CONTAINED, Relation.AHEAD):
         return
     manifest, is_foreign = await _sync_open_round(member_id, record, log, tile_sizes)

@@ -127,9 +127,9 @@ async def fence_restored_store(
     """
     while (value := await metadata.get(POOL_KEY)) is not None:
         record = decode_record(value)
-        if record.fenced_by or record.replaced_by:
+        if record.replaced_by:
             return
-        evidence = await read_commit_evidence(log, history_files, record, member_id)
+        evidence = await read_commit_evidence(log, history_files, record)
         if isinstance(error, DivergedStepsError):
             evidence = dataclasses.replace(evidence, has_other_steps=True)
         elif known_record.pool_id and not known_record.lacks_copies:
@@ -143,10 +143,13 @@ async def fence_restored_store(
         else:
             return
         if relation is Relation.AHEAD:
-            record = msgspec.structs.replace(record, fenced_by=member_id)
+            version = evidence.find_proven_version(record)
+            if record.fenced_by and version <= (record.fenced_version or 0):
+                return
+            record = msgspec.structs.replace(record, fenced_by=member_id, fenced_version=version)
             await metadata.compare_and_swap(POOL_KEY, value, encode_record(record))
         else:
-            if relation is Relation.DIVERGED:
+            if relation is Relation.DIVERGED and not record.fenced_by:
                 await _request_stop(metadata, f"the disk of {member_id=} proves a commit that the pool lacks")
             return
 
