@@ -36,7 +36,7 @@ from splittune.server.teacher_store import count_missing_bytes
 from tests.engine.rehearsal.test_planner import FakeTeacher
 from tests.support.instruction_levels import build_level_environment
 from tests.support.jobs import copy_tiny_job
-from tests.support.rounds import ScoredStep, commit_round
+from tests.support.rounds import ScoredStep, build_update
 
 
 def test_pool_rehearses_an_absent_site_across_a_crash_and_deep_verification_repeats_it(tmp_path):
@@ -131,7 +131,7 @@ class FakeServer:
     weight_bytes = 16
 
     def __init__(self, directory):
-        self.directory, self.ledger, self.last_record = directory, Ledger("job", 10**9), np.arange(8)
+        self.directory, self.updates, self.last_record = directory, [], np.arange(8)
         self.settings = copy_tiny_job(directory / "job").load_settings()
 
     @contextlib.asynccontextmanager
@@ -146,11 +146,13 @@ class FakeServer:
         return self.last_record
 
     def run_process(self, day_round_count=40, commands=(), day_loss=3.0, round_fill=0.3):
-        """Commit rounds of two sites, then commands, then 20 rounds of one site.
+        """Replay the log. Commit rounds of two sites, then commands, then 20 rounds of one site.
 
         Return the teacher's version of each generated step.
         """
-        ledger = self.ledger
+        ledger = self.ledger = Ledger("job", 10**9)
+        for update in self.updates:
+            ledger.apply_update(update)
         status = SimpleNamespace(member_id="0", members=[SimpleNamespace(member_id=name) for name in "01"])
         member = SimpleNamespace(is_serving=True, ledger=ledger, get_status=lambda: status)
         day, night = (
@@ -170,12 +172,15 @@ class FakeServer:
                 if round_index == day_round_count:
                     ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", list(commands))))
                     scheduler.sites.set_limits(ledger.control.site_steps_per_second)
-                commit_round(ledger, night + day * (round_index < day_round_count))
+                steps = night + day * (round_index < day_round_count)
+                self.updates.append(msgspec.msgpack.encode(build_update(ledger, steps)))
+                ledger.apply_update(self.updates[-1])
                 scheduler.round_observers[0](
                     SimpleNamespace(local_token_count=0, records=ledger.last_records)
                 )
                 for _ in range(50):
                     await asyncio.sleep(0)
+                ledger.update_statistics()
             task.cancel()
             return [
                 StepOrigin.from_bytes(step.payload_hash).version for step in scheduler.queue.pop_steps(10**9)

@@ -91,6 +91,7 @@ class RehearsalService:
             if not self._member.is_serving or status.member_id not in member_ids:
                 continue
             ledger = self._member.ledger
+            ledger.update_statistics()  # Otherwise replayed rounds would later count as recent ones.
             counts = ledger.statistics.sites["token_count"].tolist()
             site_token_counts = {
                 site: counts[index] for site, index in ledger.statistics.site_indexes.items()
