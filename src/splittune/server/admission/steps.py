@@ -78,7 +78,6 @@ class StepService:
         """Deny access only from a ledger that was current during this call, since a device then stops."""
         control = self._member.ledger.control
         if caller.device_id in control.revoked_device_ids or control.is_access_unconfirmed:
-            await self._wait_until_serving()
             await self._current_ledger.wait_for_call()
             control = self._member.ledger.control
         if caller.device_id in control.revoked_device_ids:
