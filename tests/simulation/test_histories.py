@@ -15,7 +15,7 @@ from splittune.operations.recovery.commit_record import (
     select_last_round,
 )
 from splittune.operations.recovery.log_report import build_log_report
-from splittune.protocol.control import SetPaused, SetRevoked
+from splittune.protocol.control import RecordRollback, SetAccessConfirmed, SetPaused, SetRevoked
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.recovery.startup import check_member_id_unused
@@ -157,12 +157,18 @@ def test_step_record_alone_stops_the_servers_that_lack_its_round():
     simulation.run(restore_one_commit_back)
 
 
-def test_server_that_logged_a_lost_revocation_stops_the_pool():
+@pytest.mark.parametrize("is_released_record", [False, True])
+def test_server_that_logged_a_lost_revocation_stops_the_pool(is_released_record, monkeypatch):
     simulation = Simulation(74, server_count=4)
+    if is_released_record:
+        monkeypatch.setattr(PoolRecord, "build_next_branches", lambda *_, **__: b"")
 
     async def lose_revocation():
         await simulation.wait_for_acks()
+        for command in (RecordRollback(previous_timeline=0, timeline=1), SetAccessConfirmed()):  # A restore.
+            await execute_command(simulation, command)
         snapshots = await take_idle_snapshots(simulation)
+        monkeypatch.undo()
         simulation.stop_clients()
         await execute_command(simulation, SetRevoked(["stolen"]))
         await asyncio.sleep(1)
@@ -226,6 +232,17 @@ def test_running_server_of_another_history_supplies_no_data():
         start_servers(simulation, ["s0", "s1", "s2"])
         await simulation.wait_for_acks(8)
         simulation.cut_power(["s3"])
+
+
+def test_server_that_cannot_confirm_its_peers_commits_completes_a_planned_stop():
+    simulation = Simulation(87, server_count=4)
+
+    @run_after_warm_up(simulation)
+    async def stop_without_the_store():
+        simulation.cut_links["s3", "metadata"] += 1
+        await asyncio.sleep(10)
+        simulation.processes["s3"].member.leave()
+        await simulation.wait_until(lambda: not simulation.processes["s3"].is_alive, 60)
 
 
 def test_running_server_does_not_follow_a_recovered_record():
@@ -410,6 +427,22 @@ def test_server_of_the_first_pool_stops_a_second_one():
         assert len(pop_mismatch_errors(simulation)) == 1 and "'s2'" in get_rollback_evidence(simulation)
 
     simulation.run(start_old_server)
+
+
+def test_recovery_over_an_unused_second_pool_stops_no_device():
+    simulation = Simulation(88)
+
+    @run_after_warm_up(simulation)
+    async def create_pool_by_mistake():
+        simulation.cut_power(simulation.names)
+        record = PoolRecord(pool_id="second", job_id=JOB_ID, base_digest=simulation.record.base_digest)
+        simulation.metadata_values[POOL_KEY] = encode_record(record)
+        start_servers(simulation, simulation.names)
+        await asyncio.sleep(5)
+        assert len(pop_mismatch_errors(simulation)) == 3
+        await recover_store(simulation, is_erased=False)
+        assert not simulation.record.pending_rollback
+        start_servers(simulation, simulation.names)
 
 
 @pytest.mark.xfail(reason="no server has evidence of the lost commits (journal/0370)", strict=True)

@@ -1,15 +1,30 @@
 """The choice of the last round, for every set of members that may have logged it."""
 
+import asyncio
+from contextlib import nullcontext
 from itertools import combinations
 
 import msgspec
 import pytest
 
 from splittune.common.errors import InvalidInputError
-from splittune.operations.recovery.commit_record import InsufficientEvidenceError, select_last_round
+from splittune.operations.recovery.commit_record import (
+    InsufficientEvidenceError,
+    recover_record,
+    select_last_round,
+)
 from splittune.operations.recovery.log_report import EntryReport, LogReport
+from splittune.replication.adapters.metadata.previous_pools import PreviousPool
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.replication.formats.placement import place_tiles
-from splittune.replication.formats.pool_record import Holder, Manifest
+from splittune.replication.formats.pool_record import (
+    POOL_KEY,
+    Holder,
+    Manifest,
+    PoolRecord,
+    decode_record,
+    encode_record,
+)
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 
 MEMBER_IDS = "abcdef"
@@ -91,3 +106,33 @@ def test_reports_must_be_of_distinct_members_of_one_pool():
         select_last_round([first, first, *others], TILE_SIZES)
     with pytest.raises(InvalidInputError, match="pool_id=other"):
         select_last_round([msgspec.structs.replace(first, pool_id="other"), *others], TILE_SIZES)
+
+
+@pytest.mark.parametrize(
+    ("timeline", "has_own_record", "is_accepted", "is_retired"),
+    [(5, False, True, True), (msgspec.UNSET, True, True, False), (0, False, False, False)],
+)
+def test_pool_from_before_a_restore_does_not_prevent_the_recovery(
+    tmp_path, timeline, has_own_record, is_accepted, is_retired
+):
+    previous = PoolRecord(pool_id="previous", job_id="job", base_digest=b"", version=4, step_count=4)
+    own = PoolRecord(pool_id="pool", job_id="job", base_digest=b"").commit_round(PARENT)
+    manifest = msgspec.structs.replace(LATEST, timeline=timeline)
+
+    async def recover_pool():
+        async with (
+            SqliteMetadataStore(tmp_path / "old") as old_store,
+            SqliteMetadataStore(tmp_path / "new") as store,
+        ):
+            await old_store.put(POOL_KEY, encode_record(previous))
+            if has_own_record:
+                await store.put(POOL_KEY, encode_record(own))
+            pools = [PreviousPool("/old/", old_store, previous)]
+            with nullcontext() if is_accepted else pytest.raises(InsufficientEvidenceError, match="/old/"):
+                record = await recover_record(
+                    store, build_reports(MEMBER_IDS), manifest, b"", TILE_SIZES, previous_pools=pools
+                )
+                assert not record.pending_rollback
+            assert bool(decode_record(await old_store.get(POOL_KEY)).replaced_by) == is_retired
+
+    asyncio.run(recover_pool())

@@ -63,6 +63,9 @@ async def recover_record(
     default_settings become the pool's shared settings if neither the reports nor the store have any.
     """
     stored = decode_intact_record(value := await metadata.get(POOL_KEY))
+    if stored and stored.pool_id == reports[0].pool_id and not stored.replaced_by:
+        # A restore with an earlier release has left the previous pool's record, which this does not concern.
+        previous_pools = [pool for pool in previous_pools if pool.record.pool_id == stored.pool_id]
     old_records = [*filter(None, [stored]), *(pool.record for pool in previous_pools)]
     epochs = [item.entry.epoch for report in reports for item in report.entries]
     epoch = max(epochs + [old.epoch for old in old_records]) + _EPOCH_MARGIN
@@ -81,6 +84,7 @@ async def recover_record(
 
     _check_job(record, reports, old_records, allows_loss=allows_loss)
     abandoned = [old for old in old_records if _has_lost_commits(old, record, reports, tile_sizes)]
+    abandoned = [old for old in abandoned if old is stored or not _precedes_restore(old, record)]
     for old in abandoned:
         prefix = next((pool.prefix for pool in previous_pools if pool.record is old), None)
         _check_replacement(old, prefix, record, allows_loss=allows_loss)
@@ -133,6 +137,11 @@ def _has_lost_commits(
     lacking_ids = {r.member_id for r in reports if all(item.entry != entry for item in r.entries)}
     ranks = [rank for rank, holder in enumerate(old.holders) if holder.member_id not in lacking_ids]
     return old.get_placement(tile_sizes).is_quorum(ranks)
+
+
+def _precedes_restore(old: PoolRecord, record: PoolRecord) -> bool:
+    """Return whether the restore that created record's pool has already given up old's."""
+    return old.pool_id != record.pool_id and (old.timeline or 0) < (record.timeline or 0)
 
 
 def _is_behind_fence(record: PoolRecord, old: PoolRecord) -> bool:
@@ -192,7 +201,8 @@ def _build_rollback(
     A recovery that knows of no loss keeps the timeline, so that a ticket still reveals outdated reports.
     """
     if not abandoned:
-        return next((old.pending_rollback for old in old_records if old.pending_rollback), None)
+        commands = (old.pending_rollback for old in old_records if old.pool_id == record.pool_id)
+        return next((command for command in commands if command), None)
     timeline = max(time.time_ns(), *((old.timeline or 0) + 1 for old in (record, *abandoned)))
     suspends_access = not all(old.has_unconfirmed_rollback for old in abandoned)
     return RecordRollback(previous_timeline=None, timeline=timeline, suspends_access=suspends_access)

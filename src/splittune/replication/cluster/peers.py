@@ -17,6 +17,7 @@ from splittune.replication.cluster.pool_view import PoolView
 from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.peer_messages import (
     Envelope,
+    FetchHistoryInventory,
     Heartbeat,
     LinkProbe,
     PeerMessage,
@@ -149,7 +150,9 @@ class Peers:
                 if heartbeat is None or heartbeat.info != peer:
                     break
                 await asyncio.wait([reply], timeout=self._settings.peer_timeout_seconds / 4)
-            answer = reply.result() if reply.done() else None
+            answer: tuple[Buffer, CommitId] | None = reply.result() if reply.done() else None
+            if answer and isinstance(query, FetchHistoryInventory) and not self._view.is_connected:
+                return answer[0]  # It holds no data, and a planned stop must not need the metadata store.
             return answer[0] if answer and await self._view.confirm_commit(answer[1]) else None
         finally:
             del self._replies[request_id], self._pending_requests[request_id]

@@ -220,10 +220,9 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             other.ancestry.get_last_commit(), other.manifest_hash
         )
 
-    def build_next_branches(self, timeline: int, *, is_rolled_back: bool) -> bytes:
-        """Return the branches of the next round, whose manifest has those two values."""
-        # An earlier release recorded its rollbacks only in the ledger.
-        is_deliberate = bool(self.is_rolled_back if self.branches else timeline) and not is_rolled_back
+    def build_next_branches(self, *, is_rolled_back: bool) -> bytes:
+        """Return the branches of the next round, whose manifest has is_rolled_back."""
+        is_deliberate = bool(self.is_rolled_back) and not is_rolled_back
         if self.recovery and self.commit_epoch < self.recovery.epoch:
             is_deliberate |= self.recovery.is_deliberate
         if self.branches and self.commit_epoch == self.epoch and not is_deliberate:

@@ -61,7 +61,7 @@ class CommitEvidence:
             return Relation.ABANDONED
         is_descendant = (
             epoch >= record.commit_epoch
-            and ancestry.get_branch_id(record.version) == record.ancestry.get_last_commit().branch_id
+            and ancestry._replace(version=record.version).contains_commit(record.ancestry.get_last_commit())
             and all(commit.version > record.version for commit in lost_commits)
             and not self.has_other_steps
         )

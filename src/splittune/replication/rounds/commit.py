@@ -156,7 +156,7 @@ class RoundCommit:
             tiles_checksum=compute_checksum(b"".join(checksums[1:])),
             peak_member_count=max(record.get_peak_member_count(), len(record.members)),
             holder_count=HOLDER_COUNT,
-            branches=record.build_next_branches(control.timeline, is_rolled_back=is_rolled_back),
+            branches=record.build_next_branches(is_rolled_back=is_rolled_back),
             start_ids=tuple(derive_start_id(member.incarnation) for member in record.members),
             timeline=control.timeline,
             is_rolled_back=is_rolled_back,
