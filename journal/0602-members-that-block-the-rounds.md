@@ -13,7 +13,7 @@ still called itself eligible.
 
 | The epoch | The blocker |
 |---|---|
-| Aborted before its first commit | The members that aborted, if they are at most half |
+| Aborted before its first commit | The members that aborted both epochs, if they are at most half. With one abort, non-finite uploads evicted healthy members. |
 | Stalled, and some link fails its probe | The worst-connected members, as for heartbeats |
 | Stalled otherwise | Heartbeats name the members that each one waits for. The blocker is the end of that chain. |
 

@@ -85,15 +85,21 @@ def test_member_with_a_huge_weight_rejects_no_upload(monkeypatch, rejected_uploa
     assert 1 <= simulation.fault_counts["overflows"] <= 3  # The open rounds of one epoch.
 
 
-@pytest.mark.parametrize("server_count", [1, 3])
-def test_upload_that_is_non_finite_on_confirmed_weights_is_rejected(rejected_uploads, server_count):
-    simulation = Simulation(2, server_count=server_count, device_count=1, max_staleness_versions=50)
+@pytest.mark.parametrize(("server_count", "device_count"), [(1, 1), (3, 1), (3, 8)])
+def test_upload_that_is_non_finite_on_confirmed_weights_is_rejected(
+    rejected_uploads, server_count, device_count
+):
+    simulation = Simulation(
+        2, server_count=server_count, device_count=device_count, max_staleness_versions=50
+    )
 
     @run_after_warm_up(simulation)
     async def send_uploads():
         simulation.non_finite_rate, member_counts = 1.0, set()
         await simulation.wait_until(
-            lambda: member_counts.add(len(simulation.record.members)) or len(rejected_uploads) > 3
+            lambda: (
+                member_counts.add(len(simulation.record.members)) or len(rejected_uploads) > 3 * device_count
+            )
         )
         simulation.non_finite_rate = 0.0
         assert member_counts == {server_count}

@@ -31,6 +31,7 @@ class Observation:
     min_member_count: int
     lag_timeout_seconds: float
     is_retry: bool = False  # The previous epoch had the same members, and no step has committed since.
+    previous_aborting_ids: frozenset[str] = frozenset()  # Members that aborted a round in the previous epoch.
 
     def are_connected(self, first_id: str, second_id: str) -> bool:
         first, second = self.heartbeats.get(first_id), self.heartbeats.get(second_id)
@@ -159,7 +160,8 @@ def _remove_blockers(observation: Observation, member_ids: list[str]) -> list[st
     record, heartbeats = observation.record, observation.heartbeats
     if aborting_ids := [key for key in member_ids if heartbeats[key].failed_epoch == record.epoch]:
         is_blocked = record.commit_epoch < record.epoch and 2 * len(aborting_ids) <= len(member_ids)
-        return [key for key in member_ids if not (is_blocked and key in aborting_ids)]
+        blocker_ids = observation.previous_aborting_ids.intersection(aborting_ids if is_blocked else ())
+        return [key for key in member_ids if key not in blocker_ids]
     if not _is_stalled(observation, member_ids):
         return member_ids
     linked_ids = _select_connected(

@@ -44,6 +44,7 @@ class Supervisor:
         self._lifecycle = lifecycle
         self._interval_seconds = context.settings.peer_timeout_seconds / _HEARTBEATS_PER_TIMEOUT
         self._last_record = self._previous_epoch_record = context.view.record  # As last observed.
+        self._aborts: set[tuple[str, int | None]] = set()  # Of the last two epochs: (member id, epoch).
 
     def update_availability(self) -> None:
         self.is_copying_history = self._must_copy_history()
@@ -75,17 +76,23 @@ class Supervisor:
             self._previous_epoch_record = self._last_record
         self._last_record, previous = record, self._previous_epoch_record
         heartbeats = context.peers.get_heartbeats()
+        own_heartbeat = self.build_heartbeat()
+        self._aborts.update(
+            (peer.info.member_id, peer.failed_epoch) for peer in (own_heartbeat, *heartbeats.values())
+        )
+        self._aborts = {abort for abort in self._aborts if abort[1] in (record.epoch - 1, record.epoch)}
         # Each epoch without a commit extends the timeout, so that a slow pool still finishes a round.
         timeout_factor = min(max(1, record.epoch - record.commit_epoch), _MAX_TIMEOUT_FACTOR)
         return Observation(
             member_id=context.info.member_id,
             record=record,
-            heartbeats=heartbeats | {context.info.member_id: self.build_heartbeat()},
+            heartbeats=heartbeats | {context.info.member_id: own_heartbeat},
             overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(0.5).keys()),
             live_ids=context.view.get_live_member_ids(),
             min_member_count=record.get_min_member_count(context.settings),
             lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
             is_retry=(previous.members, previous.step_count) == (record.members, record.step_count),
+            previous_aborting_ids=frozenset(key for key, epoch in self._aborts if epoch == record.epoch - 1),
         )
 
     async def send_heartbeats_forever(self) -> None:

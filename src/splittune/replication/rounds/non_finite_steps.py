@@ -22,10 +22,12 @@ _REJECTION = Rejection(
 class NonFiniteSteps:
     def __init__(self) -> None:
         self.held_steps: list[PendingStep] = []
+        self.needs_confirmation = False  # Some result was non-finite since the last commit.
         self._released_steps: WeakSet[PendingStep] = WeakSet()
 
     def add_steps(self, steps: Iterable[PendingStep]) -> None:
         for step in steps:
+            self.needs_confirmation = True
             if step in self._released_steps:
                 step.set_outcome(_REJECTION)
             else:
@@ -35,6 +37,7 @@ class NonFiniteSteps:
         """Return the steps to compute again. Call it once a commit has confirmed this member's digest."""
         steps, self.held_steps = [step for step in self.held_steps if not step.outcome.done()], []
         self._released_steps.update(steps)
+        self.needs_confirmation = False
         return steps
 
 

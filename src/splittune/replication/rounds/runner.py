@@ -139,7 +139,7 @@ class EpochRunner:
         self.policy, self._is_loading, self._lag_deadline = state.policy, True, (0, 0.0)
         try:
             await self._load_state(record)
-            if self._non_finite_steps.held_steps:
+            if self._non_finite_steps.needs_confirmation:
                 await context.activity.track_operation(rehash_tiles(context.replica, record.version))
                 state.empty_version = record.version + 1
             self._is_loading = False
