@@ -19,3 +19,6 @@ record's version. The roster and the held-out curve are read only in isolated ta
 `test_message_to_an_invalid_address_is_dropped_with_one_warning`.
 
 **Cost.** None in a round.
+
+**A model-labelled test of this fix** found that such a registration still made `/status` and `/metrics` answer 500, because `PeerClient` did not
+validate the address, and that deeply nested JSON raised RecursionError. `tests/server/test_peers.py` and a further case cover both.

@@ -48,7 +48,10 @@ def test_extreme_heartbeat_values_end_no_server():
         simulation.start_server("s4")
 
 
-@pytest.mark.parametrize("value", [b"", b"{}", b'{"info": {"member_id": "\xff"}}'])
+@pytest.mark.parametrize(
+    "value",
+    [b"", b"{}", pytest.param(b'{"a":' + b"[" * 100_000, id="nested"), b'{"info": {"member_id": "\xff"}}'],
+)
 def test_undecodable_registration_ends_no_server(value):
     simulation = Simulation(2)
 

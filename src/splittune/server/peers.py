@@ -10,8 +10,10 @@ from collections.abc import AsyncIterator, Callable
 import aiohttp
 
 from splittune.common.credentials import Role
+from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.protocol.operator import OPERATOR_PREFIX
+from splittune.replication.adapters.transport.sockets import parse_address
 from splittune.replication.interface import MemberInfo
 
 PEER_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
@@ -41,6 +43,10 @@ class PeerClient:
 
         Only the body of a GET is left unread. Other requests have succeeded once their body is complete.
         """
+        try:
+            parse_address(peer.peer_address)
+        except InvalidInputError as error:  # The address comes from another server.
+            raise ConnectionError(str(error)) from error
         timeout = aiohttp.ClientTimeout(
             connect=min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS), sock_read=timeout_seconds
         )

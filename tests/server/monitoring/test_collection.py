@@ -16,6 +16,7 @@ from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
 from splittune.replication.interface import MemberState
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.state.ledger import LedgerUpdate
+from splittune.server.api.metrics import encode_metrics
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.status import StatusCollector
@@ -161,3 +162,17 @@ def test_undecodable_values_in_the_store_do_not_fail_the_status(run_with_server)
         server.metadata.get.return_value = b"\xc1"
         server.metadata.get_prefix.side_effect = lambda key: {"roster/a": b"\xc1"} if key == "roster/" else {}
         assert await server.list_warning_kinds() == []
+
+
+def test_server_without_the_record_exports_no_copy_count(run_with_server):
+    """SplittuneLowCopyCount needs every target that exports the warning to raise it."""
+
+    @run_with_server
+    async def collect_metrics(server):
+        names = b'kind="low_copy_count"', b"splittune_copies"
+        metrics = encode_metrics(await server.collector.collect_status())
+        assert all(name in metrics for name in names)
+        server.lose_peers()
+        server.member_status = replace(server.member_status, pool_id="", members=[], registered_members=[])
+        metrics = encode_metrics(await server.collector.collect_status())
+        assert not any(name in metrics for name in names)

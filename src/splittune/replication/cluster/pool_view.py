@@ -49,7 +49,7 @@ def decode_registration(value: bytes | None) -> Registration | None:
     """Return None if value is absent or malformed. A running server then writes its registration again."""
     try:
         return msgspec.json.decode(value or b"", type=Registration)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
 
 

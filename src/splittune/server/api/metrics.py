@@ -107,9 +107,11 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
     add_sample("job_info", "The job and pool", 1, job_id=status.job_id, pool_id=status.pool_id)
     for state in JobState:
         add_sample("job_state", "1 for the current state", status.pool_state == state, state=state)
+    can_count_copies = status.token_count is not None  # Some reachable server has the latest version.
     for kind in WarningKind:
         warning_count = sum(warning.kind == kind for warning in status.warnings)
-        add_sample("warnings", "Active warnings", warning_count, kind=kind)
+        if can_count_copies or kind is not WarningKind.LOW_COPY_COUNT:
+            add_sample("warnings", "Active warnings", warning_count, kind=kind)
     if status.pool_id:  # Otherwise this server has not read the pool's record yet.
         add_sample("epoch", "Membership epoch", status.epoch)
         add_sample("version", "Committed weight version", status.version)
@@ -124,7 +126,7 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
     add_sample("devices", "Devices with an acked step", status.device_count)
     add_sample("revoked_devices", "Revoked devices", status.revoked_device_count)
     add_sample("serving_servers", "Servers that are serving", status.serving_server_count)
-    add_sample("copies", "Durable copies of the last round", status.copy_count)
+    add_sample("copies", "Durable copies of the last round", status.copy_count if can_count_copies else None)
     add_sample("max_staleness_versions", "The staleness bound", status.max_staleness_versions)
     add_sample("tokens_per_second", "Recent committed tokens", status.tokens_per_second)
     add_sample("rounds_per_second", "Recent committed rounds", status.rounds_per_second)

@@ -142,8 +142,8 @@ class ServerRegistry:
 def _decode_entry(value: bytes) -> ServerRecord | None:
     try:
         return msgspec.msgpack.decode(value, type=ServerRecord)
-    except (msgspec.DecodeError, UnicodeDecodeError):  # A running server writes its entry again.
-        return None
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None  # A running server writes its entry again.
 
 
 def _hash_history_gaps(member: Member) -> bytes:
