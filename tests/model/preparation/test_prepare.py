@@ -173,7 +173,7 @@ def test_job_created_during_a_run_is_not_overwritten(tmp_path, model_directory, 
         for path in other.path.iterdir():
             path.rename(tmp_path / "job" / path.name)
 
-    monkeypatch.setattr(prepare, "export_front_graph", move_entries)
+    monkeypatch.setattr(prepare, "check_export", move_entries)
 
     with pytest.raises(OSError, match="not empty"):
         prepare_job(PrepareOptions(model=model_directory), tmp_path / "job")
