@@ -203,6 +203,20 @@ def test_server_of_an_abandoned_history_exits_alone_and_no_recovery_selects_it(e
         await return_abandoned_server(simulation)
 
 
+@pytest.mark.xfail(reason="release 0.3.0 wrote no ancestry (journal/0526)", strict=True)
+def test_server_that_was_abandoned_before_the_upgrade_exits_alone(monkeypatch):
+    simulation = Simulation(89)
+    monkeypatch.setattr(PoolRecord, "build_next_branches", lambda *_, **__: b"")
+
+    @run_after_warm_up(simulation)
+    async def upgrade_and_return():
+        await abandon_history(simulation, 3)
+        monkeypatch.undo()
+        await simulation.wait_for_acks()
+        await return_abandoned_server(simulation)
+        assert not simulation.record.is_rolled_back
+
+
 def test_lost_members_that_return_after_an_accepted_loss_exit_alone():
     simulation = Simulation(76, server_count=4)
 

@@ -190,7 +190,9 @@ def test_ticket_from_before_a_restore_with_the_release_does_not_stop_the_pool(de
     device = RawDevice(pool.job, pool.urls[0], "kept")
     with contextlib.closing(device.connection):
         signer = pool.secrets.signer
-        ticket = replace(signer.verify_ticket(device.obtain_grant().ticket), version=1000, timeline=0)
+        ticket = signer.verify_ticket(device.obtain_grant().ticket)
+        assert ticket.timeline == 1  # So it remains evidence if a rollback repeats the upgrade.
+        ticket = replace(ticket, version=1000, timeline=0)
 
         assert isinstance(
             retry_refusals(lambda: device.begin_step(last_ticket=signer.sign_ticket(ticket)), "paused"), Grant

@@ -34,7 +34,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.model.checkpoint_files import map_checkpoint
     from splittune.model.preparation.export import write_model
     from splittune.model.preparation.export_source import ExportSource
-    from splittune.operations.client import OperatorClient, get_checkpoint_path
+    from splittune.operations.client import OperatorClient, get_checkpoint_path, select_history
     from splittune.operations.downloads import download_temporary_file
     from splittune.protocol.access import write_access_rules
 
@@ -50,6 +50,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     output_directory = arguments.output_directory.resolve()
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
     with OperatorClient(arguments.url, credential, timeout_seconds) as client:
+        select_history(client, arguments.url, credential)
         access_rules = client.get_access_rules()
         kind = arguments.weights
         if kind is None and arguments.pinned and (pinned := client.get_status().pinned_checkpoint):

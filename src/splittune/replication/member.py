@@ -23,7 +23,7 @@ from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import Heartbeat
-from splittune.replication.formats.pool_record import LostCommitError, PoolRecord
+from splittune.replication.formats.pool_record import LostCommitError, PoolRecord, TicketLimit
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.formats.start_files import START_FILE_NAMES, StartFiles
@@ -142,6 +142,11 @@ class Member:
     def history_id(self) -> str:
         """See `PoolRecord.history_id`. Empty until this member has read the record."""
         return self._context.view.record.history_id
+
+    def get_ticket_limit(self) -> TicketLimit | None:
+        recovery = self._context.view.record.recovery
+        limit = recovery.ticket_limit if recovery else None
+        return limit if limit and limit.timeline == self.ledger.control.timeline else None
 
     def get_pending_rollback(self) -> RecordRollback | None:
         """Return the command that the record requires before this member serves any device."""

@@ -9,6 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from splittune.cli.main import main
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
@@ -155,7 +156,8 @@ def test_later_disks_end_a_rollback_for_good(machines, capsys):
     copy_disks("data", "earlier")
     machines.etcd.save_backup(machines.directory / "earlier.db")
     pool.start_servers()
-    device.take_step()
+    for _ in range(30):  # More rounds than the pool commits between the rollback and its stop.
+        device.take_step()
     ticket = device.obtain_grant().ticket
     machines.stop_servers()
     copy_disks("data", "later")
@@ -181,6 +183,9 @@ def test_later_disks_end_a_rollback_for_good(machines, capsys):
     with contextlib.closing(other.connection):
         assert retry_refusals(lambda: other.begin_step(last_ticket=other_ticket)).cause == "diverged"
     assert isinstance(retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused"), Grant)
+    signer = pool.secrets.signer  # This ticket shows that the disks were not the latest ones.
+    ticket = signer.sign_ticket(replace(signer.verify_ticket(ticket), version=1000))
+    assert retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused").cause == "paused"
 
 
 def test_backup_refuses_a_damaged_job_and_servers_of_two_histories(machines, capsys):
@@ -211,9 +216,13 @@ def test_backup_refuses_a_damaged_job_and_servers_of_two_histories(machines, cap
 
     assert machines.create_backup() == 1
     assert "another server history_id" in capsys.readouterr().err
+    command = ["export", f"--job-directory={pool.job.path}", f"--output-directory={directory / 'model'}"]
+    assert main([*command, *(f"--url={url}" for url in pool.urls)]) == 1
+    assert "another server history_id" in capsys.readouterr().err
 
 
 def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tmp_path):
+    assert machines.create_backup() == 0
     machines.stop_servers()
     job = copy_tiny_job(tmp_path / "job-2", job_id="successor")
     source_job_id = machines.pool.job.load_settings().job_id
@@ -224,3 +233,10 @@ def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tm
         client.execute_command(SetAccessConfirmed())
 
         assert "has replaced this pool" in machines.run_refused_server()
+        pool.stop_servers()
+
+        machines.run_procedure("Restore a backup")
+        pool.start_servers()
+        machines.pool.start_servers()
+        machines.client.execute_command(SetAccessConfirmed())
+        machines.device.take_step()

@@ -30,6 +30,7 @@ from splittune.replication.formats.pool_record import (
     Manifest,
     PoolRecord,
     Recovery,
+    TicketLimit,
     decode_intact_record,
     encode_record,
     get_part_blob_name,
@@ -88,13 +89,19 @@ async def recover_record(
     for old in abandoned:
         prefix = next((pool.prefix for pool in previous_pools if pool.record is old), None)
         _check_replacement(old, prefix, record, allows_loss=allows_loss)
+    rollback = _build_rollback(record, old_records, abandoned)
+    ticket_limit = stored.recovery.ticket_limit if stored and stored.recovery else None
+    if abandoned and rollback and not rollback.suspends_access:
+        ticket_limit = TicketLimit(
+            previous_timeline=record.timeline or 0, timeline=rollback.timeline, version=record.version
+        )
     recovery = Recovery(
         recovery_id=secrets.token_hex(4),
         epoch=epoch,
         is_deliberate=allows_loss or bool(abandoned) or any(map(_has_uncommitted_choice, old_records)),
         unacked_rounds=unacked_rounds,
+        ticket_limit=ticket_limit,
     )
-    rollback = _build_rollback(record, old_records, abandoned)
     record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
     await check_pools_stopped(previous_pools)
     await retire_pools(previous_pools, record.history_id)
@@ -204,7 +211,10 @@ def _build_rollback(
         commands = (old.pending_rollback for old in old_records if old.pool_id == record.pool_id)
         return next((command for command in commands if command), None)
     timeline = max(time.time_ns(), *((old.timeline or 0) + 1 for old in (record, *abandoned)))
-    suspends_access = not all(old.has_unconfirmed_rollback for old in abandoned)
+    # Only a higher version tells the tickets of still later disks from those of the abandoned records.
+    suspends_access = not all(
+        old.has_unconfirmed_rollback and old.version <= record.version for old in abandoned
+    )
     return RecordRollback(previous_timeline=None, timeline=timeline, suspends_access=suspends_access)
 
 

@@ -1,7 +1,6 @@
 """The pool's commit record in the metadata store, and the manifest that identifies a round."""
 
 import hashlib
-import time
 from collections.abc import Sequence
 
 import msgspec
@@ -62,6 +61,14 @@ class Holder(msgspec.Struct, frozen=True, array_like=True):
     zone: str
 
 
+class TicketLimit(msgspec.Struct, frozen=True, kw_only=True):
+    """During timeline, a ticket of previous_timeline or later still proves a loss if it exceeds version."""
+
+    previous_timeline: int
+    timeline: int
+    version: int
+
+
 class Recovery(msgspec.Struct, frozen=True, kw_only=True):
     """The last reconstruction of a record from the servers' logs."""
 
@@ -69,6 +76,7 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int  # Above every earlier one.
     is_deliberate: bool  # See `Branch`.
     unacked_rounds: tuple[tuple[int, int], ...]  # Each (epoch, version) whose parent the recovery dropped.
+    ticket_limit: TicketLimit | None = None  # Set if it has ended a rollback without `confirm-access`.
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -301,11 +309,11 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             durable_snapshot_version=self.get_next_watermark(),
         )
 
-    def request_rollback(self, evidence: str) -> "PoolRecord":
+    def request_rollback(self, evidence: str, timeline: int = 0) -> "PoolRecord":
         """End the epoch, and make the members start a later timeline. With evidence, they also stop."""
         command = RecordRollback(
             previous_timeline=None,
-            timeline=max((self.timeline or 0) + 1, time.time_ns()),
+            timeline=max((self.timeline or 0) + 1, timeline),
             evidence=evidence,
             suspends_access=bool(evidence),
         )

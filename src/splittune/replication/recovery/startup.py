@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import logging
+import time
 
 import msgspec
 
@@ -159,7 +160,8 @@ async def _request_stop(metadata: MetadataStore, evidence: str) -> None:
     while (value := await metadata.get(POOL_KEY)) is not None:
         if (record := decode_record(value)).has_unconfirmed_rollback:
             return
-        if await metadata.compare_and_swap(POOL_KEY, value, encode_record(record.request_rollback(evidence))):
+        record = record.request_rollback(evidence, time.time_ns())
+        if await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
             return
 
 

@@ -66,6 +66,9 @@ class RollbackDetector:
     def _find_evidence(self, ticket: Ticket, is_diverged: bool) -> str:
         """Return what ticket attests and this server's ledger lacks, or an empty string."""
         ledger = self._member.ledger
+        limit = self._member.get_ticket_limit() if ticket.timeline < ledger.control.timeline else None
+        if limit and ticket.timeline >= limit.previous_timeline and ticket.version > limit.version:
+            return f"at version={ticket.version}, but the pool was recovered at version={limit.version}"
         if ticket.timeline < ledger.control.timeline:  # The pool has recorded that rollback.
             return ""
         if ticket.timeline > ledger.control.timeline:
