@@ -28,7 +28,6 @@ MEAN_STEP_TOKENS = 32
 PAYLOADS = [
     StepPayload(note_lengths=b"", labels=bytes(4 * count), plus=b"", minus=b"") for count in range(257)
 ]
-NO_RECORDS = np.empty(0, STEP_RECORD_DTYPE)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -368,10 +367,12 @@ class SchedulingSimulation:
         end_time = max(self.now, self._stall_end_time) + max(compute_seconds.values())
         self._stall_end_time = end_time + conditions.stall_seconds
         self._commit_time = max(end_time + conditions.commit_seconds, self._commit_time)
+        records = np.zeros(sum(map(len, batches.values())), STEP_RECORD_DTYPE)
+        records["token_count"] = [step.payload.token_count for steps in batches.values() for step in steps]
         reports = {
             server: RoundReport(
                 version=scored_version + 1,
-                records=NO_RECORDS,
+                records=records,
                 local_step_count=len(steps),
                 local_token_count=token_counts[server],
                 is_size_limited=is_size_limited,

@@ -157,3 +157,18 @@ def test_capacity_of_truncated_rounds_is_what_they_ack(seed):
     capacity = sum(server.scheduler.capacity.steps_per_second for server in simulation.servers.values())
     assert capacity == pytest.approx(result.steps_per_second, rel=0.2)
     assert max(result.upload_latencies) < ACK_TIMEOUT_SECONDS
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_idle_servers_take_over_size_limited_rounds_at_their_full_rate(seed):
+    simulation = SchedulingSimulation([400.0] * 3, Conditions(round_token_limit=390), seed=seed)
+    simulation.warm_up_servers()
+    simulation.unreachable_urls = {"1", "2"}
+    simulation.add_devices(800, urls=["0"])
+    simulation.run_for(15)
+    initial_rate = simulation.run_for(10).steps_per_second
+
+    simulation.remove_servers(["0"])
+
+    assert initial_rate > 0.8 * 390 / 32 / PoolSettings().get_min_round_seconds()
+    assert simulation.run_for(20).steps_per_second > 0.8 * initial_rate

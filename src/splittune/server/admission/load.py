@@ -1,5 +1,6 @@
 """Load measurement: this server's capacity, and the report that heartbeats carry to its peers."""
 
+import math
 import statistics
 import sys
 from collections import deque
@@ -51,6 +52,7 @@ class _Round(NamedTuple):
     cycle_seconds: float  # Until the next round started, or could have.
     is_size_limited: bool
     is_truncated: bool = False
+    mean_token_count: float = 0.0  # Over all servers.
 
 
 class CapacityEstimator:
@@ -63,6 +65,7 @@ class CapacityEstimator:
         self.tokens_per_second = 0.0  # While the compute threads work; 0 until measured.
         self.round_token_budget = _FIRST_ROUND_STEP_COUNT * mean_step_tokens
         self.max_admitted_tokens = sys.maxsize  # The rest of a take counts as queued, since it will return.
+        self.server_count = 1
         self.generated_token_ratio = 0.0  # See `Rehearsal.token_ratio`.
         self.round_ack_seconds = 0.0  # From taking a round's steps to their acks.
         self._token_rate = _ASSUMED_ROUND_STEP_COUNT * mean_step_tokens / target_round_seconds
@@ -125,6 +128,7 @@ class CapacityEstimator:
                 cycle_seconds=max(cycle_seconds, 1e-6),
                 is_size_limited=report.is_size_limited,
                 is_truncated=report.is_truncated,
+                mean_token_count=int(report.records["token_count"].sum()) / self.server_count,
             )
         )
 
@@ -152,7 +156,14 @@ class CapacityEstimator:
     def _update_capacity(self) -> None:
         # A size-limited round can have fewer steps than the pool has servers, so only their sum is a measure.
         limited_rounds = [sample for sample in self._rounds if sample.is_size_limited]
-        limited_tokens = max(self.mean_step_tokens, sum(sample.token_count for sample in limited_rounds))
+        local_tokens = sum(sample.token_count for sample in limited_rounds)
+        limited_tokens = max(
+            self.mean_step_tokens,
+            # Less one standard deviation, or all servers' maxima would sum to more than the pool's rate.
+            local_tokens - math.sqrt(local_tokens * self.mean_step_tokens),
+            # A server with fewer devices would get an equal share if it had more.
+            sum(min(sample.mean_token_count, self.round_token_budget) for sample in limited_rounds),
+        )
         limited_seconds = sum(sample.cycle_seconds for sample in limited_rounds)
 
         def estimate_token_rate(sample: _Round) -> float:

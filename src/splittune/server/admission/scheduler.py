@@ -176,7 +176,7 @@ class StepScheduler:
         self._router.update_loads(self._sent_load, loads)
         if len(loads) < self._peer_count:
             self._failover_end_time = now + _FAILOVER_ROUNDS * self.capacity.target_round_seconds
-        self._peer_count = len(loads)
+        self._peer_count, self.capacity.server_count = len(loads), len(loads) + 1
         self.sites.record_peer_grants(
             {info.member_id: load.site_grant_counts for info, load in loads.items()}, now
         )

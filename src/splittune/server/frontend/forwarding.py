@@ -90,7 +90,7 @@ class Forwarder:
         request: web.BaseRequest,
         release_upstream: Callable[[], None],
     ) -> web.StreamResponse:
-        response, chunks = web.StreamResponse(), list[bytes]()
+        response, chunks, received_bytes = web.StreamResponse(), list[bytes](), 0
 
         async def write_chunks() -> None:
             while chunks:
@@ -109,9 +109,11 @@ class Forwarder:
                     await response.prepare(request)
                 case h11.Data():
                     chunks.append(event.data)
+                    received_bytes += len(event.data)
                 case _:
                     await write_chunks()
-                    if response.prepared:
+                    if received_bytes >= _CHUNK_SIZE_BYTES:
+                        received_bytes = 0
                         async with self._chunk_lock:
                             await asyncio.sleep(0)
                     size_bytes = min(_CHUNK_SIZE_BYTES, _MAX_TOTAL_CHUNK_BYTES // self._request_count)
