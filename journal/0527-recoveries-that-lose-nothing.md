@@ -5,7 +5,7 @@ devices. A restored pool's recovery refused because of the pool that its restore
 
 **Cause.** The new record inherited another pool's pending stop, and every other pool with steps counted as lost.
 
-**Fix.** Only the same pool's stop is inherited. A pool of an earlier timeline is not lost, and other pools are left alone if the target store
+**Fix.** Only the same pool's stop is inherited. A pool from before this one's restore is not lost, and other pools are left alone if the target store
 still has this pool's record.
 
 **Test.** `test_recovery_over_an_unused_second_pool_stops_no_device` in `tests/simulation/test_histories.py`, and

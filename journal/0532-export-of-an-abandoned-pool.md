@@ -4,7 +4,7 @@
 
 **Cause.** Only `backup` and `check-removal` compared the histories of their URLs.
 
-**Fix.** `export` does too.
+**Fix.** `export` and `prepare --previous-url` do too. A server also refuses the latest checkpoint while a rollback's stop is only pending.
 
 **Test.** `test_backup_refuses_a_damaged_job_and_servers_of_two_histories` in `tests/operations/recovery/test_documented_procedures.py`.
 

@@ -249,7 +249,7 @@ def test_only_the_last_copy_may_take_all_free_space(
         await asyncio.sleep(3)
         assert (f"copy_count={4 - lost_count}; wrote it from memory" in caplog.text) == is_written
         # Once one survivor has written the version, the others' would not be the last copy.
-        assert ("no space to write" in caplog.text.partition("wrote it from memory")[0]) != is_written
+        assert (f"copy_count={4 - lost_count}, but the disk has no space" in caplog.text) != is_written
         simulation.cut_links.clear()
         if is_written:
             restart_pool(simulation)

@@ -17,7 +17,7 @@ from splittune.operations.recovery.commit_record import (
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import RecordRollback, SetAccessConfirmed, SetPaused, SetRevoked
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
-from splittune.replication.interface import PoolMismatchError
+from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from splittune.replication.recovery.startup import check_member_id_unused
 from tests.operations.recovery.test_simulated_recovery import TILE_SIZES, build_reports
 from tests.simulation.harness import JOB_ID, Simulation
@@ -179,6 +179,10 @@ def test_server_that_logged_a_lost_revocation_stops_the_pool(is_released_record,
         await simulation.wait_for_acks(8)
         files = dict(simulation.disks["s2"].files)
         simulation.start_server("s2")
+        member = simulation.processes["s0"].member
+        async with asyncio.timeout(10):
+            await member._context.signal.wait_until(member.get_pending_rollback)
+        assert member.get_rollback_evidence()  # So it exports no checkpoint before the stop has committed.
         await asyncio.sleep(10)
 
         assert "member_id='s2'" in get_rollback_evidence(simulation)
@@ -473,3 +477,44 @@ def test_pool_without_evidence_of_its_lost_commits_reuses_no_step_number(lose_co
         assert acked_numbers.isdisjoint(ack.step_number for acks in simulation.acks.values() for ack in acks)
 
     simulation.run(serve_other_devices)
+
+
+@pytest.mark.xfail(
+    reason="nothing on its disk or in its store shows the recovery (journal/0505)", strict=True
+)
+def test_server_whose_store_no_recovery_has_reached_answers_no_read():
+    simulation = Simulation(90)
+
+    async def start_with_the_old_store():
+        await simulation.wait_for_acks()
+        old_store = (await take_idle_snapshots(simulation)).metadata_values
+        await recover_store(simulation, ["s2"])
+        start_servers(simulation, ["s0", "s1"])
+        await simulation.wait_for_acks()
+        simulation.stop_clients()
+        simulation.start_server("s2")
+        member = simulation.processes["s2"].member
+        member._metadata.values = old_store
+        await asyncio.sleep(10)
+        with pytest.raises(PoolUnavailableError):
+            await member.wait_until_current()
+
+    simulation.run(start_with_the_old_store)
+
+
+@pytest.mark.xfail(
+    reason="the reports equal those of a pool that has not run since (journal/0504)", strict=True
+)
+def test_recovery_into_an_empty_store_refuses_reports_that_are_all_outdated():
+    simulation = Simulation(91)
+
+    async def reuse_reports():
+        await simulation.wait_for_acks()
+        simulation.cut_power(simulation.names)
+        reports = await build_reports(simulation, [])
+        start_servers(simulation, simulation.names)
+        await simulation.wait_for_acks()
+        with pytest.raises(InsufficientEvidenceError):
+            await recover_store(simulation, reports=reports)
+
+    simulation.run(reuse_reports)

@@ -14,7 +14,13 @@ from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats import placement
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import RoundMessage
-from splittune.replication.formats.pool_record import LEDGER_PART, POOL_KEY, PoolRecord, encode_record
+from splittune.replication.formats.pool_record import (
+    LEDGER_PART,
+    POOL_KEY,
+    LostCommitError,
+    PoolRecord,
+    encode_record,
+)
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.member import Member
@@ -254,7 +260,7 @@ def test_pool_refuses_a_metadata_store_that_is_behind_or_foreign(change, is_rest
 
     with pytest.raises(PoolMismatchError):
         simulation.run(replace_metadata)
-    assert [isinstance(error, PoolMismatchError) for error in simulation.errors] == [True] * 3
+    assert [type(e) in (PoolMismatchError, LostCommitError) for e in simulation.errors] == [True] * 3
 
 
 def test_pool_refuses_a_backup_that_lacks_only_a_confirmed_command():

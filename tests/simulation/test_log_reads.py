@@ -12,7 +12,7 @@ def test_replay_does_not_open_an_entry_for_each_concurrent_part(monkeypatch):
     simulation, open_counts, open_entry = Simulation(0, server_count=1), Counter(), RoundLog.open_entry
 
     async def count_and_open(log, entry):
-        open_counts[entry] += bool(simulation.processes["s0"].member.history_id)  # After the startup checks.
+        open_counts[entry, bool(simulation.processes["s0"].member.history_id)] += 1
         await asyncio.sleep(0.01)
         return await open_entry(log, entry)
 
@@ -23,5 +23,8 @@ def test_replay_does_not_open_an_entry_for_each_concurrent_part(monkeypatch):
         restart_pool(simulation)
         await simulation.wait_until(lambda: simulation.record.version > version + 2)
 
-    # For its manifest, for its parts and for the scrub.
-    assert len(open_counts) > 1 and max(open_counts.values()) <= 3
+    startup_counts = [count for (_, has_started), count in open_counts.items() if not has_started]
+    replay_counts = [count for (_, has_started), count in open_counts.items() if has_started]
+    # Two checks read the last manifest, and `roll_record_forward` opens the next round up to twice.
+    assert sum(startup_counts) <= 4
+    assert len(replay_counts) > 1 and max(replay_counts) <= 2  # For its manifest and for its parts.

@@ -6,7 +6,7 @@ import pytest
 
 from splittune.operations.recovery.commit_record import recover_record, select_last_round
 from splittune.protocol.control import SetAccessConfirmed
-from splittune.replication.formats.pool_record import POOL_KEY, encode_record
+from splittune.replication.formats.pool_record import POOL_KEY, LostCommitError, encode_record
 from splittune.replication.interface import PoolMismatchError
 from tests.operations.recovery.test_simulated_recovery import (
     build_reports,
@@ -61,7 +61,7 @@ def test_stale_servers_do_not_continue_from_a_store_that_another_server_proved_o
         await start_servers(simulation, CURRENT_NAMES if order == "stale first" else STALE_NAMES)
         await asyncio.sleep(40)
         assert simulation.record.version == version
-        assert [isinstance(error, PoolMismatchError) for error in simulation.errors] == [True] * 4
+        assert [type(e) in (PoolMismatchError, LostCommitError) for e in simulation.errors] == [True] * 4
 
         simulation.errors.clear()
         reports = await build_reports(simulation, [])

@@ -112,12 +112,14 @@ def _download_access_rules(arguments: argparse.Namespace) -> "AccessRules":
     from splittune.common.credentials import read_credential
     from splittune.common.secrets import SecretsDirectory
     from splittune.job.settings import JobDirectory
-    from splittune.operations.client import OperatorClient
+    from splittune.operations.client import OperatorClient, select_history
 
     if arguments.previous_job_directory is None:
         raise InvalidInputError("--previous-url has no effect without --previous-job-directory")
     secrets = SecretsDirectory(JobDirectory(arguments.previous_job_directory).secrets_directory)
-    with OperatorClient(arguments.previous_url, read_credential(secrets.operator_credential_path)) as client:
+    credential = read_credential(secrets.operator_credential_path)
+    with OperatorClient(arguments.previous_url, credential) as client:
+        select_history(client, arguments.previous_url, credential)
         return client.get_access_rules()
 
 

@@ -143,6 +143,11 @@ class Member:
         """See `PoolRecord.history_id`. Empty until this member has read the record."""
         return self._context.view.record.history_id
 
+    def get_rollback_evidence(self) -> str:
+        """Return the evidence of an unconfirmed rollback, even before the members have committed it."""
+        command = self.get_pending_rollback()
+        return self.ledger.control.rollback_evidence or (command.evidence if command else "")
+
     def get_ticket_limit(self) -> TicketLimit | None:
         recovery = self._context.view.record.recovery
         limit = recovery.ticket_limit if recovery else None

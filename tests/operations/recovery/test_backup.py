@@ -124,6 +124,9 @@ def test_restore_refuses_existing_data_and_damaged_backups(deployment, tmp_path,
         assert_refused(f"{name} is missing or damaged", *arguments)
         (backup_directory / name).write_bytes(content)
     manifest_path = backup_directory / "backup.json"
+    manifest = json.loads(manifest_path.read_text())
+    manifest_path.write_text(json.dumps(manifest | {"step_count": manifest["step_count"] ^ 1}))
+    assert_refused("backup.json is damaged", *arguments)
     manifest_path.write_text(json.dumps(json.loads(manifest_path.read_text()) | {"format_version": 2}))
     assert_refused("format_version", *arguments)
 

@@ -109,15 +109,21 @@ def test_reports_must_be_of_distinct_members_of_one_pool():
 
 
 @pytest.mark.parametrize(
-    ("timeline", "has_own_record", "is_accepted", "is_retired"),
-    [(5, False, True, True), (msgspec.UNSET, True, True, False), (0, False, False, False)],
+    ("timeline", "is_restored", "has_own_record", "is_accepted", "is_retired"),
+    [
+        (5, True, False, True, True),
+        (msgspec.UNSET, False, True, True, False),
+        (0, True, False, False, False),
+        (5, False, False, False, False),
+    ],
 )
 def test_pool_from_before_a_restore_does_not_prevent_the_recovery(
-    tmp_path, timeline, has_own_record, is_accepted, is_retired
+    tmp_path, timeline, is_restored, has_own_record, is_accepted, is_retired
 ):
     previous = PoolRecord(pool_id="previous", job_id="job", base_digest=b"", version=4, step_count=4)
     own = PoolRecord(pool_id="pool", job_id="job", base_digest=b"").commit_round(PARENT)
-    manifest = msgspec.structs.replace(LATEST, timeline=timeline)
+    branches = PARENT.ancestry.start_branch(b"branch-1", is_deliberate=is_restored)
+    manifest = msgspec.structs.replace(LATEST, timeline=timeline, branches=branches)
 
     async def recover_pool():
         async with (

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from splittune.cli.main import main
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
+from splittune.job.bundle import INT8_GRAPH_FILE_NAME
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.preparation.settings_files import write_settings
 from splittune.operations.client import OperatorClient
@@ -199,6 +200,9 @@ def test_backup_refuses_a_damaged_job_and_servers_of_two_histories(machines, cap
         assert main([*command, f"--url={pool.urls[0]}", "--timeout-seconds=120"]) == 1
         assert str(job.back_weights_path) in capsys.readouterr().err
         (job.path / "checksums.json").unlink(missing_ok=True)  # As in a job of release 0.3.0.
+    job.back_weights_path.write_bytes(content)
+    (job.bundle_directory / INT8_GRAPH_FILE_NAME).unlink()  # It is optional.
+    assert main([*command, f"--url={pool.urls[0]}"]) == 0
 
     pool.kill_server(1)
     server = pool.servers[1]

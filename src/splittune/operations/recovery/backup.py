@@ -144,7 +144,7 @@ def _verify_job_copy(copy: JobDirectory, source: JobDirectory, client: OperatorC
         raise
     if client.history_id and not has_checksums(copy):
         for name, sha256 in client.get_job_checksums().items():
-            if hash_file(copy.path / name) != sha256:
+            if (copy.path / name).exists() and hash_file(copy.path / name) != sha256:
                 raise InvalidInputError(
                     f"{source.path / name} differs from a server's copy, which has {sha256=}; one is damaged"
                 )

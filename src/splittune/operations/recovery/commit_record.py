@@ -148,7 +148,8 @@ def _has_lost_commits(
 
 def _precedes_restore(old: PoolRecord, record: PoolRecord) -> bool:
     """Return whether the restore that created record's pool has already given up old's."""
-    return old.pool_id != record.pool_id and (old.timeline or 0) < (record.timeline or 0)
+    is_earlier = (old.timeline or 0) < (record.timeline or 0)
+    return old.pool_id != record.pool_id and record.ancestry.is_restored and is_earlier
 
 
 def _is_behind_fence(record: PoolRecord, old: PoolRecord) -> bool:

@@ -30,6 +30,11 @@ class Ancestry(NamedTuple):
     branches: bytes  # Packed, oldest first. They may extend past version.
     version: int
 
+    @property
+    def is_restored(self) -> bool:
+        """Whether it starts with a deliberate branch, as after a restore."""
+        return bool(self.branches) and Branch(*_BRANCH.unpack_from(self.branches)).is_deliberate
+
     def get_last_commit(self) -> CommitId:
         return CommitId(self.get_branch_id(self.version), self.version)
 

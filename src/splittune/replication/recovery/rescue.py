@@ -52,7 +52,11 @@ class VersionRescue:
                 exposure = entry, get_time()
             elif get_time() - exposure[1] >= min(copy_count, COPY_COUNT - 1) * _DELAY_PER_COPY_SECONDS:
                 if not (has_space := await self._make_space(copy_count)):
-                    _logger.warning("the disk has no space to write version=%d from memory", record.version)
+                    _logger.warning(
+                        "copy_count=%d, but the disk has no space to write version=%d from memory",
+                        copy_count,
+                        record.version,
+                    )
                 if not (has_space and await self._write_version(record, copy_count)):
                     await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                 exposure = None

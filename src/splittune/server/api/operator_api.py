@@ -206,7 +206,7 @@ class OperatorApi:
     async def _check_no_rollback(self) -> None:
         """After a rollback, the latest checkpoint is older than some acked steps."""
         await self._services.member.wait_until_current()
-        if evidence := self._services.member.ledger.control.rollback_evidence:
+        if evidence := self._services.member.get_rollback_evidence():
             raise build_rejection(RejectionCause.CONFLICT, describe_rollback(evidence))
 
     async def _get_latest_checkpoint(self, request: web.Request) -> web.StreamResponse:
@@ -271,9 +271,7 @@ class OperatorApi:
         holders = HistoryHolders(
             groups=survey.list_holder_groups(),
             missing_step_count=sum(last + 1 - first for first, last in survey.find_missing_ranges()),
-            has_unconfirmed_rollback=bool(
-                member.ledger.control.rollback_evidence or member.get_pending_rollback()
-            ),
+            has_unconfirmed_rollback=bool(member.get_rollback_evidence()),
         )
         return encode_response(holders, is_json=True)
 

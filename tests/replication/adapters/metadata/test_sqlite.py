@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import psutil
 import pytest
 
 from splittune.common.errors import InvalidInputError
@@ -129,6 +130,34 @@ def test_paused_writer_blocks_no_other(tmp_path):
     with subprocess.Popen(command, stdout=subprocess.PIPE, process_group=0) as process:
         try:
             asyncio.run(write_during_pauses(process))
+        finally:
+            process.kill()
+
+
+@pytest.mark.xfail(
+    reason="nothing takes a lock from a stopped process (journal/0512)",
+    raises=MetadataUnavailableError,
+    strict=False,
+)
+def test_paused_worker_blocks_no_other(tmp_path):
+    """Freezing a server's cgroup also stops its worker."""
+
+    async def write_during_pauses(process, worker):
+        async with SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=2) as store:
+            for _ in range(200):
+                process.stdout.readline()
+                await asyncio.sleep(0.005)
+                worker.suspend()
+                try:
+                    await store.put("key", b"1")
+                finally:
+                    worker.resume()
+
+    command = [sys.executable, "-c", INCREMENT_SCRIPT, tmp_path / "metadata.db"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            process.stdout.readline()
+            asyncio.run(write_during_pauses(process, *psutil.Process(process.pid).children()))
         finally:
             process.kill()
 
