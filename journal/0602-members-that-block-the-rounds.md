@@ -17,7 +17,7 @@ still called itself eligible.
 | Stalled, and some link fails its probe | The worst-connected members, as for heartbeats |
 | Stalled otherwise | Heartbeats name the members that each one waits for. The blocker is the end of that chain. |
 
-A member probes its links after waiting for a quarter of the lag timeout, with 64 KiB in each direction. No server joins until it has
+A member probes its links when the same members start another epoch, with 64 KiB in each direction. No server joins until it has
 exchanged such a probe with every member. A swap that got no answer is followed by one of the same size that cannot match, until etcd
 answers; meanwhile the server counts as cut off from etcd. A server also stays out while a disk call has been pending for half of the lag timeout.
 A fault that none of these checks detects is tried again after 16 s, 32 s, and then each minute.
@@ -36,3 +36,14 @@ overdue no longer counts.
 
 **Cost.** Two new heartbeat fields and one new message. Each pair of servers opens its bulk connections at the start, instead of in
 the first round. Two lost messages in a row can evict a healthy member for some seconds.
+
+**A model-labelled test of this fix** found an epoch of two that never ended. Each member blamed the other for their failed link. The faulty one could not
+reach the joining third server, so it repeated the same members, always before the healthy one acted. A change that keeps a known blocker now waits
+longest (`test_blocker_in_an_epoch_of_two_is_replaced_by_a_joining_server`).
+
+It found two more faults:
+
+- The first version probed every link each 0.4 s while a member waited. On links of 3 Mbit/s that left nothing for the tiles, and stopped a pool that
+  had worked. A working epoch now sends no probe, and an unanswered one is repeated at intervals that grow to 5 s.
+- A member that accepted no new connection kept every restarted server out, until too few members were left. If omitting members gives a larger
+  epoch for a whole lag timeout, the pool now does so.

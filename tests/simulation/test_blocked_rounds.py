@@ -2,12 +2,13 @@
 
 import asyncio
 import dataclasses
-from itertools import pairwise, product
+from collections import Counter
+from itertools import pairwise, permutations, product
 
 import msgspec
 import pytest
 
-from splittune.replication.formats.peer_messages import Envelope, FetchPart, Reply, Topic
+from splittune.replication.formats.peer_messages import Envelope, FetchPart, LinkProbe, Reply, Topic
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.rounds.runner import EpochRunner
@@ -67,6 +68,59 @@ def test_pool_continues_without_servers_whose_bulk_connections_fail(server_count
         await check_pool_continues_without(simulation, names)
         assert "no connection in both directions" in simulation.processes[names[0]].member.get_status().detail
         simulation.failed_bulk_links.clear()
+
+
+@pytest.mark.parametrize(("name", "restarted_name"), list(permutations(["s0", "s1", "s2"], 2)))
+def test_blocker_in_an_epoch_of_two_is_replaced_by_a_joining_server(name, restarted_name):
+    simulation = Simulation(7)
+
+    @run_after_warm_up(simulation)
+    async def fail_connections():
+        simulation.kill_process(restarted_name)
+        await simulation.wait_for_acks()
+        simulation.failed_bulk_links.update(product(simulation.names, [name]))
+        simulation.start_server(restarted_name)
+        await check_pool_continues_without(simulation, [name])
+        simulation.failed_bulk_links.clear()
+
+
+@pytest.mark.parametrize(("server_count", "restart_count"), [(5, 2), (5, 3), (5, 4), (3, 2)])
+def test_member_that_restarted_servers_cannot_reach_is_replaced_by_them(server_count, restart_count):
+    simulation = Simulation(8, server_count=server_count)
+    *other_names, name = simulation.names
+
+    @run_after_warm_up(simulation)
+    async def restart_servers():
+        for other_name in other_names[:restart_count]:
+            simulation.kill_process(other_name)
+            simulation.cut_links[other_name, name] += 1
+            await asyncio.sleep(1)
+            simulation.start_server(other_name)
+        await check_pool_continues_without(simulation, [name])
+        simulation.cut_links.clear()
+
+
+def test_slow_rounds_cause_no_probes_and_unanswered_ones_are_repeated_rarely(monkeypatch):
+    simulation, probe_counts, reduce_tile = Simulation(9), Counter(), SimulatedTrainer.reduce_tile
+
+    async def reduce_slowly(trainer, *arguments):
+        await asyncio.sleep(1.8 if trainer.process.name != "s0" else 0)
+        return await reduce_tile(trainer, *arguments)
+
+    def count_probe(sender, receiver, message, body):
+        probe_counts[sender, receiver] += isinstance(message, LinkProbe) and not message.is_reply
+
+    @run_after_warm_up(simulation)
+    async def count_probes():
+        with monkeypatch.context() as patch:
+            drop_messages(patch, count_probe)
+            patch.setattr(SimulatedTrainer, "reduce_tile", reduce_slowly)
+            await asyncio.sleep(10)
+            assert probe_counts.total() == 0
+            simulation.failed_bulk_links.add(("s0", "s1"))
+            await asyncio.sleep(40)
+            assert 0 < max(probe_counts.values()) <= 15
+            simulation.failed_bulk_links.clear()
 
 
 @pytest.mark.parametrize("server_count", [3, 5])

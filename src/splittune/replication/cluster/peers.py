@@ -77,7 +77,9 @@ class Peers:
     ) -> None:
         # Notified at once of changes that can end an epoch. Others take effect with the periodic checks.
         self.membership_signal = ChangeSignal()
-        self.links = LinkMonitor(settings.lag_timeout_seconds / 2)
+        self.links = LinkMonitor(
+            settings.lag_timeout_seconds / 3
+        )  # It ends before a round counts as stalled.
         self._network = network
         self._info = info
         self._settings = settings
@@ -117,12 +119,10 @@ class Peers:
             else:
                 self._network.send(address, header, body, priority)
 
-    def probe_links(self, interval_seconds: float, *, includes_answered: bool) -> None:
+    def probe_links(self, interval_seconds: float) -> None:
         """See `LinkMonitor.start_probes`."""
         peers = [heartbeat.info for heartbeat in self.get_heartbeats().values()]
-        for peer in self.links.start_probes(
-            peers, get_time(), interval_seconds, includes_answered=includes_answered
-        ):
+        for peer in self.links.start_probes(peers, get_time(), interval_seconds):
             self._send_probe(peer, is_reply=False)
 
     def get_mailbox(self, epoch: int, version: int) -> Mailbox:

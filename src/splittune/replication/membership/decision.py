@@ -75,6 +75,8 @@ class MembershipChange:
     # Set if the removed members are silent to all the others, so that waiting cannot select better ones.
     is_unanimous: bool = False
     has_overdue_member: bool = False  # One of members is about to count as failed too.
+    keeps_blocker: bool = False  # Too few servers would remain with the observer.
+    replaces_members: bool = False  # Working members make way for more joiners, which cannot reach them.
 
 
 def decide_membership(observation: Observation) -> MembershipChange | None:
@@ -83,20 +85,30 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
     eligible_ids = [key for key in sorted(heartbeats) if heartbeats[key].is_eligible]
     epoch_members = set(record.members)
     incumbent_ids = [key for key in eligible_ids if heartbeats[key].info in epoch_members]
-    # A member outside the epoch only asks to join, unless nobody is left to admit it.
-    if (incumbent_ids and own_id not in incumbent_ids) or not _has_quorum(observation):
-        return None
-
-    healthy_ids = _select_connected(observation, incumbent_ids, lambda peer: peer.reachable_member_ids)
-    lagging_ids = _find_lagging(observation, healthy_ids)
-    healthy_ids = [key for key in healthy_ids if key not in lagging_ids]
     joiner_ids = [key for key in eligible_ids if key not in incumbent_ids]
+    if not _has_quorum(observation):
+        return None
+    connected_ids = _select_connected(observation, incumbent_ids, lambda peer: peer.reachable_member_ids)
+    # A member outside the epoch only asks to join, unless nobody is left to admit it.
+    can_decide = not incumbent_ids or own_id in incumbent_ids
+    change = _decide_change(observation, connected_ids, joiner_ids) if can_decide else None
+    return change or _replace_unreachable_members(observation, connected_ids, joiner_ids)
+
+
+def _decide_change(
+    observation: Observation, connected_ids: list[str], joiner_ids: list[str]
+) -> MembershipChange | None:
+    record, heartbeats, own_id = observation.record, observation.heartbeats, observation.member_id
+    lagging_ids = _find_lagging(observation, connected_ids)
+    healthy_ids = [key for key in connected_ids if key not in lagging_ids]
     member_ids = _add_joiners(observation, healthy_ids, joiner_ids)
     cause = "lagging" if lagging_ids else "failed or unreachable"
+    keeps_blocker = False
     if observation.is_retry and len(healthy_ids) == len(record.members):
         unblocked_ids = _remove_blockers(observation, healthy_ids)
         remaining_ids = _add_joiners(observation, unblocked_ids, joiner_ids)
-        if len(remaining_ids) >= observation.min_member_count:
+        keeps_blocker = len(remaining_ids) < observation.min_member_count
+        if not keeps_blocker:
             healthy_ids, member_ids, cause = unblocked_ids, remaining_ids, "blocking the rounds"
     if len(member_ids) < observation.min_member_count or own_id not in (*healthy_ids, *member_ids):
         return None
@@ -120,6 +132,35 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
         reason=reason,
         is_unanimous=all(heartbeats[key].reachable_member_ids.isdisjoint(failed_ids) for key in member_ids),
         has_overdue_member=not observation.overdue_ids.isdisjoint(member_ids),
+        keeps_blocker=keeps_blocker,
+    )
+
+
+def _replace_unreachable_members(
+    observation: Observation, connected_ids: list[str], joiner_ids: list[str]
+) -> MembershipChange | None:
+    """Omit the members that some joiner cannot reach, if that gives a larger epoch."""
+    if not joiner_ids:
+        return None
+    own_id, min_count = observation.member_id, observation.min_member_count
+    member_count = len(_add_joiners(observation, connected_ids, joiner_ids))
+    subsets = {
+        tuple(key for key in connected_ids if observation.can_exchange_tiles(joiner_id, key))
+        for joiner_id in joiner_ids
+    }
+    candidates = (
+        _add_joiners(observation, list(kept_ids), joiner_ids)
+        for kept_ids in sorted(subsets)
+        if member_count < min_count or (own_id in kept_ids and 2 * len(kept_ids) > len(connected_ids))
+    )
+    member_ids = max(candidates, key=len, default=[])
+    if own_id not in member_ids or len(member_ids) < max(member_count + 1, min_count):
+        return None
+    return MembershipChange(
+        members=tuple(observation.heartbeats[key].info for key in sorted(member_ids)),
+        is_planned=False,
+        reason=f"unreachable for joiners: {', '.join(key for key in connected_ids if key not in member_ids)}",
+        replaces_members=True,
     )
 
 

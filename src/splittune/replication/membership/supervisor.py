@@ -74,6 +74,8 @@ class Supervisor:
         record = context.view.record
         if record.epoch != self._last_record.epoch:
             self._previous_epoch_record = self._last_record
+            if record.members == self._last_record.members:
+                context.peers.links.repeat_probes()
         self._last_record, previous = record, self._previous_epoch_record
         heartbeats = context.peers.get_heartbeats()
         own_heartbeat = self.build_heartbeat()
@@ -146,6 +148,7 @@ class Supervisor:
                     if await context.view.swap_record(record, record.raise_epoch(change.members)):
                         _logger.info("raised the epoch to %d (%s)", record.epoch + 1, change.reason)
                         runner.set_suspended(False)
+                        context.activity.record_progress()  # The last epoch's wait is no stall of this one.
                         self._send_heartbeat()
             if is_boundary_needed and not is_due:
                 await context.signal.wait_until(lambda: runner.is_between_rounds, self._interval_seconds)
@@ -212,6 +215,10 @@ class Supervisor:
     def _get_delay_seconds(self, change: MembershipChange) -> float:
         """Return how long a failure must last before this member raises the epoch (journal/0147)."""
         context = self._context
+        if change.replaces_members:
+            return context.settings.lag_timeout_seconds  # The joiners may still be connecting to them.
+        if change.keeps_blocker:
+            return 8 * self._interval_seconds  # The other end of a failed link may reach a joining server.
         if change.members[0] != context.info:
             return 4 * self._interval_seconds  # The lowest survivor acts first.
         if change.has_overdue_member:
@@ -229,9 +236,7 @@ class Supervisor:
         addresses = sorted({info.peer_address for info in recipients})
         heartbeat = replace(self.build_heartbeat(), load_report=context.step_source.get_load_report())
         context.peers.send_message(addresses, heartbeat)
-        context.peers.probe_links(
-            self._get_heartbeat_interval_seconds(), includes_answered=self._is_waiting()
-        )
+        context.peers.probe_links(self._get_heartbeat_interval_seconds())
         return heartbeat
 
     def _must_copy_history(self) -> bool:
