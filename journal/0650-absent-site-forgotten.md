@@ -14,12 +14,18 @@ behind full training, against 2.3 without one.
 large site is absent, so a teacher that is behind repeats a batch up to four times. Several processes would need more memory. The refusals stop after 100 round times without a
 generated step, so a hung teacher cannot stop its server. Fetching a teacher from a peer was not built: a new server freezes the current average.
 
-**Result.** `python -m benchmarks.training_quality --cases saturated-pool budget-and-restarts`, one run each on real processes, before the forward products became float32. The limit is 4 points.
+**Result.** `python -m benchmarks.training_quality --cases saturated-pool budget-and-restarts`, two runs each on a server process; the first had bfloat16 forward products. The limit is 4 points.
 
 | Case | Gap of the absent site | Of the other | Generated tokens |
 |---|---|---|---|
-| One compute thread, default round time, 64 devices on 4 cores without pauses | 2.7 | 0.5 | 80,612 |
-| A budget, and two kills of the server during the absence | 2.4 | 0.6 | 105,765 |
+| One compute thread, default round time, 64 devices on 4 cores without pauses | 2.7, 2.4 | 0.5, 0.5 | 80,612; 80,952 |
+| A budget, and two kills of the server during the absence | 2.4, 2.5 | 0.6, 0.5 | 105,765; 80,008 |
+
+The `compare` run that showed the bug now ends 2.1 points behind.
+
+**Two defects of the first version.** A test found that a restarted server could drop its teacher: the statistics lacked the replayed rounds, whose tokens then counted as recent. An independent,
+model-labelled test found that one stalled disk stopped all acks for 4.5 s, because the file was written while the version was held. A server now writes from a copy in memory. Without
+memory for that, it releases the version once the write stalls (`test_stalled_disk_holds_no_version`); a disk that is only slow can then still delay commits.
 
 **Tests.** `tests/server/test_rehearsal.py`, `tests/engine/rehearsal/`, and `test_generated_steps_spend_neither_the_budget_nor_a_rounds_share_of_it`. Lack of memory was
 tested only with a replaced reading of the free memory.

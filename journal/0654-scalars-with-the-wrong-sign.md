@@ -24,6 +24,8 @@ Scoring only ill-conditioned steps again was not built. It needs the float32 cop
 **Fix.** Grants list only float16, which devices of every release follow. The forward products are float32, and the backward pass stays in int8. `pool.uses_int8_passes` restores both.
 A server still accepts an int8 upload, such as one that was computed before an upgrade.
 
+The pool that showed the bug, with the uploads that its grants list, now has no error above 0.05 standard deviations. Nor has the engine on seed 5, MaintNorm or Banking77.
+
 **Tests.** `tests/engine/test_scalar_fidelity.py` bounds every scalar's error, and `test_round_matches_autograd` holds default scalars to the float32 tolerance.
 
 **Cost.** The engine does about 2,400 tokens a core-second, against 4,900 to 5,300 with int8 passes. A step's upload grows from 35 to 66 kB, and the device's passes are float32, which

@@ -5,6 +5,7 @@ import contextlib
 import platform
 import random
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -16,6 +17,7 @@ import pytest
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.engine.rehearsal import teacher_files
 from splittune.engine.rehearsal.teacher import StepOrigin
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.server_cost import estimate_server_cost
@@ -32,7 +34,7 @@ from splittune.server.admission.device_states import DeviceAdmission
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.interface import RequestError
 from splittune.server.rehearsal import RehearsalService
-from splittune.server.teacher_store import count_missing_bytes
+from splittune.server.teacher_store import TeacherStore, count_missing_bytes
 from tests.engine.rehearsal.test_planner import FakeTeacher
 from tests.support.instruction_levels import build_level_environment
 from tests.support.jobs import copy_tiny_job
@@ -128,7 +130,7 @@ class StubTeacher(FakeTeacher):
 class FakeServer:
     """One of two members, whose rounds never take its generated steps. It is also its own `PoolReader`."""
 
-    weight_bytes = 16
+    weight_bytes, is_held = 16, False
 
     def __init__(self, directory):
         self.directory, self.updates, self.last_record = directory, [], np.arange(8)
@@ -136,11 +138,15 @@ class FakeServer:
 
     @contextlib.asynccontextmanager
     async def hold_latest(self):
-        weights = {"head": np.full(4, self.ledger.version, np.float32)}
-        yield self.ledger, SimpleNamespace(shapes={"head": (4,)}, get_weights=lambda _: weights)
+        weights, self.is_held = (await self.read_weights()).weights, True
+        try:
+            yield self.ledger, SimpleNamespace(shapes={"head": (4,)}, get_weights=lambda _: weights)
+        finally:
+            self.is_held = False
 
     async def read_weights(self):
-        return SimpleNamespace(pool_version=self.ledger, weights={})
+        weights = {"head": np.full(4, self.ledger.version, np.float32)}
+        return SimpleNamespace(pool_version=self.ledger, weights=weights)
 
     async def read_steps(self, *_, skip_missing):
         return self.last_record
@@ -264,6 +270,28 @@ def test_restart_replaces_a_teacher_that_it_cannot_trust(server, fault):
 
     assert min(server.run_process(day_round_count=0)) > version
     assert not path.exists()
+
+
+@pytest.mark.parametrize("memory_bytes", [0, 10**12])
+def test_stalled_disk_holds_no_version(monkeypatch, tmp_path, memory_bytes):
+    server, is_stalled, is_resumed = FakeServer(tmp_path), threading.Event(), threading.Event()
+    server.ledger, rehearsal = Ledger("job", 1), SimpleNamespace(needs_teacher=True, teacher_count=0)
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=memory_bytes))
+    monkeypatch.setattr(teacher_files, "create_directory", lambda _: (is_stalled.set(), is_resumed.wait()))
+
+    async def add_teacher():
+        task = asyncio.create_task(
+            TeacherStore(rehearsal, tmp_path, server.settings, server).update_teachers(1)
+        )
+        try:
+            async with asyncio.timeout(30):
+                while server.is_held or not is_stalled.is_set():
+                    await asyncio.sleep(0.01)
+        finally:
+            task.cancel()
+            is_resumed.set()
+
+    asyncio.run(add_teacher())
 
 
 def test_teacher_leaves_the_memory_that_a_lightly_loaded_server_has_not_used_yet(monkeypatch, tmp_path):

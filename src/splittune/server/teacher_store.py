@@ -1,9 +1,11 @@
 """Freezes the average as a teacher for rehearsal, and gives a restarted server its teachers back."""
 
 import asyncio
+import contextlib
 import errno
 import logging
 import shutil
+import threading
 from pathlib import Path
 
 import msgspec
@@ -18,6 +20,7 @@ from splittune.job.server_cost import estimate_server_cost
 from splittune.job.settings import JobSettings
 from splittune.model.generation import estimate_generation_bytes
 from splittune.protocol.messages import WeightKind
+from splittune.protocol.operator import PoolVersion
 from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
@@ -91,11 +94,10 @@ class TeacherStore:
         if free_bytes < required_bytes:
             raise OSError(errno.ENOSPC, f"{self._directory} has {free_bytes=} of {required_bytes=}")
         self._index = None
-        async with self._reader.hold_latest() as (pool_version, held):
-            weights = held.get_weights(WeightKind.AVERAGE)
-            path = await asyncio.to_thread(
-                teacher_files.write_teacher_file, self._directory, held.shapes, weights
-            )
+        if count_missing_bytes(self._settings, self._reader.weight_bytes, self._rehearsal.teacher_count):
+            pool_version, path = await self._write_held_version()
+        else:
+            pool_version, path = await self._write_copy()
         path = await asyncio.to_thread(teacher_files.commit_teacher_file, path)
         version, step_count = pool_version.version, pool_version.step_count
         self._teachers[version] = StoredTeacher(
@@ -106,6 +108,31 @@ class TeacherStore:
         )
         self._rehearsal.add_teacher(version, path)
         _logger.info("rehearsing absent sites on notes that version %d generates", version)
+
+    async def _write_copy(self) -> tuple[PoolVersion, Path]:
+        """No commit waits for the disk."""
+        back = await self._reader.read_weights()
+        shapes = {name: tensor.shape for name, tensor in back.weights.items()}
+        path = await asyncio.to_thread(
+            teacher_files.write_teacher_file, self._directory, shapes, back.weights
+        )
+        return back.pool_version, path
+
+    async def _write_held_version(self) -> tuple[PoolVersion, Path]:
+        """A long hold delays commits, so this raises TimeoutError if a round time passes without progress."""
+        timeout_seconds, has_progress = self._settings.pool.target_round_seconds, threading.Event()
+        async with self._reader.hold_latest() as (pool_version, held):
+            arguments = self._directory, held.shapes, held.get_weights(WeightKind.AVERAGE), has_progress.set
+            write = asyncio.create_task(asyncio.to_thread(teacher_files.write_teacher_file, *arguments))
+            has_progress.set()
+            while has_progress.is_set():
+                has_progress.clear()
+                await asyncio.wait([write], timeout=timeout_seconds)
+                if write.done():
+                    return pool_version, write.result()
+        with contextlib.suppress(ValueError):  # The version is no longer held.
+            await write
+        raise TimeoutError(f"a write to {self._directory} stalled for {timeout_seconds=}")
 
     async def _add_memory_teacher(self, error: OSError) -> None:
         missing_bytes = count_missing_bytes(

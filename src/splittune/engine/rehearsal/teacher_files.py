@@ -5,7 +5,7 @@ The files hold only weights that the pool once served as a checkpoint. Deleting 
 
 import contextlib
 import hashlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -32,7 +32,10 @@ class StoredTeacher(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def write_teacher_file(
-    directory: Path, shapes: WeightShapes, weights: Mapping[str, npt.NDArray[np.float32]]
+    directory: Path,
+    shapes: WeightShapes,
+    weights: Mapping[str, npt.NDArray[np.float32]],
+    report_tensor: Callable[[], None] = lambda: None,
 ) -> Path:
     """Return a temporary file for `commit_teacher_file`. Looks up one tensor at a time."""
     create_directory(directory)
@@ -40,6 +43,7 @@ def write_teacher_file(
         file.write(encode_header(shapes, {}))
         for name in shapes:
             file.write(np.ascontiguousarray(weights[name]).data)
+            report_tensor()
     return path
 
 
