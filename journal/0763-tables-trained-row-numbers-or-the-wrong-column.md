@@ -12,6 +12,6 @@ Any comma of the row that looked like prose excused a join.
 joined value decide. A null row is empty. The same test found that UTF-8 lines in a file read with `--encoding cp1252` are accepted. They are valid in
 that encoding, so only a guess could refuse them, and the manual's example was corrected.
 
-**Test.** `tests/device/notes/test_reader.py`: the last two tests.
+**Test.** `tests/device/notes/test_reader.py`: `test_unnamed_columns_changed_headers_and_null_rows_give_the_notes` and the test after it.
 
 **Cost.** None.

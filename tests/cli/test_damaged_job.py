@@ -47,12 +47,24 @@ def test_server_refuses_a_damaged_graph(tmp_path):
     )
 
 
-def test_export_refuses_a_damaged_front(tmp_path, capsys):
+@pytest.mark.parametrize("name", ["bundle/front.safetensors", "huggingface/config.json"])
+def test_export_refuses_a_damaged_job(tmp_path, capsys, name):
     job = copy_tiny_job(tmp_path / "job")
-    flip_middle_bit(job.bundle_directory / "front.safetensors")
+    flip_middle_bit(job.path / name)
 
     arguments = [f"--job-directory={job.path}", f"--output-directory={tmp_path / 'model'}"]
     assert main(["export", *arguments, "--url=https://127.0.0.1:1"]) == 1
+    assert "is damaged" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("command", ["verify .", "evaluate --heldout=n", "compare --train=n --heldout=n"])
+def test_command_that_reports_on_a_job_refuses_a_damaged_one(tmp_path, capsys, monkeypatch, command):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "history").mkdir()
+    (tmp_path / "n").write_text("pallet damaged\n")
+    flip_middle_bit(copy_tiny_job(tmp_path / "job").back_weights_path)
+
+    assert main([*command.split(), "--job-directory=job"]) == 1
     assert "is damaged" in capsys.readouterr().err
 
 

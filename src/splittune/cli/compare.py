@@ -12,6 +12,7 @@ from splittune.cli._values import parse_count, parse_positive_number
 from splittune.common.machine import count_usable_cores
 from splittune.evaluation.corpus import read_corpus, split_validation_notes
 from splittune.evaluation.options import Arm, ComparisonOptions, FullTrainingSettings
+from splittune.job.checksums import verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
 
@@ -90,6 +91,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             )
         else:
             job = JobDirectory(arguments.job_directory)
+            verify_job_files(job)
         report = compare_arms(job, train_notes, heldout_notes, options)
     contents = {
         "comparison.json": msgspec.json.encode(report).decode() + "\n",

@@ -27,13 +27,16 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     from splittune.evaluation.models import score_base_model, score_exported_model
     from splittune.evaluation.scores import compute_site_scores
+    from splittune.job.checksums import verify_job_files
     from splittune.job.settings import JobDirectory
     from splittune.model.preparation.export_source import read_export_source
     from splittune.model.scoring import Score
 
     texts = [note.text for note in notes]
     if arguments.model is None:
-        totals = score_base_model(JobDirectory(arguments.job_directory), texts)
+        job = JobDirectory(arguments.job_directory)
+        verify_job_files(job)
+        totals = score_base_model(job, texts)
     else:
         totals = score_exported_model(arguments.model, texts)
     overall, sites = Score.from_totals(totals), compute_site_scores(notes, totals)

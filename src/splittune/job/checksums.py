@@ -1,7 +1,8 @@
 """Checks that a copy of a job has the files that `prepare` wrote.
 
 `base_digest` covers the front's weights, the embedding and the tokenizer. checksums.json, which jobs from
-before release 0.3.1 lack, maps the path of each other binary file to its SHA-256.
+before release 0.3.1 lack, maps the path of each other file that `prepare` derives from the model
+to its SHA-256.
 """
 
 from pathlib import Path
@@ -27,7 +28,7 @@ def has_checksums(job: JobDirectory) -> bool:
 
 
 def write_checksums(job: JobDirectory) -> None:
-    checksums = compute_job_checksums(job)
+    checksums = {name: hash_file(path) for name, path in _list_files(job, has_export_files=True).items()}
     (job.path / _FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(checksums)) + b"\n")
 
 
@@ -39,7 +40,7 @@ def verify_job_files(job: JobDirectory) -> None:
         lambda name: hash_file(job.bundle_directory / name),
     )
     checksums = _read_checksums(job.path / _FILE_NAME)
-    for name, path in _list_files(job).items():
+    for name, path in _list_files(job, has_export_files=True).items():
         if (sha256 := hash_file(path)) != checksums.get(name, sha256):
             raise DamagedFileError(f"{path} is damaged: it lacks sha256={checksums[name]}; {_REMEDY}")
         if name not in checksums and path.suffix == ".safetensors":
@@ -49,9 +50,11 @@ def verify_job_files(job: JobDirectory) -> None:
                 raise DamagedFileError(f"{path} is damaged: {error}; {_REMEDY}") from error
 
 
-def _list_files(job: JobDirectory) -> dict[str, Path]:
+def _list_files(job: JobDirectory, *, has_export_files: bool = False) -> dict[str, Path]:
     paths = [job.back_weights_path, job.bundle_directory / bundle.GRAPH_FILE_NAME]
     paths += job.bundle_directory.glob(bundle.INT8_GRAPH_FILE_NAME)  # An operator may delete it.
+    if has_export_files:
+        paths += filter(Path.is_file, job.huggingface_directory.glob("*"))
     if job.load_settings().architecture.has_learned_positions:
         paths.append(job.position_weights_path)
     return {path.relative_to(job.path).as_posix(): path for path in paths}

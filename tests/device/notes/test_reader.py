@@ -206,7 +206,7 @@ def test_oversized_note_is_refused_without_loading_it(name, prefix, size_bytes):
     ("name", "content"),
     [
         ("a.tsv", "\ttext\n0\tfirst\n1\tsecond\n"),
-        ("a.csv", "id,picker,text\n1,Ann,first\nid,text,operator\n2,second,Bob\n"),
+        ("a.csv", "id,picker,text\n1,Ann,first\nid,operator,text\n2,Bob,second\n"),
         ("a.json", '["first", null, NaN, "second"]'),
     ],
 )
@@ -221,3 +221,13 @@ def test_unnamed_columns_changed_headers_and_null_rows_give_the_notes(name, cont
 def test_stray_quote_beside_numeric_or_empty_columns_is_an_error(content):
     with pytest.raises(InvalidInputError, match="a quote joins the rows"):
         parse_notes(content.encode(), Path("a.csv"))
+
+
+def test_row_that_may_be_a_header_with_a_moved_text_column_is_an_error():
+    with pytest.raises(InvalidInputError, match="line 3: the row may be data, or a header"):
+        parse_notes(b"id,picker,text\n1,Ann,first\nid,text,operator\n2,second,Bob\n", Path("a.csv"))
+
+
+def test_quoted_lines_with_a_comma_of_prose_are_one_note():
+    text = "pallet damaged\nbins A1,A2\ntold Bob, twice"
+    assert parse_notes(f'id,text\n1,"{text}"\n'.encode(), Path("a.csv")) == [Note(text)]

@@ -100,7 +100,7 @@ class CsvParser:
                 values = [_clean_value(value) for value in row]
                 if not any(values) or line in titles:
                     continue
-                if name_prefix in line.lower() and self._is_repeated_header(line):
+                if name_prefix in line.lower() and self._is_repeated_header(line_number, line):
                     self._set_header(line_number, split_field_names(line, self._delimiter))
                 else:
                     yield line_number, self._build_row(line_number, values)
@@ -117,9 +117,9 @@ class CsvParser:
         # In prose, a space or a digit follows a comma or a semicolon.
         prose_delimiter = re.compile(rf"[{re.escape(self._delimiter)}](?<!\t)(\s|$|(?<=\d,)\d)")
         lines = [line for _, line in self._row_lines if line]
-        has_field_delimiter = any(
-            self._delimiter in prose_delimiter.sub("", value) for value in values if "\n" in value
-        )
+        text = "".join(value for value in values if "\n" in value)
+        is_prose = self._delimiter != "\t" and f"{self._delimiter} " in text
+        has_field_delimiter = not is_prose and self._delimiter in prose_delimiter.sub("", text)
         if has_field_delimiter and all(line.count(self._delimiter) == len(self._names) - 1 for line in lines):
             last_line_number = self._row_lines[-1][0]
             raise csv.Error(f"a quote joins the rows of this line to line {last_line_number} into one value")
@@ -161,10 +161,17 @@ class CsvParser:
         if max(widths, default=0) >= field_count and not is_separated_title:
             raise self._build_header_error()
 
-    def _is_repeated_header(self, line: str) -> bool:
+    def _is_repeated_header(self, line_number: int, line: str) -> bool:
         """Concatenated files repeat their header, possibly with reordered or other columns."""
-        names, header = set(split_field_names(line, self._delimiter)) - {""}, set(self._names) - {""}
-        return names == header or (self._required_column in names and len(names & header) > 1)
+        fields, column = split_field_names(line, self._delimiter), self._required_column
+        names, header = set(fields) - {""}, set(self._names) - {""}
+        if names == header or column not in names or len(names & header) == 1:
+            return names == header
+        if names < header or names > header or fields.index(column) == self._names.index(column):
+            return True
+        cause = f"the row may be data, or a header that moves the {column!r} column"
+        hint = "give all headers the same names, or rename the column that is also a value"
+        raise build_line_error(self._path, line_number, f"{cause}; {hint}")
 
     def _set_header(self, line_number: int, names: list[str]) -> None:
         for column in (self._required_column, *self._optional_columns):

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from splittune.common.errors import InvalidInputError
+from splittune.job.checksums import verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
 from splittune.operations.verification.checks import RecordChecker
@@ -35,6 +36,7 @@ def verify_run(
         raise InvalidInputError(f"{history_directory} is not a directory of devices' event logs")
     job = JobDirectory(job_directory)
     settings = job.load_settings()
+    verify_job_files(job)
 
     # The pool is read last, so that its step history must contain everything observed before.
     devices = load_device_evidence(list_event_logs(run_directory), settings.job_id)
