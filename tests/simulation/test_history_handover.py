@@ -61,9 +61,14 @@ async def resume_pool(simulation, monkeypatch):
     await simulation.processes[simulation.names[0]].member.execute_command(SetPaused(False))
 
 
-def count_history_bytes(simulation):
-    files = (item for disk in simulation.disks.values() for item in disk.files.items())
-    return sum(len(content) for name, content in files if name.startswith("history-0"))
+def list_history_files(simulation):
+    """Return the server's name, the segment and the contents of each file."""
+    return {
+        (name, int(file_name.removeprefix("history-")), content)
+        for name, disk in simulation.disks.items()
+        for file_name, content in disk.files.items()
+        if file_name.startswith("history-0")
+    }
 
 
 @pytest.mark.parametrize("is_simultaneous", [False, True])
@@ -189,10 +194,15 @@ def test_stop_of_one_server_or_of_all_at_once_does_not_wait(monkeypatch, server_
     @run_after_warm_up(simulation)
     async def stop_at_once():
         await fill_segments(simulation, monkeypatch, 15)
-        await asyncio.sleep(10)  # The surplus copies of a segment that the last round sealed are deleted.
-        size_bytes = count_history_bytes(simulation)
+        initial_files = list_history_files(simulation)
         assert await stop_servers(simulation, simulation.names[:server_count]) < 2
-        assert count_history_bytes(simulation) == size_bytes
+        files = list_history_files(simulation)
+        assert files <= initial_files
+        # Only the surplus copies of a segment that was sealed last may have been deleted meanwhile.
+        for _, segment, _ in initial_files - files:
+            assert (
+                segment >= count_sealed_segments(simulation) and len(list_holders(simulation, segment)) >= 3
+            )
         await resume_pool(simulation, monkeypatch)
 
 
