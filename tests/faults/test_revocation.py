@@ -19,6 +19,7 @@ def test_server_that_missed_a_revocation_sends_no_job_and_no_bundle(create_deplo
     deployment.block_messages([0, 1], [2])
     deployment.wait_for_members([0, 1])
     with deployment.create_client([0]) as client:
+        earlier_version = client.get_version().version
         client.execute_command(SetRevoked(["stolen"]))
     if is_restarted:
         deployment.pool.kill_server(2)
@@ -26,7 +27,8 @@ def test_server_that_missed_a_revocation_sends_no_job_and_no_bundle(create_deplo
     with deployment.create_client([2]) as client:
         # `get_status` would return the totals of a serving peer, not those of this server's ledger.
         status = client._request_json("GET", LOCAL_STATUS_PATH, PoolStatus)
-    assert status.revoked_device_count == 0
+    [figures] = [server.figures for server in status.servers if server.member_id == "server-2"]
+    assert figures.version <= earlier_version and not status.revoked_device_count
 
     device = RawDevice(deployment.job, deployment.pool.urls[2], "stolen")
     with closing(device.connection):
