@@ -28,7 +28,7 @@ async def time_history(directory: Path, ack_count: int, device_count: int) -> fl
     disk = DirectoryDisk(directory)
     files = HistoryFiles(disk)
     await files.write_records(records)
-    history = StepHistory(files, SimpleNamespace(step_count=len(records)), None, None, lambda: True)
+    history = StepHistory(files, SimpleNamespace(step_count=len(records)), None, None, None, lambda: True)
     await history.store.load_coverage()
 
     start_seconds, cursor, read_count = time.process_time(), len(records), 0

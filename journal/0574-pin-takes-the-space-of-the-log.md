@@ -9,6 +9,6 @@
 **Fix.** A pin, its copies and a candidate are refused unless the log can still reach its bound. Downloads and backups are temporary, and
 keep their smaller requirement.
 
-**Test.** `tests/server/test_pinned_checkpoint.py`, `test_pin_leaves_the_log_the_space_to_reach_its_bound`.
+**Test.** `tests/server/test_pinned_checkpoint.py`, `test_only_a_new_pin_must_leave_the_log_the_space_to_reach_its_bound`.
 
 **Cost.** A disk that is smaller than docs/sizing.md requires takes no pin.

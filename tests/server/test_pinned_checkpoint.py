@@ -1,6 +1,8 @@
 """The pinned checkpoint's file is damaged, deleted or too large under a running server."""
 
 import asyncio
+import contextlib
+import hashlib
 import os
 import shutil
 from types import SimpleNamespace
@@ -8,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.common.durability import hash_file
+from splittune.protocol.control import PinnedCheckpoint
 from splittune.replication.interface import PoolUnavailableError
 from splittune.server.checkpoints import CheckpointStore
 from tests.server.api.test_operator_api import predict_token
@@ -44,15 +47,36 @@ def test_server_restores_the_pin_in_a_deleted_directory(pool, operator, tmp_path
     wait_until(path.exists)
 
 
-def test_pin_leaves_the_log_the_space_to_reach_its_bound(tmp_path, monkeypatch):
-    member = SimpleNamespace(
-        set_checkpoint_probe=lambda _: None, get_status=lambda: SimpleNamespace(members=[])
-    )
-    cost = SimpleNamespace(get_log_bytes=lambda _: 1000)
-    store = CheckpointStore(tmp_path / "checkpoints", member, None, None, 1.0, cost)
-    (tmp_path / "snapshot-00000001-000000000001").write_bytes(bytes(400))
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=700))
+@pytest.mark.parametrize(
+    ("is_committed", "free_bytes", "is_copied"),
+    [(False, 700, True), (False, 699, False), (True, 150, True), (True, 149, False)],
+)
+def test_only_a_new_pin_must_leave_the_log_the_space_to_reach_its_bound(
+    tmp_path, monkeypatch, is_committed, free_bytes, is_copied
+):
+    content = bytes(100)
+    sha256, servers = hashlib.sha256(content).hexdigest(), [SimpleNamespace(member_id=name) for name in "ab"]
 
-    asyncio.run(store.check_pin_space(100))
-    with pytest.raises(PoolUnavailableError, match="missing_bytes=1 "):
-        asyncio.run(store.check_pin_space(101))
+    async def iterate_chunks():
+        yield content
+
+    response = SimpleNamespace(content_length=len(content), content=SimpleNamespace(iter_any=iterate_chunks))
+    member = SimpleNamespace(
+        set_checkpoint_probe=lambda _: None,
+        get_status=lambda: SimpleNamespace(member_id="a", members=servers[1:], registered_members=servers),
+        ledger=SimpleNamespace(
+            control=SimpleNamespace(pinned_checkpoint=PinnedCheckpoint(1, sha256) if is_committed else None)
+        ),
+    )
+    peers = SimpleNamespace(send_request=lambda *_: contextlib.nullcontext(response))
+    cost = SimpleNamespace(get_log_bytes=lambda member_count: 2000 // member_count)
+    store = CheckpointStore(
+        tmp_path / "checkpoints", member, SimpleNamespace(weight_bytes=50), peers, 1.0, cost
+    )
+    (tmp_path / "snapshot-00000001-000000000001").write_bytes(bytes(400))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+
+    with contextlib.suppress(PoolUnavailableError):
+        asyncio.run(store.fetch_verified_file(sha256))
+
+    assert store.get_path(sha256).exists() == is_copied

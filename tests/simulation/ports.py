@@ -182,6 +182,7 @@ class DiskImage:
         self.synced_files = dict(files)
         self.is_full = False
         self.is_failed = False  # Every call raises EIO.
+        self.is_read_only = False
         self.is_hung = False  # Every call waits.
         self.unreadable_names = set()  # Reading one of these files raises EIO, until it is deleted.
         self.capacity_bytes = None
@@ -222,6 +223,7 @@ class SimulatedDisk:
     async def write(self, name, offset, buffers):
         self.process.check_alive()
         await self._reach_disk()
+        self._check_writable()
         growth_bytes = offset + sum(map(len, buffers)) - len(self.image.files.get(name, b""))
         if self.image.is_full or (self.image.capacity_bytes and growth_bytes > await self.get_free_bytes()):
             raise OSError(errno.ENOSPC, "No space left on device")
@@ -288,11 +290,16 @@ class SimulatedDisk:
     async def delete(self, name):
         await self.process.sleep(0.005)
         await self._reach_disk()
+        self._check_writable()
         self.image.files.pop(name, None)
         self.image.unreadable_names.discard(name)
         if self.process.rng.random() < 0.8:
             self.image.synced_files.pop(name, None)
         self._reach_point("delete", name)
+
+    def _check_writable(self):
+        if self.image.is_read_only:
+            raise OSError(errno.EROFS, "Read-only file system")
 
     async def _reach_disk(self):
         await self._reach_medium()

@@ -14,6 +14,7 @@ from tests.simulation.test_damaged_log import corrupt_log
 from tests.simulation.test_durability import HISTORY_NAME
 from tests.simulation.test_history_shares import (
     SEGMENT_RECORD_COUNT,
+    add_server,
     count_sealed_segments,
     list_holders,
     wait_for_three_copies,
@@ -92,6 +93,27 @@ def test_pool_continues_from_its_logs_once_all_disks_work_again(fault):
             disk.is_failed = disk.is_hung = False
         await simulation.wait_until(lambda: get_copy_counts(simulation) == {3}, 3)
         simulation.is_idle = False
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+def test_new_servers_join_with_the_history_of_failed_disks_that_are_readable(is_readable):
+    simulation = Simulation(12)
+
+    async def replace_all_servers():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        await become_idle(simulation)
+        for name in list(simulation.names):
+            simulation.disks[name].is_read_only = True
+            simulation.disks[name].is_failed = not is_readable
+        await simulation.wait_until(lambda: get_copy_counts(simulation) == {0}, 3)
+        for name in ("t0", "t1"):
+            add_server(simulation, name, "zone0")
+        await simulation.wait_until(lambda: get_member_ids(simulation) == ["t0", "t1"], 20)
+        content = simulation.disks["s0"].files[HISTORY_NAME]
+        assert (simulation.disks["t0"].synced_files[HISTORY_NAME] == content) == is_readable
+
+    simulation.run(replace_all_servers)
 
 
 def test_pause_of_the_process_is_no_disk_failure(caplog):

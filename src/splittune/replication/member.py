@@ -89,9 +89,7 @@ class Member:
         self._history_files = HistoryFiles(disk)
         self._start_files = StartFiles(disk)
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
-        self.history = StepHistory(
-            self._history_files, self.ledger, peers, info, lambda: self.holds_copies, self._has_all_copies
-        )
+        self.history = StepHistory(self._history_files, self.ledger, peers, info, disk, self._has_all_copies)
         replica = Replica(trainer, self.ledger, signal)
         committed_log = CommittedLog(log, info.member_id, trainer.tile_sizes)
         self._context = MemberContext(
@@ -472,7 +470,9 @@ class Member:
         await wait_until_history_checked(context, timeout_seconds)
         await self._wait_until_released(timeout_seconds + STOP_SIGNAL_SKEW_SECONDS)
         await hand_over_history(
-            context, self.history_repair.settled_server_count, self._supervisor.has_pinned_checkpoint
+            context,
+            self.history_repair.settled_server_count,
+            lambda: context.disk.is_readable and self._supervisor.has_pinned_checkpoint(),
         )
         if self.ledger.version:  # `VersionRescue` needs the version that was committed without this member.
             await context.signal.wait_until(

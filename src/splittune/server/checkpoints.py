@@ -118,7 +118,7 @@ class CheckpointStore:
 
     async def check_pin_space(self, size_bytes: int) -> None:
         """Raise PoolUnavailableError unless the log can reach its bound after size_bytes more are stored."""
-        max_log_bytes = self._cost.get_log_bytes(max(1, len(self._member.get_status().members)))
+        max_log_bytes = self._cost.get_log_bytes(max(1, len(self._member.get_status().registered_members)))
 
         def measure_spare_bytes() -> int:
             data_directory, log_bytes = self.directory.parent, 0
@@ -135,7 +135,12 @@ class CheckpointStore:
     def has_pinned_file(self) -> bool:
         """Return whether a checkpoint is pinned and this server has a durable copy."""
         pinned = self._member.ledger.control.pinned_checkpoint
-        return pinned is not None and self._is_pinned_file_durable() and self.get_path(pinned.sha256).exists()
+        return (
+            pinned is not None
+            and self._member.holds_copies
+            and self._is_pinned_file_durable()
+            and self.get_path(pinned.sha256).exists()
+        )
 
     async def fetch_verified_file(self, sha256: str) -> Path:
         """Return the path of a durable local copy, and download one if it is absent or corrupt.
@@ -243,7 +248,11 @@ class CheckpointStore:
     async def _download_file(self, peer: MemberInfo, sha256: str) -> bool:
         request = self._peers.send_request("GET", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds)
         async with request as response, self._create_temporary_path() as path:
-            await self.check_pin_space(response.content_length or 0)
+            pinned, size_bytes = self._member.ledger.control.pinned_checkpoint, response.content_length or 0
+            if pinned and pinned.sha256 == sha256:  # Its copies, and a join, come before the log's growth.
+                self._check_free_space(round(size_bytes / self._reader.weight_bytes))
+            else:
+                await self.check_pin_space(size_bytes)
             with await asyncio.to_thread(lambda: path.open("wb")) as file:
                 async for chunk in response.content.iter_any():
                     await asyncio.to_thread(file.write, chunk)
@@ -274,7 +283,7 @@ class CheckpointStore:
 
     def _is_pinned_file_durable(self) -> bool:
         pinned = self._member.ledger.control.pinned_checkpoint
-        return pinned is not None and pinned.sha256 in self._durable_sha256s and self._member.holds_copies
+        return pinned is not None and pinned.sha256 in self._durable_sha256s
 
     async def _delete_expired_file(self) -> None:
         """Needs _fetch_lock."""

@@ -32,6 +32,7 @@ from splittune.replication.formats.peer_messages import (
 from splittune.replication.formats.pool_record import DivergedStepsError
 from splittune.replication.interface import MemberInfo, PoolUnavailableError
 from splittune.replication.state.ledger import Ledger
+from splittune.replication.state.monitored_disk import MonitoredDisk
 
 _LINKED_RECORD_COUNT = 256  # Writes to the file wait for this many random reads.
 _COMPARED_RECORD_COUNT = 64  # More than a damaged sector holds.
@@ -45,10 +46,10 @@ class StepHistory:
         ledger: Ledger,
         peers: Peers,
         info: MemberInfo,
-        holds_copies: Callable[[], bool],
+        disk: MonitoredDisk,
         has_all_copies: Callable[[], bool] = lambda: True,
     ) -> None:
-        """holds_copies returns `MonitoredDisk.holds_copies`, and has_all_copies `Member._has_all_copies`."""
+        """has_all_copies returns `Member._has_all_copies`."""
         self.store = HistoryStore(files)
         # Set once this disk's records are known to be the pool's. Until then it sends and repairs none.
         self.is_verified = asyncio.Event()
@@ -61,7 +62,7 @@ class StepHistory:
         self._ledger = ledger
         self._peers = peers
         self._info = info
-        self._holds_copies = holds_copies
+        self._disk = disk
         self._has_all_copies = has_all_copies
         self._flush_lock = asyncio.Lock()
 
@@ -236,10 +237,13 @@ class StepHistory:
 
         It starts to reread the others, so that a later request can succeed.
         """
-        if not self._holds_copies():
+        if not self._disk.is_readable:
             return HistoryInventory(HistoryCoverage(), b"", is_leaving=self.is_leaving)
         store, withdrawn_segments = self.store, tuple(self.withdrawn_segments)
-        segments = store.kept_segments.intersection(() if self.is_leaving else segments_to_confirm)
+        has_failed = not self._disk.holds_copies
+        segments = store.kept_segments.intersection(
+            () if self.is_leaving or has_failed else segments_to_confirm
+        )
         segments.difference_update(withdrawn_segments)
         for segment in sorted(segments - store.verified_segments):
             with contextlib.suppress(asyncio.QueueFull):
@@ -247,11 +251,16 @@ class StepHistory:
         confirmed_segments = frozenset(segments & store.verified_segments)
         kept_segment_bits = pack_indexes(store.kept_segments)
         return HistoryInventory(
-            store.coverage, kept_segment_bits, confirmed_segments, withdrawn_segments, self.is_leaving
+            store.coverage,
+            kept_segment_bits,
+            confirmed_segments,
+            withdrawn_segments,
+            self.is_leaving,
+            has_failed,
         )
 
     async def handle_query(self, query: HistoryQuery) -> Buffer | None:
-        if not (self.is_verified.is_set() and self._holds_copies()):
+        if not (self.is_verified.is_set() and self._disk.is_readable):
             return None
         match query:
             case FetchHistory(first, count):

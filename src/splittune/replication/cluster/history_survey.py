@@ -24,6 +24,7 @@ class HistoryInventory(msgspec.Struct, frozen=True, array_like=True):
     confirmed_segments: frozenset[int] = frozenset()  # See `StepHistory.build_inventory`.
     withdrawn_segments: tuple[int, ...] = ()  # Kept, but perhaps about to be deleted.
     is_leaving: bool = False  # The disk may be erased once its server has exited.
+    has_failed: bool = False  # The disk is a source for others, but does not count as a copy.
 
 
 def pack_indexes(indexes: Iterable[int]) -> bytes:
@@ -51,13 +52,16 @@ class HistorySurvey:
         self._first_numbers, self._last_numbers = boundaries[:-1] + 1, boundaries[1:]
         self._segments = boundaries[:-1] // segment_size
         self._is_held = {info: self._find_held_ranges(inventory) for info, inventory in inventories.items()}
-        self._copy_counts = sum(self._is_held.values(), np.zeros(len(self._segments), np.int16))
-        self._is_available = self._copy_counts > 0
+        self._is_copy = {
+            info: held & (not inventories[info].has_failed) for info, held in self._is_held.items()
+        }
+        self._copy_counts = sum(self._is_copy.values(), np.zeros(len(self._segments), np.int16))
+        self._is_available: _Mask = np.logical_or.reduce(list(self._is_held.values()))
         self._staying_counts = np.zeros_like(self._copy_counts)  # Of the copies that will remain.
         for info, inventory in inventories.items():
             if not inventory.is_leaving:
                 is_withdrawn = np.isin(self._segments, inventory.withdrawn_segments)
-                self._staying_counts += self._is_held[info] & ~is_withdrawn
+                self._staying_counts += self._is_copy[info] & ~is_withdrawn
         zones = {info.zone for info in inventories}
         zone_counts = sum(
             self._is_held_by(info for info in inventories if info.zone == zone) for zone in zones
@@ -101,7 +105,7 @@ class HistorySurvey:
 
     def list_holder_groups(self) -> list[list[str]]:
         """Return each distinct set of member ids that holds some step."""
-        holdings = np.packbits(np.stack(list(self._is_held.values()), axis=1)[self._is_available], axis=1)
+        holdings = np.packbits(np.stack(list(self._is_copy.values()), axis=1)[self._is_available], axis=1)
         rows = sorted(set(holdings.view(f"V{holdings.shape[1]}").ravel().tolist()))
         infos = list(self._is_held)
         return [
@@ -152,7 +156,7 @@ class HistorySurvey:
         ranges = slice(*self._segments.searchsorted([segment, segment + 1]))
         holdings = [
             held[ranges]
-            for other, held in self._is_held.items()
+            for other, held in self._is_copy.items()
             if other.member_id in placement[segment % SLOT_COUNT]
         ]
         return (
@@ -162,7 +166,7 @@ class HistorySurvey:
         )
 
     def _is_held_by(self, infos: Iterable[MemberInfo]) -> _Mask:
-        is_held: _Mask = np.logical_or.reduce([self._is_held[info] for info in infos])
+        is_held: _Mask = np.logical_or.reduce([self._is_copy[info] for info in infos])
         return is_held
 
     def _find_kept_ranges(self, inventory: HistoryInventory) -> _Mask:

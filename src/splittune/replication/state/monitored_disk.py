@@ -6,6 +6,7 @@ A copy is data that this disk has synced, identified by its content, while `hold
 import asyncio
 import errno
 import logging
+import math
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from typing import TypeVar
@@ -35,6 +36,7 @@ class MonitoredDisk:
         self._signal = signal
         self._running_seconds = 0.0  # Counts ticks, so a pause of the process is no hang of the disk.
         self._passed_seconds = 0.0  # Its value when the last probe passed.
+        self._read_seconds = 0.0  # Likewise for its read alone; -inf after a failed one.
         self._pending_calls: dict[asyncio.Timeout, tuple[float, str]] = {}  # Start and file name, in order.
         self._hung_names: set[str] = set()
         self._is_replaced = False  # The directory has other contents, which have not been accepted yet.
@@ -46,6 +48,12 @@ class MonitoredDisk:
     def holds_copies(self) -> bool:
         """Whether the disk has recently passed a write, and a read that bypassed the page cache."""
         return not self.error and self._running_seconds - self._passed_seconds < MAX_PROBE_AGE_SECONDS
+
+    @property
+    def is_readable(self) -> bool:
+        """Whether others can copy from the disk. That also holds for a read-only one, which is no copy."""
+        is_recent = self._running_seconds - self._read_seconds < MAX_PROBE_AGE_SECONDS
+        return self.holds_copies or (is_recent and not (self._hung_names or self._is_replaced))
 
     @property
     def pending_seconds(self) -> float:
@@ -143,8 +151,10 @@ class MonitoredDisk:
         update_files: Callable[[Collection[str], Collection[str]], None],
     ) -> None:
         while True:
+            read_seconds = -math.inf
             try:
                 await self._check_continuity()
+                read_seconds = self._running_seconds
                 if self._is_replaced:
                     await check_directory(self._disk)
                 await self._write_marker()
@@ -154,6 +164,7 @@ class MonitoredDisk:
                 self._set_error("")
             except (OSError, SplittuneError) as error:
                 self._set_error(str(error))
+            self._read_seconds = read_seconds
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     async def _check_continuity(self) -> None:
