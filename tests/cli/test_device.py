@@ -23,9 +23,11 @@ from tests.support.jobs import copy_tiny_job
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory):
+def pool(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("pool")
-    job = copy_tiny_job(directory / "job", training={"token_budget": 10**7})
+    job = copy_tiny_job(
+        directory / "job", training={"token_budget": 10**7}, pool=getattr(request, "param", {})
+    )
     with LocalPool(job, directory / "servers", server_count=1, thread_count=1) as pool:
         pool.start_servers()
         yield pool
@@ -155,7 +157,14 @@ def test_device_completes_after_job_ends_and_follows_successor(tmp_path):
             assert (device.run_step().ack.sequence, device.job_id) == (1, "successor")
 
 
-def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(pool, arguments, tmp_path):
+@pytest.mark.parametrize(
+    ("pool", "encoding"),
+    [({}, Encoding.FLOAT16), ({"uses_int8_passes": True}, Encoding.INT8)],
+    indirect=["pool"],
+)
+def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(
+    pool, arguments, tmp_path, encoding
+):
     notes, event_path = [f"bin {index} empty" for index in range(8)], tmp_path / "history" / "device.jsonl"
     options = DeviceOptions(event_path=event_path, keep_payloads=True)
     with Device(pool.urls, tmp_path / "credential.json", tmp_path / "old", notes, options=options) as device:
@@ -166,5 +175,5 @@ def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(po
     events = list(read_events(event_path))
     acks = [event for event in events if isinstance(event, AckEvent)]
     grants = [event for event in events if isinstance(event, GrantEvent)]
-    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {Encoding.FLOAT16}
+    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {encoding}
     assert {grant.sent_time for grant in grants} & {ack.sent_time for ack in acks}

@@ -1,5 +1,7 @@
 """The ranges of a new job's settings. They are narrower than those that a stored job may have."""
 
+import math
+
 from msgspec import UNSET
 
 from splittune.common.errors import InvalidInputError
@@ -10,6 +12,8 @@ _MAX_COUNT = UNLIMITED_TOKEN_BUDGET
 _MAX_SECONDS = 86_400
 _MAX_LEARNING_RATE = 0.1  # Several times the size of a pretrained weight.
 _MAX_MOMENTUM = 0.99  # The optimizer state has at most 8 significant bits, so a slower decay is lost.
+# The RMS of a front's update, and of its final distance from the base: five times those of the defaults.
+_MAX_FRONT_UPDATE, _MAX_FRONT_DISTANCE = 5e-4, 0.026
 
 SETTING_LIMITS: dict[str, dict[str, tuple[float, float]]] = {
     "training": {
@@ -31,7 +35,8 @@ SETTING_LIMITS: dict[str, dict[str, tuple[float, float]]] = {
         "muon_block_rows": (1, _MAX_COUNT),
     },
     "device": {
-        "epsilon": (1e-5, 0.1),  # A smaller difference is lost in the uploads' rounding.
+        # A smaller difference is lost in the uploads' rounding, and a larger one is no derivative.
+        "epsilon": (1e-4, 2e-3),
         "scalar_window_steps": (1, 2**31 - 1),
         "max_passes_per_note": (1, 2**31 - 1),
     },
@@ -48,7 +53,7 @@ SETTING_LIMITS: dict[str, dict[str, tuple[float, float]]] = {
 
 
 def check_setting_limits(settings: TunableSettings) -> None:
-    """Raise InvalidInputError for a value outside SETTING_LIMITS."""
+    """Raise InvalidInputError for a value outside SETTING_LIMITS, or for updates that would ruin a front."""
     for section_name, limits in SETTING_LIMITS.items():
         for name, (minimum, maximum) in limits.items():
             value = getattr(getattr(settings, section_name), name)
@@ -56,3 +61,10 @@ def check_setting_limits(settings: TunableSettings) -> None:
                 raise InvalidInputError(
                     f"{section_name}.{name}={value} must be between {minimum} and {maximum} in a new job"
                 )
+    device = settings.device
+    max_update = min(_MAX_FRONT_UPDATE, _MAX_FRONT_DISTANCE / math.sqrt(device.decay_start_steps))
+    if device.step_ratio * device.epsilon > max_update:
+        raise InvalidInputError(
+            f"device.step_ratio={device.step_ratio} must be at most {max_update / device.epsilon:.3g} with "
+            f"device.epsilon={device.epsilon} and device.decay_start_steps={device.decay_start_steps}"
+        )
