@@ -292,6 +292,7 @@ def main() -> int:
         checker.check_device_processes(directory)
         checker.check_device_uploads(directory, record.payloads, findings)
         for shard_findings in shards.get():
+            check_scalar_correlation(shard_findings)
             findings.merge_findings(shard_findings)
     check_scalar_correlation(findings)
     for name in record.required_coverage:

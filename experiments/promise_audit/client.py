@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from contextlib import AbstractAsyncContextManager
 
 from experiments.promise_audit.front import Bundle, Front, generate_note, hash_payload
 from experiments.promise_audit.recorder import Recorder
@@ -23,6 +24,9 @@ class AuditDevice:
         self._is_released_client = self._rng.random() < 0.15  # Uploads float16, and always calls `begin`.
         self._last_ticket = b""
         self._submits: list[tuple[dict, dict]] = []
+
+    def hold_connection(self) -> AbstractAsyncContextManager[None]:
+        return self._recorder.hold_connection(self.credential, self._url)
 
     async def run_steps(self, interval_seconds: float, stop: asyncio.Event) -> None:
         next_grant = None

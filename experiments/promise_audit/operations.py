@@ -1,6 +1,7 @@
 """Operator procedures under load. Each asserts what the manual says about it."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import os
@@ -110,8 +111,6 @@ async def overload_pool(workload: Workload) -> None:
             await asyncio.to_thread(bundle.build_payload, bundle.base_weights, seed, notes, "int8")
         )
     devices, cores = list(map(workload.build_device, range(100, 1000))), os.sched_getaffinity(0)
-    for device in devices:
-        device.timeout_seconds = 60.0  # This process opens all their connections at once.
     for index in deployment.indexes:
         deployment.set_process_cores(f"server-{index}", set(sorted(cores)[-2:]))
     await workload.wait_for_steps()
@@ -120,14 +119,23 @@ async def overload_pool(workload: Workload) -> None:
         server["figures"]["round_token_budget"] for server in servers if server["figures"]
     )
     offered_token_count = len(devices) * min(len(payload["labels"]) // 4 for payload in payloads)
-    start_time = time.monotonic()
-    await asyncio.gather(*map(AuditDevice.submit_payload, devices, itertools.cycle(payloads)))
+    async with contextlib.AsyncExitStack() as stack:
+        for offset in range(0, len(devices), 30):
+            await asyncio.gather(
+                *(stack.enter_async_context(d.hold_connection()) for d in devices[offset : offset + 30])
+            )
+        start_time = time.monotonic()
+        await asyncio.gather(*map(AuditDevice.submit_payload, devices, itertools.cycle(payloads)))
     for index in deployment.indexes:
         deployment.set_process_cores(f"server-{index}", cores)
     actors = {device.credential["id"] for device in devices}
-    responses = [item.response for item in _select_exchanges(workload, start_time) if item.actor in actors]
-    counts = Counter(response.get("cause") or response.get("type") for response in responses)
-    print(f"{offered_token_count=}, {round_token_count=}, responses: {dict(counts)}", flush=True)
+    counts, max_seconds = Counter(), Counter()  # By outcome. None is a timeout: no response within 5 s.
+    for item in _select_exchanges(workload, start_time):
+        if item.actor in actors:
+            outcome = item.response.get("cause") or item.response.get("type")
+            counts[outcome] += 1
+            max_seconds[outcome] = max(max_seconds[outcome], round(item.received_time - item.sent_time, 1))
+    print(f"{offered_token_count=}, {round_token_count=}, {counts=}, {max_seconds=}", flush=True)
     assert offered_token_count >= _MIN_OVERLOAD_ROUNDS * round_token_count, "the burst is no overload"
     assert counts["overloaded"] and counts["ack"] and not counts[None], f"{counts=}"
 

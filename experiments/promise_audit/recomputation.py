@@ -52,7 +52,7 @@ _INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead
 _MIN_SCALAR_CORRELATION = 0.98  # See "Precision" in docs/guarantees.md.
 _CONTROL_INTERVAL_VERSIONS = 12
 _DECAYS_PER_HORIZON = 1024
-_MIN_GRADIENT_NORM = 1e-12  # As in the optimizer. A small round's samples can miss a head tile.
+_MIN_GRADIENT_NORM = 1e-12  # As in the optimizer. Only sampled gradients can miss a tile.
 
 
 def estimate_multiplicities(terms: Tensor, total: Tensor) -> list[float]:
@@ -71,16 +71,20 @@ class RoundChecker:
         self._job, self._directory, self._record, self._findings = job, directory, record, findings
         self._settings = job["training"]
         self._is_float32 = job["pool"]["precision"] == "float32"
+        self._uses_sampling = job["pool"].get("uses_sampled_gradients", False) and not self._is_float32
         has_bfloat16 = "avx512_bf16" in Path("/proc/cpuinfo").read_text()
         self._muon_dtype = torch.bfloat16 if has_bfloat16 and not self._is_float32 else torch.float32
         self._job_directory = JobDirectory(directory / "job")
         architecture = self._job_directory.load_settings().architecture
         self._tiles = build_tiles(architecture, job["cut_layer"])
-        # Saturated attention makes the int8 gradient of a tile with only queries or keys arbitrary.
         self._matrix_tiles = defaultdict(list)
         for index, tile in enumerate(self._tiles):
-            if "attention_input" not in tile.matrix_name or tile.rows.stop > 2 * architecture.hidden_size:
-                self._matrix_tiles[tile.matrix_name].append(index)
+            self._matrix_tiles[tile.matrix_name].append(index)
+        # The pool clips the gradient of saturated attention, which changes those of all earlier matrices.
+        self._final_matrix_names = {"head.weight"} | {
+            f"blocks.{architecture.layer_count - 1}.{name}.weight"
+            for name in ("attention_output", "mlp_input", "mlp_output")
+        }
         shapes = architecture.get_back_shapes(job["cut_layer"])
         self._base, self._previous, self._live, self._average = (
             TiledTensors(
@@ -271,14 +275,12 @@ class RoundChecker:
             if self._is_float32 or tile.matrix_name == "head.weight"
         ]
         totals, terms, counts = [0] * len(self._tiles), {}, Counter()
-        payloads = list(map(self._get_payload, steps))
+        plain_totals, payloads = totals, list(map(self._get_payload, steps))
         for step, payload in zip(steps, payloads, strict=True):
             self._check_scalar(step, payload)
-            gradients = self._back.compute_gradients(self._weights[step["version_lag"]], payload)
-            gradients[VECTORS_NAME] = torch.cat([value for value in gradients.values() if value.ndim == 1])[
-                None
-            ]
-            parts = [gradients[tile.matrix_name][tile.rows, tile.columns].flatten() for tile in self._tiles]
+            parts = self._compute_tile_gradients(step, payload, uses_clipping=False)
+            plain_totals = [total + part for total, part in zip(plain_totals, parts, strict=True)]
+            parts = self._compute_tile_gradients(step, payload, uses_clipping=True)
             totals = [total + part for total, part in zip(totals, parts, strict=True)]
             # Steps with equal text, such as the passes of rehearsal, have almost the same gradient.
             key = payload["labels"]
@@ -296,7 +298,7 @@ class RoundChecker:
         # The regression has no term for a step that a late member dropped, so it could miss that gradient.
         is_equal = all(map(torch.equal, observed, self._compute_engine_gradients(payloads, stale_count)))
         self._findings.add_result("P1 the engine gives the same gradient for those steps", is_equal, version)
-        is_sampled = not self._is_float32 and steps["token_count"].sum() >= LARGE_ROUND_TOKEN_COUNT
+        is_sampled = self._uses_sampling and steps["token_count"].sum() >= LARGE_ROUND_TOKEN_COUNT
         self._findings.counts["Coverage: recomputed batches with sampled tokens"] += int(is_sampled)
         if (is_sampled or (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0) and not stale_count:
             self._findings.counts["Coverage: controls with sampled tokens"] += int(is_sampled)
@@ -307,13 +309,25 @@ class RoundChecker:
                 self._findings.samples[name].append(error)
                 self._findings.add_result(name, error > _MULTIPLICITY_TOLERANCE, (error, version))
         for matrix_name, matrix_indexes in self._matrix_tiles.items():
-            expected, actual = (
+            expected, plain, actual = (
                 torch.cat([parts[index].flatten() for index in matrix_indexes])
-                for parts in (totals, observed)
+                for parts in (totals, plain_totals, observed)
             )
             [value] = estimate_multiplicities(expected[None], actual)
             name = "P1 each matrix has each member's gradient once"
             self._findings.add_error(name, abs(value - 1), _MULTIPLICITY_TOLERANCE, (version, matrix_name))
+            if matrix_name in self._final_matrix_names:
+                [value] = estimate_multiplicities(plain[None], actual)
+                name = "P1 each matrix after the last attention has plain autograd's gradient once"
+                self._findings.add_error(
+                    name, abs(value - 1), _MULTIPLICITY_TOLERANCE, (version, matrix_name)
+                )
+
+    def _compute_tile_gradients(self, step: np.void, payload: dict, *, uses_clipping: bool) -> list[Tensor]:
+        weights = self._weights[step["version_lag"]]
+        gradients = self._back.compute_gradients(weights, payload, uses_clipping=uses_clipping)
+        gradients[VECTORS_NAME] = torch.cat([value for value in gradients.values() if value.ndim == 1])[None]
+        return [gradients[tile.matrix_name][tile.rows, tile.columns].flatten() for tile in self._tiles]
 
     def _compute_engine_gradients(self, payloads: list[dict], stale_count: int = 0) -> list[Tensor]:
         """The first stale_count steps use the weights of the previous version."""
@@ -358,6 +372,8 @@ class RoundChecker:
         _, state = split_update(self._last_updates[index])
         observed_matrix, observed_state = split_update(observed["update"])
         tile, settings, token_count = self._tiles[index], self._settings, int(steps["token_count"].sum())
+        if not self._uses_sampling:
+            self._findings.add_result("P1 every tile has a gradient", bool(gradient.any()), index)
         gradient = gradient * (math.sqrt(token_count) / (gradient.norm() + _MIN_GRADIENT_NORM))
         moments = decode_matrices(state, tile.shape) or [torch.zeros(1)] * 2
         if tile.matrix_name == VECTORS_NAME:

@@ -1,10 +1,12 @@
 """Sends HTTPS requests to a pool and records each request with its response."""
 
 import asyncio
+import contextlib
 import json
 import ssl
 import time
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 import aiohttp
@@ -50,8 +52,21 @@ class Recorder:
         self.record = Record()
         self.ack_count = 0
         self.max_version = 0
-        context = ssl.create_default_context(cadata=ca_certificate)
-        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, limit=0))
+        self._context = ssl.create_default_context(cadata=ca_certificate)
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._context, limit=0))
+        self._device_sessions: dict[str, aiohttp.ClientSession] = {}
+
+    @contextlib.asynccontextmanager
+    async def hold_connection(self, credential: dict, url: str) -> AsyncIterator[None]:
+        """Open a connection for this device alone, so that its next requests do not time a handshake."""
+        connector = aiohttp.TCPConnector(ssl=self._context, keepalive_timeout=100)
+        async with aiohttp.ClientSession(connector=connector) as session:
+            self._device_sessions[credential["id"]] = session
+            try:
+                await self.send_request(credential, url, "/healthz")
+                yield
+            finally:
+                del self._device_sessions[credential["id"]]
 
     async def send_request(
         self,
@@ -72,7 +87,7 @@ class Recorder:
             "Content-Type": f"application/{encoding}",
         }
         try:
-            async with self.session.request(
+            async with self._device_sessions.get(credential["id"], self.session).request(
                 "GET" if body is None else "POST",
                 url + path,
                 data=None if body is None else getattr(msgspec, encoding).encode(body),

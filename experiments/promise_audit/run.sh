@@ -26,6 +26,7 @@ copy_tiny_job(Path(sys.argv[1], "history-job"), training={"horizon_tokens": 100_
 if sys.argv[2]:  # A whole burst must arrive between two rounds, and fit in one, even on a busy machine.
     job = JobDirectory(shutil.copytree(sys.argv[2], Path(sys.argv[1], "large-rounds-job")))
     overrides = {"pool": {"target_round_seconds": 4.0, "min_round_seconds": 1.5}}
+    overrides["pool"]["uses_sampled_gradients"] = True  # The other suites cover the default.
     write_settings(job, apply_overrides(job.load_settings(), overrides))
 PYTHON
 

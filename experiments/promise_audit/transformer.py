@@ -27,11 +27,13 @@ def list_segment_rows(note_lengths: list[int], passes: list[np.ndarray]) -> list
     return segments
 
 
-def apply_attention(query: Tensor, key: Tensor, value: Tensor, mask: Tensor) -> Tensor:
+def apply_attention(
+    query: Tensor, key: Tensor, value: Tensor, mask: Tensor, *, uses_clipping: bool = True
+) -> Tensor:
     """Clips the gradient of each query's dot products, relative to that of its context."""
     products = query @ key.mT
     context = (products / math.sqrt(query.shape[-1])).masked_fill(~mask, -math.inf).softmax(-1) @ value
-    if context.requires_grad:
+    if uses_clipping and context.requires_grad:
         query_norms, context_gradients = query.detach().norm(dim=-1, keepdim=True), []
 
         def clip_rows(gradient: Tensor) -> Tensor:
@@ -64,12 +66,16 @@ class Back:
             self.compute_gradients(base_weights, payload)
         self._limits = {name: 2 * float(np.median(sizes)) for name, sizes in self._sizes.items()}
 
-    def compute_gradients(self, weights: dict, payload: dict) -> dict[str, Tensor]:
+    def compute_gradients(
+        self, weights: dict, payload: dict, *, uses_clipping: bool = True
+    ) -> dict[str, Tensor]:
         leaves = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
-        self.compute_losses(leaves, payload, 0).sum().backward()
+        self.compute_losses(leaves, payload, 0, uses_clipping=uses_clipping).sum().backward()
         return {name: leaf.grad for name, leaf in leaves.items()}
 
-    def compute_losses(self, weights: dict, payload: dict, pass_index: int) -> Tensor:
+    def compute_losses(
+        self, weights: dict, payload: dict, pass_index: int, *, uses_clipping: bool = True
+    ) -> Tensor:
         """Return each token's loss in the plus pass (0) or the minus pass (1)."""
         architecture = self._job["architecture"]
         labels = torch.tensor(np.frombuffer(payload["labels"], "<i4")).long()
@@ -82,7 +88,7 @@ class Back:
         angles = positions[:, None] * torch.tensor(architecture["rotary_frequencies"])
 
         def clip_gradient(name: str, value: Tensor) -> Tensor:
-            if value.requires_grad:
+            if uses_clipping and value.requires_grad:
                 value.register_hook(lambda gradient: self._clip_segments(name, gradient, segment_rows))
             return value
 
@@ -111,7 +117,9 @@ class Back:
             projections = apply_linear(f"{block}.attention_input", normalized, is_clipped=True)
             heads = projections.reshape(len(labels), 3, architecture["head_count"], -1)
             query, key, value = heads.permute(1, 2, 0, 3)
-            context = apply_attention(rotate_heads(query), rotate_heads(key), value, mask)
+            context = apply_attention(
+                rotate_heads(query), rotate_heads(key), value, mask, uses_clipping=uses_clipping
+            )
             expanded = functional.gelu(
                 apply_linear(f"{block}.mlp_input", apply_norm(f"{block}.mlp_norm", hidden))
             )
