@@ -12,7 +12,7 @@ queue. The pacer took that for a light load and spaced the small rounds, which l
 returned steps is not paced. The capacity is the mean over the size-limited rounds, and at least an equal share of the pool's rate.
 
 **Test.** `tests/server/admission/test_queue_limit.py` and `tests/simulation/test_admission.py`. On real processes and a busy machine, 1 of
-2,267 accepted uploads waited over 7 s, and the median was 1.2 s.
+2,267 accepted uploads waited over 7 s, and 14 of 2,671 in a later run. None timed out, and the medians were 1.2 and 1.3 s.
 
 **Cost.** In the model, 24 servers that share rounds of 12 steps refuse 0.1% of the steps at 60% of their capacity, since each measures few
 steps.

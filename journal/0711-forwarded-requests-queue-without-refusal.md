@@ -11,7 +11,7 @@ from 500 to under 230 a second.
 as `overloaded`.
 
 **Test.** `tests/server/frontend/test_forwarding.py`. With 3,000 connected devices, no request waits 5 s and the maximum is 0.6 s, against
-2,333 and 10.2 s before. If the one client process also makes all handshakes in those 5 s, 256 to 658 were late on a busy machine. Its own
+2,333 and 10.2 s before. If the one client process also makes all handshakes in those 5 s, 155 to 658 were late on a busy machine. Its own
 event loop stalled for 5 s in the run that measured it.
 
 **Cost.** Not measured.

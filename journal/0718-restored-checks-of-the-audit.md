@@ -21,6 +21,6 @@ design. It is now required of the head and of the three matrices after the last 
 keep 240 s, which bounds CPU time and no promise; they took 74 and 100 s. That suite now turns sampling on, since it is no longer the
 default.
 
-**Runs.** Seed 51, one suite at a time, on a machine with a load average of 40 to 120. Besides the failures above, `operations` failed once,
-which showed a [fault in a fix](0700-final-answers-from-an-outdated-ledger.md). Each of the 12 suites has since exited with 0, on several
-consecutive commits.
+**Runs.** Seed 51, two suites at a time, on a machine with a load average of 40 to 120. Besides the failures above, `operations` failed
+once, which showed a [fault in a fix](0700-final-answers-from-an-outdated-ledger.md). Each of the 12 suites has since exited with 0, though
+not all at one commit.
