@@ -11,6 +11,7 @@ import pytest
 
 from splittune.common.durability import hash_file
 from splittune.protocol.control import PinnedCheckpoint
+from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.interface import PoolUnavailableError
 from splittune.server.checkpoints import CheckpointStore
 from tests.server.api.test_operator_api import predict_token
@@ -80,3 +81,26 @@ def test_only_a_new_pin_must_leave_the_log_the_space_to_reach_its_bound(
         asyncio.run(store.fetch_verified_file(sha256))
 
     assert store.get_path(sha256).exists() == is_copied
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_files_expire_only_in_the_own_data_directory(tmp_path, is_replaced):
+    path = tmp_path / "data" / "checkpoints" / "old.safetensors"
+    with contextlib.closing(DirectoryDisk(tmp_path / "data")) as disk:
+        member = SimpleNamespace(
+            set_checkpoint_probe=lambda _: None,
+            wait_until_current=lambda: asyncio.sleep(0),
+            check_directory=disk.get_free_bytes,
+            ledger=SimpleNamespace(control=SimpleNamespace(pinned_checkpoint=None)),
+        )
+        store = CheckpointStore(path.parent, member, None, None, 1.0, None)
+        if is_replaced:
+            (tmp_path / "data").rename(tmp_path / "own")
+            path.parent.mkdir(parents=True)
+        path.touch()
+        os.utime(path, (0, 0))
+
+        with contextlib.suppress(OSError):
+            asyncio.run(store._delete_expired_file())
+
+    assert path.exists() == is_replaced

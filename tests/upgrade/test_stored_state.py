@@ -150,6 +150,8 @@ def test_tiles_that_the_release_wrote_from_memory_open(deployment):
     deployment.train_on_release(5)
     deployment.run_operator_command(deployment.released, "pause")
     expected_backup = deployment.create_backup(deployment.released, "before")
+    for server in pool.servers[:3]:  # Otherwise the pool may restore its copies between two kills.
+        server.process.send_signal(signal.SIGSTOP)
     for index in range(3):
         pool.kill_server(index)
         shutil.rmtree(pool.servers[index].data_directory)

@@ -177,6 +177,10 @@ class Member:
             self._supervisor.unavailable_reason = "stopped"
             self._runner.refuse_pending_work()
 
+    async def check_directory(self) -> None:
+        """Raise OSError unless the data directory is one that this member has accepted."""
+        await self._context.disk.get_free_bytes()  # Every call on the disk checks that.
+
     def set_checkpoint_probe(self, has_pinned_checkpoint: Callable[[], bool]) -> None:
         """Register a fast test for a durable copy of the pinned checkpoint, on which joining can depend."""
         self._supervisor.has_pinned_checkpoint = has_pinned_checkpoint

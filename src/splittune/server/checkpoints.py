@@ -167,6 +167,7 @@ class CheckpointStore:
                         await self._delete_expired_file()  # First, since it may free space for a download.
                     if not (pinned := self._member.ledger.control.pinned_checkpoint):
                         continue
+                    await self._member.check_directory()
                     if (start_time := time.monotonic()) >= next_scrub_time:
                         await self._discard_corrupt_file(pinned.sha256)
                         interval_seconds = (time.monotonic() - start_time) / _SCRUB_TIME_FRACTION
@@ -289,6 +290,7 @@ class CheckpointStore:
         """Needs _fetch_lock."""
         if self._list_expired_files():
             await self._member.wait_until_current()  # An outdated ledger could lack the pin.
+            await self._member.check_directory()
             for path in self._list_expired_files()[:1]:  # The list is outdated after an await.
                 self._durable_sha256s.discard(path.name.removesuffix(".safetensors"))
                 await asyncio.to_thread(path.unlink)

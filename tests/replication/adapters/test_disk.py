@@ -25,3 +25,14 @@ def test_replaced_directory_is_used_only_once_it_is_reopened_and_locked(tmp_path
         DirectoryDisk(tmp_path / "old").close()
         with pytest.raises(InvalidInputError, match="in use"):
             DirectoryDisk(path)
+
+
+def test_exchanged_directories_do_not_wait_for_each_others_lock(tmp_path):
+    with closing(DirectoryDisk(tmp_path / "a")) as first, closing(DirectoryDisk(tmp_path / "b")) as second:
+        for name, new_name in ("ac", "ba", "cb"):
+            (tmp_path / name).rename(tmp_path / new_name)
+
+        with pytest.raises(InvalidInputError, match="in use"):
+            asyncio.run(first.reopen_directory())
+
+        assert asyncio.run(second.reopen_directory()) and asyncio.run(first.reopen_directory())

@@ -54,7 +54,7 @@ class DirectoryDisk:
         path.mkdir(parents=True, exist_ok=True, mode=0o700)
         self._path = path
         self._descriptor = _lock_directory(path)
-        self._directory_stat = os.fstat(self._descriptor)
+        self._directory_stat: os.stat_result | None = os.fstat(self._descriptor)
         self._executors: dict[tuple[str, int], ThreadPoolExecutor] = {}
 
     def close(self) -> None:
@@ -118,6 +118,9 @@ class DirectoryDisk:
         def replace_descriptor() -> bool:
             if self._has_same_directory():
                 return False
+            self._directory_stat = None
+            with suppress(OSError):  # The new directory's user may be waiting for the old one.
+                fcntl.flock(self._descriptor, fcntl.LOCK_UN)
             old_descriptor, self._descriptor = self._descriptor, _lock_directory(self._path)
             self._directory_stat = os.fstat(self._descriptor)
             with suppress(OSError):
@@ -153,7 +156,9 @@ class DirectoryDisk:
             os.close(descriptor)
 
     def _has_same_directory(self) -> bool:
-        return os.path.samestat(os.stat(self._path), self._directory_stat)
+        return self._directory_stat is not None and os.path.samestat(
+            os.stat(self._path), self._directory_stat
+        )
 
     async def _run_ordered(self, name: str, call: Callable[[], _Result]) -> _Result:
         def call_in_directory() -> _Result:
