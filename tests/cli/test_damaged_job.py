@@ -76,3 +76,13 @@ def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path):
 
     with pytest.raises(DamagedFileError):
         verify_job_files(job)
+
+
+def test_only_the_int8_graph_may_be_missing(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    (job.bundle_directory / "front-int8.onnx").unlink()
+    verify_job_files(job)
+
+    (job.huggingface_directory / "tokenizer_config.json").unlink()
+    with pytest.raises(DamagedFileError, match=r"tokenizer_config\.json is missing"):
+        verify_job_files(job)

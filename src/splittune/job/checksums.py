@@ -40,6 +40,9 @@ def verify_job_files(job: JobDirectory) -> None:
         lambda name: hash_file(job.bundle_directory / name),
     )
     checksums = _read_checksums(job.path / _FILE_NAME)
+    for path in (job.path / name for name in checksums):
+        if not path.exists() and path.name != bundle.INT8_GRAPH_FILE_NAME:
+            raise DamagedFileError(f"{path} is missing; {_REMEDY}")
     for name, path in _list_files(job, has_export_files=True).items():
         if (sha256 := hash_file(path)) != checksums.get(name, sha256):
             raise DamagedFileError(f"{path} is damaged: it lacks sha256={checksums[name]}; {_REMEDY}")
