@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one decision: the problem, the options with their measurements, and what failed. Entries are not updated, so a
+Each entry records one decision or one bug: the problem, the options with their measurements, and what failed. Entries are not updated, so a
 later one on the same topic takes precedence, and module names may have changed. [docs/](../docs) describes the current system.
 
 ## Goals and runs on real machines
@@ -224,3 +224,193 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0461 The final audit of release 0.3.0](0461-final-audit-of-release-0-3-0.md)
 - [0330 Review of the pipelined rounds, the kernels and the changed tests](0330-review-of-the-pipelined-rounds.md)
 - [0440 The quality table with sampled rows](0440-the-quality-table-with-sampled-rows.md)
+
+## Bugs: histories and recovery
+
+- [0500 Telling the histories of a job apart](0500-telling-histories-apart.md)
+- [0501 A flipped bit of the pool's record](0501-checksum-of-the-record.md)
+- [0502 A restore of etcd within one epoch](0502-restore-within-one-epoch.md)
+- [0503 A lost commit that held only a command](0503-lost-revocation.md)
+- [0504 Reports of an earlier recovery](0504-outdated-reports.md)
+- [0505 A server of the pool before a restore or a recovery](0505-retiring-the-previous-pool.md)
+- [0506 An unacked round in the step history](0506-unacked-round-in-the-history.md)
+- [0507 The fixed settings after a recovery](0507-fixed-settings-after-a-recovery.md)
+- [0508 A ticket from before the stop, after the later disks are back](0508-tickets-after-the-remedy.md)
+- [0509 `check-removal` approved the last copies](0509-removal-without-evidence.md)
+- [0510 Optimizer state in the upgrade from 0.2.0](0510-optimizer-state-in-an-upgrade.md)
+- [0511 A second pool of one job](0511-a-second-pool.md)
+- [0512 A paused server held the metadata file's lock](0512-paused-holder-of-the-metadata-lock.md)
+- [0513 `inspect-log` reported another job's disk](0513-job-of-a-disk.md)
+- [0514 A running server of a lost history supplied its state](0514-data-from-another-history.md)
+- [0515 A restart from snapshots alone](0515-restart-from-snapshots-alone.md)
+- [0516 A damaged job directory entered backups](0516-damaged-job-in-a-backup.md)
+- [0517 A server of the replaced job](0517-retiring-the-predecessor.md)
+- [0518 Repeating a restore](0518-repeating-a-restore.md)
+- [0519 `create-pool` with a silent first etcd member](0519-create-pool-and-a-silent-etcd-member.md)
+- [0520 `serve` crashed with msgspec 0.20](0520-msgspec-lower-bound.md)
+- [0521 A duplicate took the member id of a slow server](0521-member-id-of-a-slow-server.md)
+- [0522 A ticket from before a restore with 0.2.0](0522-tickets-from-before-an-old-restore.md)
+- [0523 Three contradictions of the manual](0523-three-contradictions-of-the-manual.md)
+- [0524 A recovery ignored the fence](0524-recovery-behind-a-fence.md)
+- [0525 An emptied disk blocked the recovery](0525-start-id-of-an-emptied-disk.md)
+- [0526 An upgrade counted as an operator's choice](0526-upgrade-hid-lost-commits.md)
+- [0527 Two recoveries reported a loss where there was none](0527-recoveries-that-lose-nothing.md)
+- [0528 A server without etcd never stopped](0528-planned-stop-without-etcd.md)
+- [0529 The upgrade's timeline hid a rollback](0529-timeline-of-an-upgrade.md)
+- [0530 An abandoned successor retired the live pool](0530-abandoned-successor.md)
+- [0531 The remedy with disks that are not the latest](0531-later-but-not-latest-disks.md)
+- [0532 `export` read an abandoned pool](0532-export-of-an-abandoned-pool.md)
+
+## Bugs: copies, disks and pins
+
+- [0550 An idle pool ignored failed disks](0550-idle-pool-ignores-failed-disks.md)
+- [0551 Failed disks counted as copies](0551-failed-disks-count-as-copies.md)
+- [0552 Another member's log counted as a copy](0552-copied-data-directory.md)
+- [0553 A disk that returned empty counted as a copy](0553-emptied-disk-rejoins.md)
+- [0554 An unreadable block was not treated as damage](0554-unreadable-sector.md)
+- [0555 The history's scrub read the page cache](0555-history-scrub-reads-page-cache.md)
+- [0556 A zero-filled tail was taken for later steps](0556-padded-history-file.md)
+- [0557 A hung disk kept its share of the history](0557-hung-disk-keeps-its-history-share.md)
+- [0558 A staggered stop moved all copies into one zone](0558-planned-stop-reduces-copies.md)
+- [0559 The write from memory was late with a large model](0559-late-write-from-memory.md)
+- [0560 A survivor that was behind wrote nothing](0560-survivor-one-round-behind.md)
+- [0561 The write of the last copy filled the disks](0561-last-copy-fills-the-disks.md)
+- [0562 Log entries were deleted before a snapshot's digest was checked](0562-deletion-before-the-digest-check.md)
+- [0563 A large model's snapshots stop commits (open)](0563-snapshot-stalls-of-a-large-model.md)
+- [0564 A full disk never deleted its redundant segments](0564-full-disk-keeps-redundant-segments.md)
+- [0565 The handover gave up while the others were copying](0565-handover-gave-up-while-copying.md)
+- [0566 A planned stop could wait without limit](0566-planned-stop-without-limit.md)
+- [0567 Stopping servers counted each other's pinned checkpoint](0567-stopping-servers-count-each-others-pin.md)
+- [0568 The automatic pin moved backward](0568-automatic-pin-moves-backward.md)
+- [0569 A candidate from the time of a warning replaced the good pin](0569-candidate-saved-during-a-warning.md)
+- [0570 The automatic pin depends on the warnings (open)](0570-automatic-pin-and-wrong-warnings.md)
+- [0571 Predictions used a corrupt pin](0571-predictions-keep-corrupt-pin.md)
+- [0572 A torn pin ended the server with SIGBUS](0572-truncated-pin-kills-server.md)
+- [0573 The pin was never copied into a deleted directory](0573-deleted-checkpoint-directory.md)
+- [0574 A pin could take the log's space](0574-pin-takes-the-space-of-the-log.md)
+- [0575 A long prediction could stop commits](0575-long-prompt-holds-a-version.md)
+- [0576 A log exceeded its bound by one round](0576-log-exceeds-its-bound.md)
+- [0577 Read-only disks withheld their history](0577-read-only-disks-withhold-history.md)
+- [0578 The pin's space check kept a replaced zone out](0578-pin-space-blocks-replaced-zone.md)
+- [0579 A server deleted the pin in another pool's directory](0579-foreign-directory-loses-pin.md)
+- [0580 Exchanged directories waited for each other's lock](0580-exchanged-directories-deadlock.md)
+
+## Bugs: membership and monitoring
+
+- [0600 One server's invalid host name ended every other server](0600-invalid-values-from-peers.md)
+- [0601 `--peer-listen [::]` refused IPv4](0601-dual-stack-peer-port.md)
+- [0602 A member that sent heartbeats but could not work stopped the pool](0602-members-that-block-the-rounds.md)
+- [0603 One long step evicted healthy servers in turn](0603-long-steps-are-not-lag.md)
+- [0604 Rolling changes of `[pool]` settings evicted servers](0604-rolling-changes-of-timeouts.md)
+- [0605 A member with wrong weights rejected valid uploads](0605-no-verdict-from-unconfirmed-weights.md)
+- [0606 A tie of digests could spread the wrong weights](0606-ties-of-digests.md)
+- [0607 A slow server of another CPU type delayed every round](0607-slow-member-with-its-own-arithmetic.md)
+- [0608 A replaced process that could not reach etcd kept running](0608-replaced-process-without-etcd.md)
+- [0609 Concurrent fetches over a slow link timed out](0609-fetches-over-a-slow-link.md)
+- [0610 A uniformly slow pool demoted a healthy member](0610-uniformly-slow-pool.md)
+- [0611 A member with a slow uplink kept delaying the pool](0611-slow-uplinks-and-other-leads.md)
+- [0620 `stall` was raised for a working pool, and missed real stops](0620-stall-warning.md)
+- [0621 A concurrent pin raised `missing_checkpoint`](0621-false-missing-checkpoint.md)
+- [0622 The status and the dashboard said false things during outages](0622-status-during-outages.md)
+- [0623 The alert rules missed two stops, and disagreed on the copy count](0623-alert-rules.md)
+- [0624 The limits of cgroup version 1 were ignored](0624-cgroup-version-1.md)
+- [0625 A server that crashed at once left its registration for ever](0625-registration-without-a-record.md)
+- [0626 A full table of old outliers hid every later one](0626-full-outlier-table.md)
+- [0627 Honest text can still raise `regression` or `outlying_site`](0627-warnings-on-honest-text.md)
+
+## Bugs: numerics, rehearsal and models
+
+- [0650 An absent site was forgotten whenever rehearsal was off](0650-absent-site-forgotten.md)
+- [0651 A damaged base file entered the model](0651-damaged-base-weights.md)
+- [0652 The default gradient omitted tokens and logits](0652-sampled-gradients-by-default.md)
+- [0653 The default export omitted acked steps](0653-default-export-omitted-acked-steps.md)
+- [0654 Scalars with the wrong sign](0654-scalars-with-the-wrong-sign.md)
+- [0655 Accepted settings that did not train](0655-high-momentum-and-other-settings.md)
+- [0656 Trimming dropped special tokens](0656-trimming-dropped-special-tokens.md)
+- [0657 `compare` reported a gap between unequal token counts](0657-compare-with-unequal-tokens.md)
+- [0658 `prepare` failed on a normalized BOS](0658-normalized-bos.md)
+- [0659 Untested AMX kernels were on by default](0659-untested-amx-kernels.md)
+- [0660 Numerical tests that were loosened](0660-loosened-numerical-tests.md)
+- [0661 The kernel cache's checksum, and int32 sums](0661-kernel-cache-and-int32-sums.md)
+- [0662 A successor's budget, and the demo's export](0662-successors-budget-and-demo-export.md)
+- [0663 Small sites were not rehearsed](0663-small-sites-were-not-rehearsed.md)
+
+## Bugs: admission and the front end
+
+- [0700 Final answers from an outdated ledger](0700-final-answers-from-an-outdated-ledger.md)
+- [0701 Two slow readers blocked every download](0701-two-slow-readers-block-downloads.md)
+- [0702 Long steps overfilled the queue](0702-long-steps-overfill-the-queue.md)
+- [0703 A token budget bypassed the queue's limit](0703-token-budget-bypasses-the-queue-limit.md)
+- [0704 Steps went unacked without a refusal](0704-unacked-steps-without-a-refusal.md)
+- [0705 A repeated `submit` reserved another turn each time](0705-repeated-submit-reserves-more-turns.md)
+- [0706 Anonymous headers took gigabytes](0706-anonymous-headers-take-gigabytes.md)
+- [0707 A site's limit went to the server that restarted last](0707-site-limit-starves-after-a-restart.md)
+- [0708 A burst of scrapes or status requests stopped the rounds](0708-bursts-of-scrapes-stop-rounds.md)
+- [0709 Slow downloads exhausted a server's descriptors](0709-slow-downloads-exhaust-descriptors.md)
+- [0710 A long list of revocations broke every later command](0710-large-revocation-breaks-commands.md)
+- [0711 Forwarded requests queued without a refusal](0711-forwarded-requests-queue-without-refusal.md)
+- [0712 An old credential escaped a site's pause](0712-old-credential-escapes-a-site-pause.md)
+- [0713 A staleness bound of 0 stopped the pool after an abort](0713-tight-staleness-bound-stops-the-pool.md)
+- [0714 Lost acks looked like a shared credential](0714-lost-acks-look-like-a-shared-credential.md)
+- [0715 A read error wrote a second response into a download](0715-read-error-inside-a-download.md)
+- [0716 A front end that was killed during its start ended the server](0716-front-end-killed-during-its-start.md)
+- [0717 Admission tests that passed by their seed](0717-admission-tests-that-passed-by-their-seed.md)
+- [0718 Restored checks of the audit](0718-restored-checks-of-the-audit.md)
+- [0719 A quarantined device got two steps at a time](0719-quarantine-allows-two-steps.md)
+- [0720 Two leads on pacing and fairness](0720-leads-on-pacing-and-fairness.md)
+
+## Bugs: devices, proxies and tools
+
+- [0750 A damaged bundle changed a running device's front](0750-a-damaged-bundle-changed-a-running-devices-front.md)
+- [0751 A given bundle was never verified](0751-a-given-bundle-was-never-verified.md)
+- [0752 A device exceeded its address space near step 280](0752-a-device-exceeded-its-address-space-near-step-280.md)
+- [0753 A change of job exceeded a device's address space](0753-a-change-of-job-exceeded-a-devices-address-space.md)
+- [0754 A server served its own damaged bundle](0754-a-server-served-its-own-damaged-bundle.md)
+- [0755 A missed ack was credited to other notes](0755-a-missed-ack-was-credited-to-other-notes.md)
+- [0756 A trim lost the recovered pass counts](0756-a-trim-lost-the-recovered-pass-counts.md)
+- [0757 Pass markers repeated or skipped notes](0757-pass-markers-repeated-or-skipped-notes.md)
+- [0758 An idle device ignored a divergence](0758-an-idle-device-ignored-a-divergence.md)
+- [0759 A device without a step revealed no rollback](0759-a-device-without-a-step-revealed-no-rollback.md)
+- [0760 A starting device used a half-written line](0760-a-starting-device-used-a-half-written-line.md)
+- [0761 An edit in a file that also grew was missed](0761-an-edit-in-a-file-that-also-grew-was-missed.md)
+- [0762 A guess overrode the encoding](0762-a-guess-overrode-the-encoding.md)
+- [0763 Tables trained row numbers or the wrong column](0763-tables-trained-row-numbers-or-the-wrong-column.md)
+- [0764 An unused field made a device refuse its notes](0764-an-unused-field-made-a-device-refuse-its-notes.md)
+- [0765 A valid JSON array was logged as invalid](0765-a-valid-json-array-was-logged-as-invalid.md)
+- [0766 Two read errors hid appended notes](0766-two-read-errors-hid-appended-notes.md)
+- [0767 An idle device missed a new job](0767-an-idle-device-missed-a-new-job.md)
+- [0768 The saved server list was not used](0768-the-saved-server-list-was-not-used.md)
+- [0769 Closing a device made its training raise](0769-closing-a-device-made-its-training-raise.md)
+- [0770 A timeout was ignored behind the lock](0770-a-timeout-was-ignored-behind-the-lock.md)
+- [0771 Restoring and downloading ignored SIGTERM](0771-restoring-and-downloading-ignored-sigterm.md)
+- [0772 Two steps started at once after a pause](0772-two-steps-started-at-once-after-a-pause.md)
+- [0773 Name resolution had no timeout](0773-name-resolution-had-no-timeout.md)
+- [0774 The first request had no inactivity timeout](0774-the-first-request-had-no-inactivity-timeout.md)
+- [0775 Concurrent completions starved](0775-concurrent-completions-starved.md)
+- [0776 One foreign certificate ended a device](0776-one-foreign-certificate-ended-a-device.md)
+- [0777 nginx preferred an unavailable server](0777-nginx-preferred-an-unavailable-server.md)
+- [0778 nginx returned devices to a silent server](0778-nginx-returned-devices-to-a-silent-server.md)
+- [0779 The example client stayed on an unavailable server](0779-the-example-client-stayed-on-an-unavailable-server.md)
+- [0780 A torn record ended the example client for good](0780-a-torn-record-ended-the-example-client-for-good.md)
+- [0781 The example client skipped new notes](0781-the-example-client-skipped-new-notes.md)
+- [0782 An earlier run's report stood in for a killed shard](0782-an-earlier-runs-report-stood-in-for-a-killed-shard.md)
+- [0783 A continued fleet blamed the pool for its lack of notes](0783-a-continued-fleet-blamed-the-pool-for-its-lack-of-notes.md)
+- [0784 verify reported a violation for a frozen back](0784-verify-reported-a-violation-for-a-frozen-back.md)
+- [0785 A power loss removed the evidence of acks](0785-a-power-loss-removed-the-evidence-of-acks.md)
+- [0786 verify ignored a rotated event log](0786-verify-ignored-a-rotated-event-log.md)
+- [0787 doctor passed an incomplete job](0787-doctor-passed-an-incomplete-job.md)
+- [0788 A damaged ack log repeated the last step's notes](0788-a-damaged-ack-log-repeated-the-last-steps-notes.md)
+- [0789 An upgraded idle device replayed at every start](0789-an-upgraded-idle-device-replayed-at-every-start.md)
+- [0790 A slow resolver failed operator commands](0790-a-slow-resolver-failed-operator-commands.md)
+- [0791 An idle device learned no new servers](0791-an-idle-device-learned-no-new-servers.md)
+- [0792 An idle device waited a minute for a silent pool](0792-an-idle-device-waited-a-minute-for-a-silent-pool.md)
+- [0793 A repair of the bundle showed in other calls](0793-a-repair-of-the-bundle-showed-in-other-calls.md)
+- [0794 The example client erased another device's log](0794-the-example-client-erased-another-devices-log.md)
+- [0795 A kill during a snapshot leaked a file](0795-a-kill-during-a-snapshot-leaked-a-file.md)
+- [0796 A rotation dropped the certificate's host names](0796-a-rotation-dropped-the-certificates-host-names.md)
+- [0797 Valid tables were misread or refused](0797-valid-tables-were-misread-or-refused.md)
+- [0798 Some commands and files of a job were not checked](0798-some-commands-and-files-of-a-job-were-not-checked.md)
+- [0799 An old device fails slow steps behind a bare proxy](0799-an-old-device-fails-slow-steps-behind-a-bare-proxy.md)
+- [0800 A missing export file passed the job's check](0800-a-missing-export-file-passed-the-jobs-check.md)
+- [0801 Leads on devices that changed nothing](0801-leads-on-devices-that-changed-nothing.md)
+- [0802 The tests left 21 GB behind](0802-the-tests-left-21-gb-behind.md)
