@@ -30,22 +30,32 @@ from tests.support.engines import (
     open_engine,
 )
 
+INT8_SAMPLING_OPTIONS = {"uses_int8_passes": True, "uses_sampled_gradients": True}
+PRECISION_CASES = [
+    ("float32", {}),
+    ("bfloat16", {}),
+    ("int8", {}),
+    ("auto", {}),
+    ("auto", INT8_SAMPLING_OPTIONS),
+]
+
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
 @pytest.mark.parametrize(
-    ("precision", "tolerance", "scalar_tolerance"),
+    ("precision", "options", "tolerance", "scalar_tolerance"),
     [
-        ("float32", 2e-5, 1e-4),
-        ("bfloat16", 0.1, 0.1),
-        ("int8", 0.2, 0.346),
-        ("auto", 0.2, 1e-4),
+        ("float32", {}, 2e-5, 1e-4),
+        ("bfloat16", {}, 0.1, 0.1),
+        ("int8", {}, 0.2, 0.346),
+        ("auto", {}, 0.2, 1e-4),
+        ("auto", INT8_SAMPLING_OPTIONS, 0.2, 0.346),
     ],
 )
-def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
+def test_round_matches_autograd(family, precision, options, tolerance, scalar_tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
     payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
     payloads += generate_payloads(ARCHITECTURES[family], 5, seed=2, encoding=Encoding.INT8)
-    with open_engine(family, precision=precision) as engine:
+    with open_engine(family, precision=precision, **options) as engine:
         scores, gradients = compute_round(engine, payloads)
     expected_scores, expected_gradients = compute_reference(engine.settings, engine.weights, payloads)
 
@@ -60,10 +70,10 @@ def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
         assert (gradients[name] - expected).norm() <= tolerance * expected.norm(), name
 
 
-@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8", "auto"])
-def test_plus_and_minus_take_the_same_numerical_path(precision):
+@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES)
+def test_plus_and_minus_take_the_same_numerical_path(precision, options):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
-    with open_engine(precision=precision) as engine:
+    with open_engine(precision=precision, **options) as engine:
         scores, _ = compute_round(
             engine, [msgspec.structs.replace(step, minus=step.plus) for step in payloads]
         )
@@ -94,11 +104,11 @@ def test_swapping_plus_and_minus_negates_int8_scalars_within_their_noise():
     assert (np.abs(errors) * np.sqrt(token_counts)).max() < 0.45
 
 
-@pytest.mark.parametrize("precision", ["bfloat16", "int8", "auto"])
-def test_rounding_neither_shifts_nor_scales_the_scalars(precision):
+@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES[1:])
+def test_rounding_neither_shifts_nor_scales_the_scalars(precision, options):
     payloads, scalars = generate_payloads(ARCHITECTURES["neox"], 1000), []
-    for name in ("float32", precision):
-        with open_engine(precision=name) as engine:
+    for name, overrides in (("float32", {}), (precision, options)):
+        with open_engine(precision=name, **overrides) as engine:
             scalars.append([score.scalar for score in compute_round(engine, payloads)[0]])
     assert np.polyfit(*scalars, 1) == pytest.approx([1, 0], abs=0.005)
 
@@ -250,11 +260,11 @@ def test_wrong_sizes_are_rejected():
             compute_round(engine, [])
 
 
-@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8", "auto"])
-def test_results_do_not_depend_on_thread_count(precision):
+@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES)
+def test_results_do_not_depend_on_thread_count(precision, options):
     payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
     for thread_count in (1, 2, 5):
-        with open_engine("opt", precision=precision, thread_count=thread_count) as engine:
+        with open_engine("opt", precision=precision, thread_count=thread_count, **options) as engine:
             results.append((engine.train_round(payloads, PROGRESS), engine.compute_digest()))
     assert results[0] == results[1] == results[2]
 
@@ -273,9 +283,11 @@ def test_round_in_chunks_equals_the_whole_round(max_activation_bytes):
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
-@pytest.mark.parametrize("precision", ["float32", "bfloat16", "int8", "auto"])
+@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES)
 @pytest.mark.parametrize("uses_midpoint_gradient", [False, True])
-def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision, uses_midpoint_gradient):
+def test_score_does_not_depend_on_the_other_steps_of_its_round(
+    family, precision, options, uses_midpoint_gradient
+):
     architecture = ARCHITECTURES[family]
     payloads = generate_payloads(architecture, 8)
     payloads += generate_payloads(architecture, 2, seed=1, max_note_length=150)
@@ -288,12 +300,20 @@ def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision
         payloads.append(msgspec.structs.replace(step, plus=plus, minus=minus))
     rng = np.random.default_rng(0)
 
-    with open_engine(family, precision=precision, uses_midpoint_gradient=uses_midpoint_gradient) as engine:
+    with open_engine(
+        family, precision=precision, uses_midpoint_gradient=uses_midpoint_gradient, **options
+    ) as engine:
         expected = [engine.compute_steps([step], lambda *_: None)[0] for step in payloads]
         for step_count in (2, 7, 60):
             indexes = rng.integers(len(payloads), size=step_count)
             scores = engine.compute_steps([payloads[index] for index in indexes], lambda *_: None)
-            assert scores == [expected[index] for index in indexes]
+            token_stops = np.cumsum([payloads[index].token_count for index in indexes])
+            for index, score, token_stop in zip(indexes, scores, token_stops, strict=True):
+                is_sampled = engine.settings.uses_sampled_gradients and token_stop > EXACT_TOKEN_COUNT
+                if is_sampled and score.linearized_scalar is None:
+                    assert score == msgspec.structs.replace(expected[index], linearized_scalar=None)
+                else:
+                    assert score == expected[index]
 
 
 @pytest.mark.parametrize("family", ["neox", "llama"])

@@ -7,6 +7,7 @@ from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.engine.engine_settings import EngineSettings
 from splittune.model.job_weights import load_base_weights
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
+from splittune.protocol.messages import Encoding
 
 
 def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_model(tmp_path):
@@ -32,3 +33,24 @@ def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_mod
     errors = np.abs(np.subtract(scalars, expected)) / np.std(expected)
     assert errors.max() < 0.25
     assert np.median(errors) < 0.005
+
+
+def test_scalars_of_int8_passes_correlate_with_the_true_derivative_on_the_reference_model(tmp_path):
+    texts = PickNoteGenerator().sample_notes()
+    overrides = {"pool": {"uses_int8_passes": True, "uses_sampled_gradients": True}}
+    options = PrepareOptions(
+        model="EleutherAI/pythia-70m", vocabulary_size=4096, texts=texts, overrides=overrides
+    )
+    job = prepare_job(options, tmp_path / "job")
+    settings, weights = EngineSettings.from_job(job.load_settings(), thread_count=2), load_base_weights(job)
+    sample = StepSample(job, texts[::2], step_count=400, encoding=Encoding.FLOAT16)
+
+    scalars = sample.compute_scalars(settings, weights)
+    derivatives = sample.compute_derivatives(settings, weights)
+
+    assert settings.uses_int8_passes and settings.uses_sampled_gradients
+    assert np.corrcoef(scalars, derivatives)[0, 1] >= 0.9
+    assert 0.8 < np.std(scalars) / np.std(derivatives) < 1.2
+    # With int8 queries and keys in the plus pass, the median error is twice as large.
+    expected = sample.compute_scalars(dataclasses.replace(settings, precision="float32"), weights)
+    assert np.median(np.abs(np.subtract(scalars, expected))) < 0.055 * np.std(expected)
