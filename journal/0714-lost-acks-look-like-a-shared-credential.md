@@ -11,4 +11,4 @@ before.
 
 **Test.** `tests/server/test_sequence_conflicts.py`.
 
-**Cost.** Two copies that send no `last_ticket`, like the TypeScript example, and alternate after exactly one step, are not noticed.
+**Cost.** Two copies that send no `last_ticket` and alternate after exactly one step are not noticed (see 0721).

@@ -188,3 +188,19 @@ def test_log_of_another_device_is_refused_and_kept(fake_pool, tmp_path):
     with pytest.raises(AssertionError, match="belongs to another device"):
         run_client(*fake_pool.arguments, f"--credential={tmp_path / 'other.json'}", "--steps=0")
     assert log_path.read_bytes() == content
+
+
+def test_clients_that_alternate_single_steps_raise_shared_credential(tmp_path):
+    notes_path = tmp_path / "notes.txt"
+    notes_path.write_text("".join(f"pallet {index} is damaged\n" for index in range(500)))
+    with (
+        LocalPool(copy_tiny_job(tmp_path / "job"), tmp_path / "pool", server_count=1, thread_count=1) as pool,
+        OperatorClient(pool.urls, pool.operator_credential, TIMEOUT_SECONDS) as operator,
+    ):
+        pool.start_servers()
+        arguments = [*enroll_device(pool), f"--notes={notes_path}", "--steps=1"]
+        for index in range(14):
+            result = run_client(*arguments, f"--data-directory={tmp_path / f'client-{index % 2}'}")
+            assert result["sequence"] == index + 1
+
+        assert "shared_credential" in [warning.kind for warning in operator.get_status().warnings]

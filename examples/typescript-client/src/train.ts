@@ -1,6 +1,6 @@
 /** The step loop, with the responses of "Failures and retries". */
 
-import { mkdirSync } from "node:fs";
+import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { AckLog } from "./ack-log.js";
 import { loadBundle } from "./bundle.js";
@@ -24,6 +24,10 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   const log = new AckLog(join(jobDirectory, "acks.log"));
   for (const ack of log.recoverAcks((sequence) => deriveSeed(job_id, pool.credential.id, sequence))) front.applyAck(ack);
 
+  // The ticket of the last upload. The pool ignores an invalid one, so the file needs no fsync.
+  const ticketPath = join(jobDirectory, "upload-ticket.bin");
+  let lastTicket: Uint8Array = existsSync(ticketPath) ? readFileSync(ticketPath) : new Uint8Array();
+
   let submittedSequence = 0;
   function commitAcks(acks: Ack[]): void {
     log.appendAcks(acks);
@@ -36,13 +40,15 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
 
   for (;;) {
     const step = { device_id: pool.credential.id, sequence: front.sequence + 1, chain_hash: front.chainHash };
-    let response = await pool.sendMessage("begin", { job_id, base_digest, ...step });
+    let response = await pool.sendMessage("begin", { job_id, base_digest, ...step, last_ticket: lastTicket });
     if (batches.length === 0) batches = packBatches(bundle, notes, uploads.countPasses(front.sequence));
     // Exit only after a response that the server sends once it has checked the sequence and chain hash.
     const isDone = stepCount === 0 || batches.length === 0;
     if (response.type === "grant") {
       if (isDone) return front;
       if (response.upload_url) pool.switchServer(response.upload_url);
+      lastTicket = response.ticket;
+      writeFileSync(ticketPath, lastTicket);
       const [batch] = batches;
       uploads.appendUpload({ sequence: step.sequence, keys: batch.map((note) => note.key) });
       const encoding = response.encodings?.includes("int8") ? "int8" : "float16";
