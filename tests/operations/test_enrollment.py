@@ -102,3 +102,16 @@ def test_device_keeps_the_site_of_its_first_credential(
 
     assert (read_credential(path).site, read_enrolled_device_ids(secrets)) == ("north", ["a", "b"])
     assert enroll_devices(secrets, device_sites, tmp_path / "third")["a"].read_bytes() == path.read_bytes()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="release 0.3.0 did not record the site of each id"
+)
+def test_id_without_a_recorded_site_cannot_move_to_another_known_site(secrets, tmp_path):
+    enroll_devices(secrets, {"a": "north", "b": "south"}, tmp_path / "first")
+    content = json.loads(secrets.enrolled_devices_path.read_text())
+    del content["device_sites"]
+    secrets.enrolled_devices_path.write_text(json.dumps(content))
+
+    with pytest.raises(InvalidInputError, match="device_id='a'"):
+        enroll_devices(secrets, {"a": "south"}, tmp_path / "second")

@@ -88,6 +88,26 @@ def test_overload_keeps_goodput_and_serves_devices_equally(load_factor, upload_s
     assert np.quantile(result.upload_latencies, 0.95) < 2
 
 
+@pytest.mark.parametrize(
+    "urls",
+    [
+        ["0", "1", "2"],
+        pytest.param(
+            ["0"],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="reservations are per server"),
+        ),
+    ],
+)
+def test_thirtyfold_overload_serves_devices_equally(urls):
+    simulation = SchedulingSimulation([30.0] * 3)
+    simulation.warm_up_servers()
+    devices = simulation.add_devices(30 * 90, interval_seconds=1, urls=urls)
+    result = simulation.run_for(120)
+    ack_counts = [result.ack_counts[device.key] for device in devices]
+    assert np.quantile(ack_counts, 0.1) >= np.mean(ack_counts) / 2 > 1
+    assert max(ack_counts) <= 4 * np.mean(ack_counts)
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_slight_overload_costs_few_requests_and_leaves_most_steps_on_time(seed):
     conditions = Conditions(begin_cost_tokens=1.6)

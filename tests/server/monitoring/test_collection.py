@@ -176,3 +176,32 @@ def test_server_without_the_record_exports_no_copy_count(run_with_server):
         server.member_status = replace(server.member_status, pool_id="", members=[], registered_members=[])
         metrics = encode_metrics(await server.collector.collect_status())
         assert not any(name in metrics for name in names)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a server cannot distinguish this outage from a partition"
+)
+def test_stall_is_reported_when_the_store_and_half_of_the_servers_are_down(run_with_server):
+    @run_with_server
+    async def request_steps(server):
+        server.lose_peers()
+        infos = status_cost.INFOS[:4]
+        server.silent_ids = {info.member_id for info in infos[2:]}
+        server.member_status = replace(server.member_status, members=infos, registered_members=infos)
+        server.metadata.get.side_effect = MetadataUnavailableError
+        for _ in range(10):
+            server.reporter.statistics.record_step_request()
+            await asyncio.sleep(4)
+        assert "stall" in await server.list_warning_kinds()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these fields of PoolStatus are not nullable")
+def test_server_without_the_record_reports_no_epoch_version_or_step_count(run_with_server):
+    @run_with_server
+    async def collect_status(server):
+        server.lose_peers()
+        server.member_status = replace(
+            server.member_status, pool_id="", epoch=0, members=[], registered_members=[]
+        )
+        status = await server.collector.collect_status()
+        assert (status.epoch, status.version, status.step_count) == (None, None, None)
