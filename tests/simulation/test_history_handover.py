@@ -228,10 +228,29 @@ def test_stop_of_all_servers_in_turn_ends_although_the_last_ones_cannot_copy(mon
         prevent_copies(monkeypatch)
         groups = [simulation.names[:6], *([name] for name in simulation.names[6:])]
         assert max([await stop_servers(simulation, group) for group in groups]) < 5
-        segments = range(count_sealed_segments(simulation))
-        moved_count = sum(not {"s8", "s9"}.isdisjoint(list_holders(simulation, i)) for i in segments)
-        assert moved_count < len(segments)
         await resume_pool(simulation, monkeypatch)
+
+
+@pytest.mark.parametrize("stopped_count", [7, 10])
+def test_each_stop_in_turn_takes_at_most_the_time_to_copy_its_segments(monkeypatch, stopped_count):
+    simulation, segment_seconds = Simulation(82, server_count=10, device_count=16), 5.0
+
+    @run_after_warm_up(simulation)
+    async def stop_in_turn():
+        await fill_segments(simulation, monkeypatch, 20)
+        monkeypatch.setattr(history_handover, "_POOL_STOP_TIMEOUT_SECONDS", segment_seconds)
+        segments = range(count_sealed_segments(simulation))
+        for index, name in enumerate(simulation.names[:stopped_count]):
+            held_count = sum(name in list_holders(simulation, i) for i in segments)
+            assert await stop_servers(simulation, [name]) < 5 + held_count * segment_seconds
+            remaining_names = set(simulation.names[index + 1 :] or [name])
+            assert all(remaining_names.intersection(list_holders(simulation, i)) for i in segments)
+        await resume_pool(simulation, monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, reason="A server with the last copy of a step waits until another has it.")
+def test_holders_of_a_segment_exit_although_nobody_can_copy_it(monkeypatch):
+    test_stop_waits_without_limit_only_with_the_last_copy(monkeypatch, stopped_count=3, has_last_copy=False)
 
 
 async def restart_servers(simulation, names, uptime_seconds):

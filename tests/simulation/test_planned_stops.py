@@ -4,6 +4,10 @@ import asyncio
 
 import pytest
 
+from splittune.operations.recovery.commit_record import recover_record, select_last_round
+from splittune.replication.formats.pool_record import POOL_KEY, encode_record
+from tests.operations.recovery.test_simulated_recovery import TILE_SIZES, build_reports, build_store
+from tests.simulation.copy_checks import list_real_copies
 from tests.simulation.harness import Simulation
 from tests.simulation.test_disk_monitoring import become_idle, restart_without_disks
 from tests.simulation.test_history_handover import stop_servers
@@ -51,3 +55,34 @@ def test_snapshot_of_a_stopped_server_outlasts_later_empty_rounds(server_count, 
         await simulation.wait_for_full_pool()
         await simulation.wait_for_acks(8)
         assert file_names and file_names.isdisjoint(simulation.disks[early_names[-1]].files)
+
+
+@pytest.mark.parametrize("server_count", [4, 8])
+def test_snapshot_of_a_stopped_server_suffices_to_recover_the_metadata(server_count):
+    simulation, _, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def lose_zone_and_store():
+        await become_idle(simulation)
+        for name in simulation.names:
+            await stop_servers(simulation, [name])
+        reports, base_digest = await build_reports(simulation, late_names), simulation.record.base_digest
+        manifest = select_last_round(reports, TILE_SIZES, late_names, allows_loss=True)
+        record = await recover_record(
+            build_store(None), reports, manifest, base_digest, TILE_SIZES, allows_loss=True
+        )
+        simulation.metadata_values.clear()
+        simulation.metadata_values[POOL_KEY] = encode_record(record)
+        restart_without_disks(simulation, late_names)
+
+
+@pytest.mark.xfail(strict=True, reason="Steps that one zone acks alone outdate the stopped zone's snapshot.")
+def test_stopped_zone_keeps_a_copy_while_the_other_one_trains():
+    simulation, early_names, _ = create_pool(6, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_zone():
+        await stop_servers(simulation, early_names)
+        await simulation.wait_for_acks()
+        await stop_servers(simulation, simulation.names)
+        assert all(names.intersection(early_names) for names in list_real_copies(simulation))

@@ -30,6 +30,6 @@ def run_command(arguments: argparse.Namespace) -> int:
     with contextlib.closing(DirectoryDisk(arguments.data_directory)) as disk:
         report = asyncio.run(build_log_report(disk, arguments.member_id, settings.job_id, tile_count))
     arguments.output_file.write_bytes(msgspec.json.encode(report))
-    version = max((item.entry.version for item in report.entries if item.manifest), default=0)
+    version = max((item.manifest.version for item in report.entries if item.manifest), default=0)
     print(f"The log of {report.member_id} ends at version {version}. Wrote {arguments.output_file}")
     return 0

@@ -135,8 +135,15 @@ class FetchHistoryInventory(msgspec.Struct, frozen=True, array_like=True, tag=11
     segments_to_confirm: list[int]
 
 
+class FetchManifest(msgspec.Struct, frozen=True, array_like=True, tag=20):
+    """Asks for the encoded manifest of a logged round."""
+
+    epoch: int
+    version: int
+
+
 HistoryQuery = FetchHistory | FetchDeviceHistory | FetchHistoryInventory
-Query = FetchPart | FetchOptimizerState | HistoryQuery
+Query = FetchPart | FetchOptimizerState | FetchManifest | HistoryQuery
 
 
 class Request(msgspec.Struct, frozen=True, array_like=True, tag=2):

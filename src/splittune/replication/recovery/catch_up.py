@@ -18,6 +18,7 @@ from splittune.replication.formats.peer_messages import (
     FetchDeviceHistory,
     FetchHistory,
     FetchHistoryInventory,
+    FetchManifest,
     FetchOptimizerState,
     FetchPart,
     PartDelta,
@@ -127,6 +128,8 @@ class StateTransfer:
                 return await context.history.handle_query(query)
             case FetchOptimizerState():
                 return await self._optimizer_state.handle_query(query)
+            case FetchManifest(epoch, version):
+                return await context.committed_log.read_manifest(epoch, version)
             case FetchPart():
                 delta = await self._read_delta(query)
                 return None if delta is None else msgspec.msgpack.encode(delta)

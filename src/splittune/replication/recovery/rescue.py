@@ -7,12 +7,15 @@ waits and before its process exits. That needs neither the metadata store nor an
 import asyncio
 import logging
 from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+import msgspec
 
 from splittune.common.concurrency import get_time
 from splittune.replication.cluster.context import MemberContext
-from splittune.replication.formats.peer_messages import Heartbeat
+from splittune.replication.formats.peer_messages import FetchManifest, Heartbeat
 from splittune.replication.formats.placement import COPY_COUNT
-from splittune.replication.formats.pool_record import PoolRecord
+from splittune.replication.formats.pool_record import Manifest, PoolRecord
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 
 _POLL_INTERVAL_SECONDS = 0.25
@@ -74,7 +77,25 @@ class VersionRescue:
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             copy_count = self._count_copies(heartbeats)
             if copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
-                await self._write_version(context.view.record, copy_count)
+                record = context.view.record
+                await self._write_version(record, copy_count, await self._fetch_manifest(record, heartbeats))
+
+    async def _fetch_manifest(self, record: PoolRecord, heartbeats: Mapping[str, Heartbeat]) -> bytes:
+        """Return record's manifest if a peer sends it soon. `recover-metadata` needs it."""
+        context, query = self._context, FetchManifest(record.commit_epoch, record.version)
+        if record.has_holder(context.info.member_id):
+            return b""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(context.settings.peer_timeout_seconds):
+                for peer in (peer for peer in heartbeats.values() if not peer.is_leaving):
+                    answer = await context.peers.send_request(peer.info, query)
+                    if (
+                        answer
+                        and msgspec.msgpack.decode(answer, type=Manifest).compute_hash()
+                        == record.manifest_hash
+                    ):
+                        return bytes(answer)
+        return b""
 
     def _depends_on_other_zone(self, heartbeats: Mapping[str, Heartbeat]) -> bool:
         """Return whether the loss of one zone, which this member is not in, would leave no copy."""
@@ -113,7 +134,7 @@ class VersionRescue:
         has_copy = coverage.has_all_pieces(record.snapshot_version, version, is_holder=holds_all_tiles)
         return None if has_copy else entry
 
-    async def _write_version(self, record: PoolRecord, copy_count: int) -> bool:
+    async def _write_version(self, record: PoolRecord, copy_count: int, manifest: bytes = b"") -> bool:
         """Return False if the disk failed."""
         context = self._context
         parts = list(context.replica.part_versions)
@@ -124,7 +145,7 @@ class VersionRescue:
             content_id = record.get_content_id() if context.replica.version == record.version else b""
             try:
                 if await context.log_writer.write_snapshot(
-                    entry, parts, lambda: context.view.record.version == record.version, content_id
+                    entry, parts, lambda: context.view.record.version == record.version, content_id, manifest
                 ):
                     _logger.warning("version=%d had copy_count=%d; wrote it from memory", version, copy_count)
             except OSError as error:

@@ -176,6 +176,11 @@ class CommittedLog:
             item.content_id == content_id for item in items.values() if item.content_id
         )
 
+    async def read_manifest(self, epoch: int, version: int) -> bytes | None:
+        """Return a logged round's encoded manifest, which may be uncommitted."""
+        file = await self._log.open_entry(LogEntry(EntryKind.ROUND, epoch, version))
+        return await file.read_blob(MANIFEST_BLOB)
+
     async def read_delta(self, record: PoolRecord, part: int, held_version: int | None) -> PartDelta | None:
         """Return intact committed data that advances part from held_version, if this disk has any."""
         items, name = self._select_items(record), get_part_blob_name(part)
@@ -299,7 +304,7 @@ class CommittedLog:
             for name, (version, _) in list_snapshot_parts(file, entry).items():
                 if name.startswith(CONTENT_BLOB_PREFIX):
                     item.content_id = bytes.fromhex(name.removeprefix(CONTENT_BLOB_PREFIX))
-                else:
+                elif name != MANIFEST_BLOB:
                     item.part_count += 1
                     item.last_part_version = max(item.last_part_version, version)
         elif encoded_manifest := await file.read_blob(MANIFEST_BLOB):

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all, run_until_first
 from splittune.job.server_cost import EXPORT_BYTES_PER_WEIGHT, SPARE_LOG_BYTES
-from splittune.replication.formats.pool_record import PoolRecord, get_part_blob_name
+from splittune.replication.formats.pool_record import MANIFEST_BLOB, PoolRecord, get_part_blob_name
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, get_snapshot_blob_name
 from splittune.replication.state.committed_log import CONTENT_BLOB_PREFIX, CommittedLog, DeletionScope
 from splittune.replication.state.replica import Replica
@@ -130,12 +130,17 @@ class LogWriter:
         await run_until_first(self._write_rounds(), self._write_snapshots())
 
     async def write_snapshot(
-        self, entry: LogEntry, parts: Sequence[int], is_needed: Callable[[], bool], content_id: bytes = b""
+        self,
+        entry: LogEntry,
+        parts: Sequence[int],
+        is_needed: Callable[[], bool],
+        content_id: bytes = b"",
+        manifest: bytes = b"",
     ) -> bool:
         """Stream parts from the replica while rounds continue, and return False if that was abandoned.
 
         Each part is stored with the version at which it was copied. With a content_id, that must be the
-        version before entry's. Raises OSError.
+        version before entry's. manifest is that version's, if available. Raises OSError.
         """
         versions = {entry.version - 1}
 
@@ -159,6 +164,8 @@ class LogWriter:
                     yield name, state
             if content_id:
                 yield CONTENT_BLOB_PREFIX + content_id.hex(), b""
+                if manifest:
+                    yield MANIFEST_BLOB, manifest
 
         if entry in self._committed_log.open_entries:
             return False
