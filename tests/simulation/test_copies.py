@@ -248,8 +248,7 @@ def test_only_the_last_copy_may_take_all_free_space(
             simulation.replace_disk(name)
         await asyncio.sleep(3)
         assert (f"copy_count={4 - lost_count}; wrote it from memory" in caplog.text) == is_written
-        # Once one survivor has written the version, the others' would not be the last copy.
-        assert (f"copy_count={4 - lost_count}, but the disk has no space" in caplog.text) != is_written
+        assert ("no space to write" in caplog.text) != is_written
         simulation.cut_links.clear()
         if is_written:
             restart_pool(simulation)
