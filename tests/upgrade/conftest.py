@@ -10,6 +10,17 @@ from tests.support.etcd import EtcdCluster
 from tests.support.release import RELEASED_COMMITS, ReleasedPool, get_released_launcher, run_command
 from tests.upgrade.deployment import DEVICE_SITES, TOKEN_BUDGET, Deployment
 
+# With its defaults, a stopping server of 0.2.0 may wait 3 * lag_timeout_seconds = 12.6 s before it saves its
+# optimizer state, but exits after 10 s. These make it 18 s and 30 s. The last two are the defaults.
+_POOL_SETTINGS = {
+    "0.2.0": (
+        "target_round_seconds=3.0",
+        "lag_timeout_seconds=6.0",
+        "min_round_seconds=0.1",
+        "max_staleness_versions=121",
+    )
+}
+
 
 @pytest.fixture(params=RELEASED_COMMITS)
 def release(request) -> str:
@@ -40,7 +51,9 @@ def released_files(tmp_path_factory, worker_id, release) -> Path:
             staged = tmp_path_factory.mktemp("released-files")
             model = save_model(build_model(), tmp_path_factory.mktemp("model"))
             job_option = f"--job-directory={staged / 'job'}"
-            run_command(launcher, "prepare", f"--model={model}", job_option, f"--token-budget={TOKEN_BUDGET}")
+            options = [f"--model={model}", job_option, f"--token-budget={TOKEN_BUDGET}"]
+            options += [f"--set=pool.{setting}" for setting in _POOL_SETTINGS.get(release, ())]
+            run_command(launcher, "prepare", *options)
             for device_id, site in DEVICE_SITES.items():
                 options = f"--device-id={device_id}", f"--site={site}", f"--output-directory={staged}"
                 run_command(launcher, "enroll", job_option, *options)

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from functools import partial
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from splittune.device import Device
 from splittune.device.replay.front import Front
 from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import Grant
+from tests.support.backups import load_state
 from tests.support.raw_devices import RawDevice, retry_refusals
 from tests.support.release import ReleasedPool, run_command
 from tests.upgrade.deployment import (
@@ -170,15 +172,18 @@ def test_upgrade_waits_for_the_only_server_that_saved_the_optimizer_state(deploy
     deployment.train_on_release(2)
     expected_backup = deployment.create_backup(deployment.released, "before")
     pool.stop_servers()
-    for server in pool.servers[:2]:
+    # The first server to leave may miss the others' last round, so its saved state is outdated.
+    names = [sorted(path.name for path in s.data_directory.glob("optimizer-*")) for s in pool.servers]
+    indexes = sorted(range(3), key=names.__getitem__)[:2]
+    for server in (pool.servers[index] for index in indexes):
         for path in server.data_directory.glob("optimizer-*"):
             path.unlink()
         server.log_path.unlink()
 
     pool.use_launcher(CURRENT)
-    for index in range(2):
+    for index in indexes:
         pool.start_server(index)
-    deployment.wait_for_log(0, "starts at version")
+    deployment.wait_for_log(indexes[1], "starts at version")
     pool.start_servers()
 
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
@@ -187,18 +192,22 @@ def test_upgrade_waits_for_the_only_server_that_saved_the_optimizer_state(deploy
 @pytest.mark.parametrize(("release", "server_count"), [("0.2.0", 1)])
 def test_ticket_from_before_a_restore_with_the_release_does_not_stop_the_pool(deployment):
     pool = deployment.pool
+    previous_version = deployment.run_operator_command(deployment.released, "status")["version"]
     deployment.run_operator_command(deployment.released, "confirm-access")  # All that such a restore records.
+    confirmed_version = load_state(deployment.create_backup(deployment.released, "before")).header.version
     pool.upgrade_servers(signal.SIGTERM)
     device = RawDevice(pool.job, pool.urls[0], "kept")
     with contextlib.closing(device.connection):
         signer = pool.secrets.signer
         ticket = signer.verify_ticket(device.obtain_grant().ticket)
-        assert ticket.timeline == 1  # So it remains evidence if a rollback repeats the upgrade.
-        ticket = replace(ticket, version=1000, timeline=0)
+        # So it remains evidence if a rollback repeats the upgrade.
+        assert previous_version < ticket.timeline <= confirmed_version
 
-        assert isinstance(
-            retry_refusals(lambda: device.begin_step(last_ticket=signer.sign_ticket(ticket)), "paused"), Grant
-        )
+        for timeline in (0, previous_version):  # An upgrade before that restore started at most the latter.
+            old_ticket = signer.sign_ticket(replace(ticket, version=1000, timeline=timeline))
+            assert isinstance(
+                retry_refusals(partial(device.begin_step, last_ticket=old_ticket), "paused"), Grant
+            )
 
 
 def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch):

@@ -37,7 +37,7 @@ from splittune.server.frontend.link import Start
 from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.heldout import HeldoutEvaluator
-from splittune.server.predecessor import retire_predecessor
+from splittune.server.predecessor import mark_upgraded_pool, retire_predecessor
 from splittune.server.rehearsal import RehearsalService
 from splittune.server.replies import HTTP_SERVER_OPTIONS, hide_client_errors
 from splittune.server.services import Services, open_services
@@ -95,7 +95,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             ),
             _run_member(services),
             services.steps.poll_member(),
-            services.steps.rollback_detector.commit_evidence_forever(),
+            services.steps.rollback_detector.commit_evidence_forever(services.metadata),
             services.checkpoints.maintain_files(),
             retire_predecessor(
                 read_access_rules(config.job.path).source_job_id, services.member, config.metadata
@@ -177,7 +177,11 @@ def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:
 
 
 async def _run_member(services: Services) -> None:
-    await services.member.run(partial(check_shared_settings, services.settings, services.metadata))
+    async def prepare_store() -> bytes:
+        await mark_upgraded_pool(services.metadata)
+        return await check_shared_settings(services.settings, services.metadata)
+
+    await services.member.run(prepare_store)
 
 
 async def _collect_garbage_after_aborts(member: Member) -> None:

@@ -22,10 +22,13 @@ from splittune.replication.formats.pool_record import (
     Holder,
     Manifest,
     PoolRecord,
+    Recovery,
+    TicketLimit,
     decode_record,
     encode_record,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.formats.ticket_evidence import store_ticket_position
 
 MEMBER_IDS = "abcdef"
 TILE_SIZES = [1] * 6
@@ -142,3 +145,47 @@ def test_pool_from_before_a_restore_does_not_prevent_the_recovery(
             assert bool(decode_record(await old_store.get(POOL_KEY)).replaced_by) == is_retired
 
     asyncio.run(recover_pool())
+
+
+async def recover_into_new_store(
+    directory, previous, ticket_version=0, *, is_erased=False, allows_loss=False
+):
+    async with (
+        SqliteMetadataStore(directory / "old") as old_store,
+        SqliteMetadataStore(directory / "new") as store,
+    ):
+        await old_store.put(POOL_KEY, encode_record(previous))
+        await store_ticket_position(old_store, (0, ticket_version))
+        pools = [] if is_erased else [PreviousPool("/old/", old_store, previous)]
+        reports = build_reports(MEMBER_IDS)
+        return await recover_record(
+            store, reports, LATEST, b"", TILE_SIZES, allows_loss=allows_loss, previous_pools=pools
+        )
+
+
+@pytest.mark.parametrize("is_behind_ticket", [False, True])
+def test_recovery_behind_the_ticket_of_a_stop_needs_both_confirmations(tmp_path, is_behind_ticket):
+    manifest = msgspec.structs.replace(LATEST, epoch=2, is_rolled_back=True)
+    previous = PoolRecord(pool_id="pool", job_id="job", base_digest=b"").commit_round(manifest)
+    arguments = tmp_path, previous, LATEST.version + is_behind_ticket
+    if is_behind_ticket:
+        with pytest.raises(InsufficientEvidenceError, match="ticket that stopped the pool"):
+            asyncio.run(recover_into_new_store(*arguments))
+
+    record = asyncio.run(recover_into_new_store(*arguments, allows_loss=is_behind_ticket))
+
+    assert record.pending_rollback.suspends_access == is_behind_ticket
+
+
+@pytest.mark.parametrize(
+    "is_erased",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="no log has it (journal/0535)", strict=True))],
+)
+def test_second_recovery_keeps_the_ticket_limit(tmp_path, is_erased):
+    limit = TicketLimit(previous_timeline=0, timeline=5, version=1)
+    recovery = Recovery(recovery_id="id", epoch=1, is_deliberate=True, unacked_rounds=(), ticket_limit=limit)
+    previous = PoolRecord(pool_id="pool", job_id="job", base_digest=b"", recovery=recovery)
+
+    record = asyncio.run(recover_into_new_store(tmp_path, previous.commit_round(LATEST), is_erased=is_erased))
+
+    assert record.recovery.ticket_limit == limit

@@ -1,5 +1,6 @@
 """The shell commands of docs/recovery.md, with real servers and etcd. A directory stands for each machine."""
 
+import asyncio
 import contextlib
 import re
 import shlex
@@ -20,9 +21,13 @@ from splittune.operations.client import OperatorClient
 from splittune.protocol.access import AccessRules, write_access_rules
 from splittune.protocol.control import SetAccessConfirmed
 from splittune.protocol.messages import Grant
+from splittune.replication.adapters.metadata.etcd import EtcdSettings
+from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
+from splittune.replication.formats.ticket_evidence import read_ticket_position
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
+from tests.support.release import ReleasedPool, get_released_launcher, run_command
 
 MANUAL = (Path(__file__).parents[3] / "docs" / "recovery.md").read_text()
 # The test itself stops the servers before a procedure, and starts them after it.
@@ -76,6 +81,11 @@ class Machines:
         assert server.get_process().wait(TIMEOUT_SECONDS) == 1
         server.process, server.extra_arguments = None, usual_arguments
         return server.describe_log()
+
+    async def read_ticket_position(self):
+        settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix="/unused/")
+        async with open_previous_pools(settings, self.pool.job.load_settings().job_id) as [pool]:
+            return await read_ticket_position(pool.metadata)
 
     def run_edited_server(self):
         job = JobDirectory(shutil.copytree(self.pool.job.path, self.directory / "edited", dirs_exist_ok=True))
@@ -177,6 +187,8 @@ def test_later_disks_end_a_rollback_for_good(machines, capsys):
     pool.stop_servers()
     machines.stop_servers()
     copy_disks("later", "data")
+    ticket_version = pool.secrets.signer.verify_ticket(ticket).version
+    assert asyncio.run(machines.read_ticket_position()) == (0, ticket_version)
 
     machines.run_procedure("Recover etcd's data")
 
@@ -243,4 +255,21 @@ def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tm
         pool.start_servers()
         machines.pool.start_servers()
         machines.client.execute_command(SetAccessConfirmed())
+        machines.device.take_step()
+
+
+def test_successor_that_was_abandoned_before_the_upgrade_retires_nothing(machines, tmp_path):
+    from tests.support.models import build_model, save_model
+
+    job, model = JobDirectory(tmp_path / "job-2"), save_model(build_model(), tmp_path / "model")
+    run_command(get_released_launcher("0.3.0"), "prepare", f"--model={model}", f"--job-directory={job.path}")
+    write_access_rules(job.path, AccessRules(source_job_id=machines.pool.job.load_settings().job_id))
+    options = {"server_count": 1, "etcd_endpoints": machines.etcd.endpoints}
+    with ReleasedPool(job, tmp_path / "pool-2", "0.3.0", **options) as pool:
+        pool.start_servers()
+
+        pool.upgrade_servers(signal.SIGKILL)
+
+        machines.stop_servers()
+        machines.pool.start_servers()
         machines.device.take_step()

@@ -36,6 +36,7 @@ from splittune.replication.formats.pool_record import (
     get_part_blob_name,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.formats.ticket_evidence import read_ticket_position
 from splittune.replication.ports import MetadataStore
 from splittune.server.shared_settings import store_shared_settings
 
@@ -90,7 +91,12 @@ async def recover_record(
         prefix = next((pool.prefix for pool in previous_pools if pool.record is old), None)
         _check_replacement(old, prefix, record, allows_loss=allows_loss)
     rollback = _build_rollback(record, old_records, abandoned)
-    ticket_limit = stored.recovery.ticket_limit if stored and stored.recovery else None
+    if rollback:
+        for old in (old for old in abandoned if old.has_unconfirmed_rollback):
+            store = next((pool.metadata for pool in previous_pools if pool.record is old), metadata)
+            if not await _check_ticket_evidence(store, record, allows_loss=allows_loss):
+                rollback = msgspec.structs.replace(rollback, suspends_access=True)
+    ticket_limit = _find_ticket_limit(record, old_records)
     if abandoned and rollback and not rollback.suspends_access:
         ticket_limit = TicketLimit(
             previous_timeline=record.timeline or 0, timeline=rollback.timeline, version=record.version
@@ -111,6 +117,26 @@ async def recover_record(
     if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
         raise SplittuneError("the pool record changed during the recovery; stop every server first")
     return record
+
+
+async def _check_ticket_evidence(metadata: MetadataStore, record: PoolRecord, *, allows_loss: bool) -> bool:
+    """Return whether record reaches the ticket that stopped the pool. If not, raise unless allows_loss."""
+    ticket_position = await read_ticket_position(metadata)
+    # The manifests of release 0.3.0 have no timeline.
+    position = ticket_position[0] if record.timeline is msgspec.UNSET else record.timeline, record.version
+    if position < ticket_position and not allows_loss:
+        raise InsufficientEvidenceError(
+            f"the ticket that stopped the pool proves (timeline, version)={ticket_position}, but the reports "
+            f"end at {position}; use later disks, or pass --allow-possible-loss to give up those commits"
+        )
+    return position >= ticket_position
+
+
+def _find_ticket_limit(record: PoolRecord, old_records: Sequence[PoolRecord]) -> TicketLimit | None:
+    """Return the latest ticket_limit of record's pool under any prefix."""
+    recoveries = (old.recovery for old in old_records if old.recovery and old.pool_id == record.pool_id)
+    limits = [recovery.ticket_limit for recovery in recoveries if recovery.ticket_limit]
+    return max(limits, key=lambda limit: limit.timeline, default=None)
 
 
 def _check_job(

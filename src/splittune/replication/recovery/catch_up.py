@@ -107,11 +107,12 @@ class StateTransfer:
                 self.missing_data = f"waiting for the optimizer state of {sorted(absent_ids)}"
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         # A restore with release 0.2.0 started no timeline, so earlier tickets would stop the pool.
+        # The version of its confirmation is equal in a repeated upgrade, and greater after a further restore.
         [access_key] = get_value_keys(SetAccessConfirmed())
-        may_be_restored = access_key in context.replica.ledger.control.command_versions
-        if not record.pending_rollback and (may_be_restored or not states.is_complete):
+        timeline = context.replica.ledger.control.command_versions.get(access_key, 0)
+        if not record.pending_rollback and (timeline or not states.is_complete):
             evidence = "" if states.is_complete else LOST_OPTIMIZER_STATE
-            await context.view.swap_record(record, record.request_rollback(evidence))
+            await context.view.swap_record(record, record.request_rollback(evidence, timeline))
 
     async def release_optimizer_state(self, record: PoolRecord) -> None:
         """Free what `unify_optimizer_state` has collected, once this member has applied the next round."""

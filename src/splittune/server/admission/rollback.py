@@ -15,8 +15,10 @@ from collections.abc import Awaitable, Callable
 from splittune.common.signing import Ticket
 from splittune.protocol.control import RecordRollback
 from splittune.protocol.messages import Rejection, RejectionCause
+from splittune.replication.formats.ticket_evidence import store_ticket_position
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
+from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
 _RETRY_SECONDS = 0.2
 _logger = logging.getLogger(__name__)
@@ -26,7 +28,7 @@ class RollbackDetector:
     def __init__(self, member: Member, wait_until_current: Callable[[], Awaitable[None]]) -> None:
         self._member = member
         self._wait_until_current = wait_until_current
-        self._commands: asyncio.Queue[RecordRollback] = asyncio.Queue()
+        self._commands: asyncio.Queue[tuple[RecordRollback, Ticket]] = asyncio.Queue()
         self._reported_timeline: int | None = None
 
     @property
@@ -52,14 +54,15 @@ class RollbackDetector:
                 timeline=max(ticket.timeline + 1, time.time_ns()),
                 evidence=f"{device_id=} has a ticket that the pool signed {evidence}",
             )
-            self._commands.put_nowait(command)
+            self._commands.put_nowait((command, ticket))
 
-    async def commit_evidence_forever(self) -> None:
+    async def commit_evidence_forever(self, metadata: MetadataStore) -> None:
         while True:
-            command = await self._commands.get()
+            command, ticket = await self._commands.get()
             _logger.error("stopping the pool, which has lost acked steps: %s", command.evidence)
             while self._member.ledger.control.timeline == command.previous_timeline:
-                with contextlib.suppress(PoolUnavailableError):
+                with contextlib.suppress(PoolUnavailableError, MetadataUnavailableError):
+                    await store_ticket_position(metadata, (ticket.timeline, ticket.version))
                     await self._member.execute_command(command)
                 await asyncio.sleep(_RETRY_SECONDS)
 
