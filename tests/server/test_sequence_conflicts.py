@@ -1,3 +1,5 @@
+import pytest
+
 from splittune.device import Device
 from splittune.server.sequence_conflicts import SequenceConflicts
 
@@ -51,3 +53,13 @@ def test_only_steps_that_another_process_took_count_at_begin(operator, create_de
     messages = " ".join(w.message for w in operator.get_status().warnings if w.kind == "shared_credential")
     assert repr(shared.device_id) in messages
     assert repr(honest.device_id) not in messages
+
+
+@pytest.mark.xfail(strict=True, reason="without last_ticket, such a request equals one after a lost ack")
+def test_clients_without_last_ticket_that_alternate_single_steps_are_named(operator, create_device):
+    device = create_device()
+    for _ in range(20):
+        chain_hash, ack_of_other_client = device.chain_hash, device.take_step()
+        device.begin_step(sequence=ack_of_other_client.sequence, chain_hash=chain_hash, last_ticket=b"")
+
+    assert any(repr(device.device_id) in warning.message for warning in operator.get_status().warnings)
