@@ -260,6 +260,11 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0530 An abandoned successor retired the live pool](0530-abandoned-successor.md)
 - [0531 The remedy with disks that are not the latest](0531-later-but-not-latest-disks.md)
 - [0532 `export` read an abandoned pool](0532-export-of-an-abandoned-pool.md)
+- [0533 0.2.0's stop made the upgrade tests flaky](0533-flaky-stop-of-an-old-release.md)
+- [0534 A remedy behind the ticket of the stop](0534-remedy-behind-the-ticket.md)
+- [0535 A second recovery dropped the ticket limit](0535-ticket-limit-in-a-second-recovery.md)
+- [0536 A successor that was abandoned before the upgrade](0536-successor-abandoned-before-the-upgrade.md)
+- [0537 Two upgrades started the same timeline](0537-timeline-of-a-second-upgrade.md)
 
 ## Bugs: copies, disks and pins
 
@@ -294,6 +299,13 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0578 The pin's space check kept a replaced zone out](0578-pin-space-blocks-replaced-zone.md)
 - [0579 A server deleted the pin in another pool's directory](0579-foreign-directory-loses-pin.md)
 - [0580 Exchanged directories waited for each other's lock](0580-exchanged-directories-deadlock.md)
+- [0581 A recovery could not use the snapshot of a planned stop](0581-recovery-ignores-stop-snapshot.md)
+- [0582 A frozen disk blocks a server's exit](0582-frozen-disk-blocks-the-exit.md)
+- [0583 Each commit restarts the log scrub](0583-commit-restarts-the-log-scrub.md)
+- [0584 Rewriting a snapshot changes its hard link](0584-snapshot-rewrite-changes-its-hard-link.md)
+- [0585 Files copied into a running server's directory can be overwritten](0585-copied-files-are-overwritten.md)
+- [0586 Three writers ignore a replaced data directory](0586-writers-ignore-a-replaced-directory.md)
+- [0587 A disk fault during its start ends a server](0587-disk-fault-during-the-start.md)
 
 ## Bugs: membership and monitoring
 
@@ -358,6 +370,11 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0718 Restored checks of the audit](0718-restored-checks-of-the-audit.md)
 - [0719 A quarantined device got two steps at a time](0719-quarantine-allows-two-steps.md)
 - [0720 Two leads on pacing and fairness](0720-leads-on-pacing-and-fairness.md)
+- [0721 The example client hid a shared credential](0721-example-client-hid-a-shared-credential.md)
+- [0722 An outage of etcd and half of the servers raises no `stall` (open)](0722-zone-outage-raises-no-stall.md)
+- [0723 The status has zeros until the server has read the pool's record (open)](0723-status-has-zeros-before-the-record.md)
+- [0724 An id from release 0.3.0 can get a second site (open)](0724-old-id-can-get-a-second-site.md)
+- [0725 Service is uneven in a deep overload at one URL (open)](0725-uneven-service-in-an-overload-at-one-url.md)
 
 ## Bugs: devices, proxies and tools
 
