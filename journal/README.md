@@ -265,6 +265,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0535 A second recovery dropped the ticket limit](0535-ticket-limit-in-a-second-recovery.md)
 - [0536 A successor that was abandoned before the upgrade](0536-successor-abandoned-before-the-upgrade.md)
 - [0537 Two upgrades started the same timeline](0537-timeline-of-a-second-upgrade.md)
+- [0538 A stop keeps only its first ticket](0538-a-stop-keeps-only-its-first-ticket.md)
 
 ## Bugs: copies, disks and pins
 
