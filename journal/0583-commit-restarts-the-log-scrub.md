@@ -6,6 +6,9 @@
 
 **Cause.** The scrub waits 10 s, reads 16 MiB a second, and keeps no position across a commit.
 
-**Status.** Open; no fix was tried.
+**Fix.** A commit only suspends the pass. After 10 s without one, it reopens the file and continues at the same blob. A pool that commits
+more often is not scrubbed, but replaces its whole log with each snapshot.
 
-**Test.** A strict expected failure: `tests/simulation/test_disk_defects.py`, `test_scrub_reaches_the_end_of_a_large_snapshot_between_commits`, with a fake log in virtual time.
+**Test.** `tests/simulation/test_disk_defects.py`, `test_scrub_reaches_the_end_of_a_large_snapshot_between_commits`.
+
+**Cost.** None.

@@ -6,6 +6,14 @@
 
 **Cause.** `RoundLog.stream_entry` writes in place. It first zeroes the header, so by the code an interrupted rewrite of a suspect snapshot invalidates both entries.
 
-**Status.** Open; no fix was tried.
+The same cause could lose the last copy without any link. A server rewrites an intact snapshot once another file's damage makes it suspect,
+and a power loss at that moment left no copy. A round's snapshot of the server's own tiles could also overwrite a whole version of that name.
 
-**Test.** A strict expected failure: `tests/simulation/test_disk_defects.py`, `test_rewrite_of_a_snapshot_keeps_the_content_of_its_hard_link`. It calls the log on real files; no pool was driven into this state.
+**Fix.** An existing entry is replaced through `partial-NAME` and a rename, and the log's truncation deletes what an interruption leaves.
+Without space for both files, the old one is deleted first only if a read shows damage. A whole version serves as the round's snapshot.
+
+**Test.** `test_rewrite_of_a_snapshot_keeps_the_content_of_its_hard_link` in `tests/simulation/test_disk_defects.py`;
+`test_power_loss_during_the_rewrite_of_a_suspect_snapshot_keeps_the_last_copy` and
+`test_snapshot_of_the_own_tiles_does_not_replace_the_whole_version` in `tests/simulation/test_version_rescue.py`.
+
+**Cost.** One more listing of the directory for each snapshot and each truncation.

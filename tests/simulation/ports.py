@@ -272,6 +272,13 @@ class SimulatedDisk:
             raise FileNotFoundError(name)
         self.image.files[new_name] = self.image.files[name]
 
+    async def rename_file(self, name, new_name):
+        self._check_writable()
+        await self.link_file(name, new_name)
+        del self.image.files[name]
+        self.image.unreadable_names.discard(new_name)
+        self.image.synced_files[new_name] = self.image.synced_files.pop(name, b"")
+
     async def reopen_directory(self):
         await self._reach_medium()
         previous_id, self._directory_id = self._directory_id, self.image.directory_id

@@ -45,7 +45,6 @@ def test_disk_closes_while_a_write_hangs(tmp_path, monkeypatch):
         closing_thread.join()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit restarts the scrub (journal/0583)")
 def test_scrub_reaches_the_end_of_a_large_snapshot_between_commits():
     blob_names, damaged_entries, record = list(map(str, range(1024))), [], SimpleNamespace(version=5)
     file = SimpleNamespace(
@@ -73,7 +72,6 @@ def test_scrub_reaches_the_end_of_a_large_snapshot_between_commits():
     assert SNAPSHOT in damaged_entries
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rewrite is in place (journal/0584)")
 def test_rewrite_of_a_snapshot_keeps_the_content_of_its_hard_link(tmp_path):
     linked_entry = SNAPSHOT._replace(epoch=2)
 

@@ -44,6 +44,56 @@ def test_idle_pool_restores_the_copy_in_a_second_zone():
         restart_without_disks(simulation, ["s0", "s1", "s2"])
 
 
+@pytest.mark.parametrize("has_space", [False, True])
+def test_power_loss_during_the_rewrite_of_a_suspect_snapshot_keeps_the_last_copy(monkeypatch, has_space):
+    simulation, write_file = Simulation(7, server_count=1), SimulatedDisk.write
+
+    async def write_and_cut_power(disk, name, offset, buffers):
+        await write_file(disk, name, offset, buffers)
+        if "snapshot" in name:
+            disk.image.synced_files = dict(disk.image.files)
+            simulation.cut_power(["s0"])
+
+    @run_after_warm_up(simulation)
+    async def interrupt_rewrite():
+        await become_idle(simulation)
+        process, disk = simulation.processes["s0"], simulation.disks["s0"]
+        break_disk(simulation, "s0", "delete snapshots")
+        await asyncio.sleep(3)
+        assert count_real_copies(simulation) == 1
+        monkeypatch.setattr(SimulatedDisk, "write", write_and_cut_power)
+        process.member._context.committed_log.report_damage()
+        if not has_space:
+            simulation.free_bytes["s0"] = 0
+            process.member.leave()
+        await simulation.wait_until(lambda: not process.is_alive)
+        assert count_real_copies(simulation) == 1
+        assert any(name.startswith("partial") for name in disk.files)
+        monkeypatch.undo()
+        restart_without_disks(simulation, [])
+        await simulation.wait_for_acks()
+        assert not any(name.startswith("partial") for name in disk.files)
+
+
+def test_snapshot_of_the_own_tiles_does_not_replace_the_whole_version():
+    simulation, names = Simulation(8, server_count=8, device_count=2), ["s0", "s2", "s4", "s6"]
+
+    @run_after_warm_up(simulation)
+    async def submit_snapshots():
+        await become_idle(simulation)
+        for name in names:
+            break_disk(simulation, name, "delete snapshots")
+        await asyncio.sleep(5)
+        record, copies = simulation.record, list_real_copies(simulation)
+        for process in simulation.processes.values():
+            entry = LogEntry(EntryKind.SNAPSHOT, record.epoch, record.version + 1)
+            context = process.member._context
+            context.log_writer.submit_snapshot(entry, context.committed_log._list_own_parts(record))
+        await asyncio.sleep(0.2)
+        assert all(map(set.issubset, copies, list_real_copies(simulation)))
+        simulation.is_idle = False
+
+
 def test_survivor_that_is_behind_writes_its_version_if_no_copy_is_left():
     simulation = Simulation(3, server_count=5)
     names = ["s0", "s1", "s2", "s3"]

@@ -51,6 +51,9 @@ class Disk(Protocol):
     async def link_file(self, name: str, new_name: str) -> None:
         """Give a file a second name, which takes no space. Neither name may be written afterwards."""
 
+    async def rename_file(self, name: str, new_name: str) -> None:
+        """Atomically replace new_name with a synced file. A sync of new_name makes that durable."""
+
     async def reopen_directory(self) -> bool:
         """Return whether another directory has taken the place of this one, and if so start to use it.
 

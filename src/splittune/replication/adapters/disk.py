@@ -112,6 +112,9 @@ class DirectoryDisk:
     async def link_file(self, name: str, new_name: str) -> None:
         await self._run_ordered(new_name, lambda: os.link(self._path / name, self._path / new_name))
 
+    async def rename_file(self, name: str, new_name: str) -> None:
+        await self._run_ordered(new_name, lambda: os.replace(self._path / name, self._path / new_name))
+
     async def reopen_directory(self) -> bool:
         """Raises InvalidInputError while another process uses the new directory."""
 

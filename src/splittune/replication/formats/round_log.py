@@ -5,7 +5,7 @@ with the same pair holds each of its parts at the version from which that round 
 """
 
 import re
-from collections.abc import AsyncIterable, Iterable, Mapping
+from collections.abc import AsyncIterable, Container, Iterable, Mapping
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -20,6 +20,7 @@ from splittune.replication.ports import Disk
 
 _ENTRY_NAME = re.compile(r"(round|snapshot|optimizer)-(\d+)-(\d+)")
 _IDENTITY_NAME = "identity"
+_PARTIAL_PREFIX = "partial-"  # Of the file that is about to replace an entry.
 _PROBE_NAME = "probe"
 _PROBE_SIZE_BYTES = 1 << 16
 
@@ -65,8 +66,31 @@ class RoundLog:
         await write_blob_file(self._disk, entry.file_name, blobs)
 
     async def stream_entry(self, entry: LogEntry, blobs: AsyncIterable[tuple[str, Buffer]]) -> None:
-        """Like write_entry, for (blob name, blob) pairs that need not fit in memory."""
-        await stream_blob_file(self._disk, entry.file_name, blobs)
+        """Like write_entry, for (blob name, blob) pairs that need not fit in memory.
+
+        An existing entry is replaced atomically, and its links keep their content. A failure deletes only
+        the incomplete file.
+        """
+        name, existing_names = entry.file_name, await self._disk.list_sizes()
+        if name in existing_names and (await self.open_entry(entry)).blob_names:
+            name = _PARTIAL_PREFIX + name
+        if name in existing_names:
+            await self._disk.delete(name)
+        try:
+            await stream_blob_file(self._disk, name, blobs)
+        except Exception:
+            await self._disk.delete(name)
+            raise
+        if name != entry.file_name:
+            await self._disk.rename_file(name, entry.file_name)
+            await self._disk.sync(entry.file_name)
+
+    async def delete_partial_files(self, open_entries: Container[LogEntry]) -> None:
+        """Delete what interrupted replacements have left. open_entries are those still being written."""
+        names = [name for name in await self._disk.list_sizes() if name.startswith(_PARTIAL_PREFIX)]
+        for entry in parse_entry_names(name.removeprefix(_PARTIAL_PREFIX) for name in names):
+            if entry not in open_entries:
+                await self._disk.delete(_PARTIAL_PREFIX + entry.file_name)
 
     async def sync_entry(self, entry: LogEntry) -> None:
         await sync_blob_file(self._disk, entry.file_name)

@@ -256,6 +256,7 @@ class CommittedLog:
             for entry in filter(is_deletable, await self._log.list_entries()):
                 self.remove_entry(entry)
                 await self._log.delete_entry(entry)
+            await self._log.delete_partial_files(self.open_entries)
         except OSError as error:
             _logger.warning("cannot truncate the round log: %s", error)
 

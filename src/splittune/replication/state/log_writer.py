@@ -169,18 +169,21 @@ class LogWriter:
 
         if entry in self._committed_log.open_entries:
             return False
+        is_rewrite = entry in self._committed_log
         with suppress(_SnapshotAbandonedError):
             async with self._open_entry(entry):
-                try:
-                    await self._log.stream_entry(entry, export_parts())
-                except (_SnapshotAbandonedError, OSError):
-                    await self._log.delete_entry(entry)
-                    raise
+                if is_rewrite and not await self.has_snapshot_space():
+                    await self._delete_if_damaged(entry)
+                await self._log.stream_entry(entry, export_parts())
             self._committed_log.add_entry(
                 entry, part_count=len(parts), last_part_version=max(versions), content_id=content_id
             )
             return True
         return False
+
+    async def _delete_if_damaged(self, entry: LogEntry) -> None:
+        if not await (await self._log.open_uncached_entry(entry)).verify_blobs():
+            await self._log.delete_entry(entry)
 
     async def _write_snapshots(self) -> None:
         while True:
@@ -193,9 +196,8 @@ class LogWriter:
         assert snapshot is not None
         try:
             scope = DeletionScope.SUPERSEDED | DeletionScope.UNCONFIRMED
-            if await self.reclaim_space(SPARE_LOG_BYTES, scope) or not await self._link_snapshot(
-                snapshot.entry
-            ):
+            has_space = await self.reclaim_space(SPARE_LOG_BYTES, scope)
+            if not await self._reuse_snapshot(snapshot.entry, allows_link=not has_space):
                 await self.write_snapshot(
                     *snapshot, lambda: self._snapshot is snapshot and self._replica.version is not None
                 )
@@ -204,10 +206,10 @@ class LogWriter:
         if self._snapshot is snapshot:
             self._snapshot = None
 
-    async def _link_snapshot(self, entry: LogEntry) -> bool:
+    async def _reuse_snapshot(self, entry: LogEntry, *, allows_link: bool) -> bool:
         """Return whether a snapshot of `VersionRescue` now serves as entry, which then takes no space."""
         source = self._committed_log.find_whole_snapshot(self._get_record(), entry.version)
-        if source is None or source == entry or entry in self._committed_log.open_entries:
+        if source is None or source == entry or not allows_link or entry in self._committed_log.open_entries:
             return source == entry
         async with self._open_entry(entry):
             try:

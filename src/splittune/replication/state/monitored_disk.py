@@ -95,6 +95,11 @@ class MonitoredDisk:
     async def link_file(self, name: str, new_name: str) -> None:
         await self._track_call(new_name, self._get_disk().link_file(name, new_name))
 
+    async def rename_file(self, name: str, new_name: str) -> None:
+        self._min_sizes.pop(name, None)
+        self._min_sizes.pop(new_name, None)
+        await self._track_call(new_name, self._get_disk().rename_file(name, new_name))
+
     async def get_free_bytes(self) -> int:
         return await self._track_call(MARKER_NAME, self._get_disk().get_free_bytes())
 
