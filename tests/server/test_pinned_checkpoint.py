@@ -9,8 +9,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from splittune.cli.main import main
 from splittune.common.durability import hash_file
+from splittune.operations import downloads
 from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.messages import WeightKind
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.interface import PoolUnavailableError
 from splittune.server.checkpoints import CheckpointStore
@@ -38,6 +41,35 @@ def test_predictions_never_use_a_damaged_pin(pool, operator, device, damage):
 
     assert [predict_token(device, prompt) for prompt in prompts] == expected_predictions
     assert hash_file(path) == path.stem
+
+
+@pytest.mark.parametrize("fault", ["damage", "other_pin"])
+def test_export_matches_the_pin_after_a_fault_during_its_download(
+    pool, operator, device, tmp_path, monkeypatch, fault
+):
+    download_file, faults = downloads.download_temporary_file, iter([fault])
+
+    def export_pin(name):
+        command = ["export", f"--job-directory={pool.job.path}", f"--url={pool.urls[0]}", "--pinned"]
+        assert main([*command, f"--output-directory={tmp_path / name}"]) == 0
+        return hash_file(tmp_path / name / "model.safetensors")
+
+    @contextlib.contextmanager
+    def download_with_fault(*arguments):
+        current_fault = next(faults, None)
+        if current_fault == "other_pin":
+            operator.pin_checkpoint(WeightKind.LIVE)
+        with download_file(*arguments) as path:
+            if current_fault == "damage":  # The server verifies its file only before it sends the first byte.
+                path.write_bytes(path.read_bytes()[:-64] + b"\x3f" * 64)
+            yield path
+
+    for _ in range(3):
+        device.take_step()
+    operator.pin_checkpoint(WeightKind.LIVE if fault == "damage" else WeightKind.AVERAGE)
+    monkeypatch.setattr(downloads, "download_temporary_file", download_with_fault)
+
+    assert export_pin("with-fault") == export_pin("without-fault")
 
 
 def test_server_restores_the_pin_in_a_deleted_directory(pool, operator, tmp_path):

@@ -3,13 +3,19 @@
 import argparse
 import logging
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from splittune.cli._operator import add_timeout_argument, print_result
 from splittune.cli._values import add_weights_argument
-from splittune.common.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import WeightKind
 
+if TYPE_CHECKING:
+    from splittune.model.checkpoint_files import CheckpointFile
+    from splittune.operations.client import OperatorClient
+
 _logger = logging.getLogger(__name__)
+_DOWNLOAD_ATTEMPT_COUNT = 3
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,11 +37,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.device.replay.front import replay_front
     from splittune.job.checksums import verify_job_files
     from splittune.job.settings import JobDirectory
-    from splittune.model.checkpoint_files import map_checkpoint
     from splittune.model.preparation.export import write_model
     from splittune.model.preparation.export_source import ExportSource
-    from splittune.operations.client import OperatorClient, get_checkpoint_path, select_history
-    from splittune.operations.downloads import download_temporary_file
+    from splittune.operations.client import OperatorClient, select_history
     from splittune.protocol.access import write_access_rules
 
     job = JobDirectory(arguments.job_directory)
@@ -52,13 +56,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     with OperatorClient(arguments.url, credential, timeout_seconds) as client:
         select_history(client, arguments.url, credential)
         access_rules = client.get_access_rules()
-        kind = arguments.weights
-        if kind is None and arguments.pinned and (pinned := client.get_status().pinned_checkpoint):
-            kind = pinned.weights
-        kind = kind or WeightKind.AVERAGE
-        request_path = get_checkpoint_path(arguments.pinned, kind)
-        with download_temporary_file(client, request_path, existing_directory) as path:
-            checkpoint_file = map_checkpoint(path)
+        checkpoint_file, kind = _download_checkpoint(client, arguments, existing_directory)
         checkpoint, back_weights = checkpoint_file.pool_version, checkpoint_file.get_weights(kind)
         acks = [] if arguments.device_id is None else client.read_device_acks(arguments.device_id)
     job.check_job_id(checkpoint.job_id)
@@ -89,3 +87,24 @@ def run_command(arguments: argparse.Namespace) -> int:
         arguments, summary, f"Exported {version_name} with {front_name} to {arguments.output_directory}"
     )
     return 0
+
+
+def _download_checkpoint(
+    client: "OperatorClient", arguments: argparse.Namespace, directory: Path
+) -> "tuple[CheckpointFile, WeightKind]":
+    """A pin can be replaced before its download starts, and a server's copy damaged while it is sent."""
+    from splittune.common.durability import hash_file
+    from splittune.model.checkpoint_files import map_checkpoint
+    from splittune.operations.client import get_checkpoint_path
+    from splittune.operations.downloads import download_temporary_file
+
+    for _ in range(_DOWNLOAD_ATTEMPT_COUNT):
+        pinned = client.get_status().pinned_checkpoint if arguments.pinned else None
+        kind = arguments.weights or (pinned.weights if pinned else WeightKind.AVERAGE)
+        with download_temporary_file(client, get_checkpoint_path(arguments.pinned, kind), directory) as path:
+            if not arguments.pinned or (pinned and hash_file(path) == pinned.sha256):
+                return map_checkpoint(path), kind
+    raise SplittuneError(
+        f"none of {_DOWNLOAD_ATTEMPT_COUNT} downloads had the sha256 of the pinned checkpoint; "
+        "repeat the export with another --url"
+    )
