@@ -15,6 +15,7 @@ from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 from splittune.protocol.status import PoolWarning
+from splittune.replication.interface import PoolUnavailableError
 from splittune.server.automatic_pin import AutomaticPin
 from tests.server.api.test_operator_api import predict_token
 from tests.server.test_process import wait_until
@@ -50,6 +51,7 @@ class FakeServices:
 
     def __init__(self, directory):
         self.directory, self.warnings, self.is_serving = directory, [], True
+        self.missing_point_numbers = []  # Of the loss curve.
         self.ledger = SimpleNamespace(
             step_count=0, control=SimpleNamespace(pinned_checkpoint=None, timeline=0)
         )
@@ -63,9 +65,13 @@ class FakeServices:
         return self.ledger.step_count
 
     async def collect_status(self):
-        return SimpleNamespace(
-            warnings=self.warnings, pinned_checkpoint=self.ledger.control.pinned_checkpoint
-        )
+        numbers = *range(32, self.ledger.step_count, 32), self.ledger.step_count
+        curve = [
+            SimpleNamespace(step_number=number)
+            for number in numbers
+            if number not in self.missing_point_numbers
+        ]
+        return SimpleNamespace(warnings=self.warnings, health=SimpleNamespace(loss_curve=curve))
 
     @contextlib.asynccontextmanager
     async def export_latest(self, kinds):
@@ -124,6 +130,39 @@ def test_candidate_from_the_time_of_a_warning_is_never_pinned(tmp_path):
     services.warnings = []
 
     assert services.train_days(2) == [2, 5]
+
+
+@pytest.mark.parametrize("missing_point_numbers", [[32, 64, 70], [32], [70]])
+def test_pin_waits_for_the_losses_that_would_show_a_divergence(tmp_path, missing_point_numbers):
+    """A restarted server reads them from the step history, and its status omits those that time out."""
+    services = FakeServices(tmp_path)
+    services.train_days(3)
+    services.ledger.step_count, services.missing_point_numbers = 69, missing_point_numbers
+
+    with contextlib.suppress(PoolUnavailableError):
+        services.train_days(1)
+
+    assert services.ledger.control.pinned_checkpoint.version == 2
+    services.missing_point_numbers = []
+    assert services.train_days(1) == [3]
+
+
+def test_pin_advances_although_the_first_steps_are_lost(tmp_path):
+    services = FakeServices(tmp_path)
+    services.ledger.step_count, services.missing_point_numbers = 70, [32]
+    services.warnings = [PoolWarning("missing_history", "")]
+
+    assert services.train_days(3) == [None, 71, 72]
+
+
+def test_candidate_from_a_clock_that_was_ahead_does_not_stop_the_pin(tmp_path):
+    services = FakeServices(tmp_path)
+    services.train_days(2)
+    [path] = tmp_path.glob(".candidate-*")
+
+    os.utime(path, (0, path.stat().st_mtime + 365 * 86_400))
+
+    assert services.train_days(3) == [1, 2, 4]
 
 
 def test_returning_member_does_not_move_the_pin_backward(tmp_path):

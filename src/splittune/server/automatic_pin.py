@@ -7,6 +7,7 @@ old (journal/0303). Losing a candidate only delays the next pin.
 
 import asyncio
 import logging
+import os
 import time
 from pathlib import Path
 
@@ -15,8 +16,9 @@ from splittune.common.durability import commit_file, evict_cached_pages, hash_fi
 from splittune.model.checkpoint_files import open_checkpoint
 from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.messages import WeightKind
-from splittune.protocol.status import WarningKind
+from splittune.protocol.status import PoolStatus, WarningKind
 from splittune.replication.interface import PoolUnavailableError
+from splittune.server.monitoring.curves import compute_stride_steps
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)
@@ -61,6 +63,8 @@ class AutomaticPin:
         prefix = f".candidate-{control.timeline}-"
         for path in list(self._directory.glob(".candidate-*")):
             if is_responsible and path.name.startswith(prefix):
+                if path.stat().st_mtime > time.time():  # The clock was set back.
+                    await asyncio.to_thread(os.utime, path, (time.time(), time.time()))
                 if time.time() - path.stat().st_mtime < self._interval_seconds:
                     return
                 await self._pin_candidate(path, path.name.removeprefix(prefix), after_version)
@@ -78,12 +82,18 @@ class AutomaticPin:
                 await asyncio.to_thread(commit_file, path, self._directory / (prefix + sha256))
 
     async def _is_blocked(self) -> bool:
-        """Return whether the status warns about the model, and there is a pin to protect."""
+        """Return whether the status warns about the model, and there is a pin to protect.
+
+        Raises PoolUnavailableError if the status cannot tell.
+        """
         if self._member.ledger.control.pinned_checkpoint is None:
             return False
+        step_count = self._member.ledger.step_count
         status = await self._services.status.collect_status()
         if kinds := _BLOCKING_WARNING_KINDS.intersection(warning.kind for warning in status.warnings):
             _logger.warning("the pinned checkpoint stays as it is, because of %s", ", ".join(sorted(kinds)))
+        elif not _has_loss_evidence(status, step_count):
+            raise PoolUnavailableError(f"the status lacks the first or the last losses of {step_count=}")
         return bool(kinds)
 
     async def _pin_candidate(self, path: Path, sha256: str, after_version: int) -> None:
@@ -105,3 +115,12 @@ class AutomaticPin:
             return 0
         path = await self._services.checkpoints.fetch_verified_file(pinned.sha256)
         return (await asyncio.to_thread(open_checkpoint, path, pinned.sha256)).pool_version.step_count
+
+
+def _has_loss_evidence(status: PoolStatus, step_count: int) -> bool:
+    """`divergence` compares the ends of the loss curve, and a status omits the points that it cannot read."""
+    curve = status.health.loss_curve
+    if not curve or curve[-1].step_number < step_count:
+        return False
+    has_missing_history = any(warning.kind == WarningKind.MISSING_HISTORY for warning in status.warnings)
+    return has_missing_history or curve[0].step_number <= compute_stride_steps(curve[-1].step_number)

@@ -29,6 +29,11 @@ def compute_mean_loss(records: StepRecords) -> float:
     return float(np.average(records["loss"].astype(np.float64), weights=records["token_count"]))
 
 
+def compute_stride_steps(step_count: int) -> int:
+    """Return the distance between the points of a loss curve that ends at step_count."""
+    return max(_MIN_STRIDE_STEPS, 1 << (step_count // _MAX_POINT_COUNT).bit_length())
+
+
 class LossCurve:
     """Samples the step history at a stride that doubles as the history grows."""
 
@@ -42,7 +47,7 @@ class LossCurve:
     async def refresh_points(self) -> None:
         """Raises PoolUnavailableError. The points read before an error or a cancellation are kept."""
         step_count = self._member.ledger.step_count
-        stride = max(_MIN_STRIDE_STEPS, 1 << (step_count // _MAX_POINT_COUNT).bit_length())
+        stride = compute_stride_steps(step_count)
         ends = [*range(stride, step_count, stride), step_count]
         keys = [(end, min(end, stride, _MAX_STEPS_PER_POINT)) for end in ends if end]
         self._points = {key: self._points[key] for key in keys if key in self._points}
