@@ -10,7 +10,7 @@ _MAINTNORM, _BANKING77, _GCIDE = SiteCorpus("maintnorm"), SiteCorpus("banking77"
 
 
 class RunKind(Enum):
-    POOL = auto()  # One server process, and real devices.
+    POOL = auto()  # Server processes and real devices.
     IN_PROCESS = auto()  # The production training code without a network, as in `compare`.
     LARGE_ROUNDS = auto()  # See `large_rounds`.
 
@@ -31,7 +31,9 @@ class Case:
     has_faulty_device: bool = False
     overrides: dict[str, dict[str, float]] = field(default_factory=dict)  # Of the job's settings.
     server_thread_count: int | None = None  # Default: half of core_count.
-    restart_token_counts: tuple[int, ...] = ()  # The devices' tokens at which the server is killed.
+    restart_token_counts: tuple[int, ...] = ()  # The devices' tokens at which all servers are killed.
+    server_count: int = 1
+    server_core_count: int = 0  # The servers share this many cores. 0 does not pin them.
 
 
 # The longest come first, so that parallel runs end together.
@@ -91,6 +93,19 @@ CASES = {
         max_gaps=(4, 2),
         site_turn_count=1,
         overrides={"training": {"token_budget": 410_000}},  # With room for the steps in flight.
+        restart_token_counts=(220_000, 300_000),
+    ),
+    # The two cases above at once.
+    "three-servers": Case(
+        sites=(_MAINTNORM, _BANKING77),
+        read_token_counts=(400_000,),
+        max_gaps=(4, 2),
+        site_turn_count=1,
+        core_count=6,
+        server_count=3,
+        server_core_count=2,
+        server_thread_count=1,
+        overrides={"pool": {"target_round_seconds": 0.7}, "training": {"token_budget": 410_000}},
         restart_token_counts=(220_000, 300_000),
     ),
     # In these two, note_fraction gives the second site the last 30% of the tokens.

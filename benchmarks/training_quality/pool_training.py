@@ -1,7 +1,8 @@
-"""Trains through a running pool: one server process, and devices that step without pauses."""
+"""Trains through a running pool: server processes, and devices that step without pauses."""
 
 import dataclasses
 import multiprocessing
+import signal
 import tempfile
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -13,6 +14,7 @@ import safetensors.numpy
 from benchmarks.quality_monitoring import FaultyRuntime
 from benchmarks.training_quality.cases import Case
 from splittune.common.credentials import Credential
+from splittune.common.machine import list_usable_cores
 from splittune.device import Device, DeviceOptions, FrontRuntime
 from splittune.device.notes.reader import Note
 from splittune.emulation.pool.local_pool import LocalPool
@@ -66,9 +68,8 @@ class PoolTraining:
         """Start the devices of site, or all, and stop them once token_count tokens are acked."""
         while self.restart_token_counts and self.restart_token_counts[0] < token_count:
             self.train_until(self.restart_token_counts.pop(0), site)
-            self._pool.kill_server(0)
-            self._pool.start_server(0)
-            self._pool.wait_until_ready()
+            self._pool.stop_servers(signal.SIGKILL)
+            self._pool.start_servers()
         if self.token_count >= token_count:
             return
         plans, count = (
@@ -91,17 +92,20 @@ class PoolTraining:
 def start_pool_training(
     job: JobDirectory, devices: Sequence[Sequence[Note]], case: Case, faulty_device_id: str | None
 ) -> Iterator[PoolTraining]:
-    """The server and the devices share the case's cores. faulty_device_id uploads random labels."""
+    """The servers and the devices share the case's cores. faulty_device_id uploads random labels."""
     thread_count = case.server_thread_count or max(case.core_count // 2, 1)
+    process_count = max(case.core_count - (case.server_core_count or thread_count), 1)
     with (
         tempfile.TemporaryDirectory() as directory,
-        LocalPool(job, Path(directory), server_count=1, thread_count=thread_count, is_temporary=True) as pool,
+        LocalPool(
+            job, Path(directory), server_count=case.server_count, thread_count=thread_count, is_temporary=True
+        ) as pool,
     ):
+        for server in pool.servers:
+            server.cores = list_usable_cores()[: case.server_core_count]
         pool.start_servers()
         with pool.create_client() as client:
-            training = PoolTraining(
-                pool, client, devices, max(case.core_count - thread_count, 1), faulty_device_id
-            )
+            training = PoolTraining(pool, client, devices, process_count, faulty_device_id)
             training.restart_token_counts += case.restart_token_counts
             yield training
 

@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--steps", type=int, default=8000)
     parser.add_argument("--later-steps", type=int, nargs="+", default=[], help="further runs against `later`")
     parser.add_argument("--notes", type=int, help="the device's note count; by default none repeats")
+    parser.add_argument("--pool", type=json.loads, default={}, help="[pool] settings, as a JSON object")
     parser.add_argument("--random-signs", action="store_true")
     parser.add_argument("--label", default="default", help="copied to the output")
     variants.add_arguments(parser)
@@ -49,7 +50,7 @@ def main() -> None:
     torch.set_num_threads(1)
     job, later_path = JobDirectory(arguments.backs_directory / "trained"), arguments.backs_directory / "later"
     overrides = {name: json.loads(value) for name, value in (text.split("=") for text in arguments.settings)}
-    settings = apply_overrides(job.load_settings(), {"device": overrides})
+    settings = apply_overrides(job.load_settings(), {"device": overrides, "pool": arguments.pool})
     runtime = FrontRuntime(job.bundle_directory)
     runtime.manifest = settings.build_manifest()
     variants.install_variants(arguments, runtime.manifest)
@@ -84,7 +85,7 @@ def main() -> None:
                     break
                 if front.step_count in EVALUATED_STEP_COUNTS - {first_step_count}:
                     print_scores()
-                payload = runtime.compute_payload(front, step, seed)
+                payload = runtime.compute_payload(front, step, seed, settings.pool.get_upload_encoding())
                 activations = np.frombuffer(payload.plus + payload.minus, "<f2").astype(np.float32)
                 max_activation = max(max_activation, float(np.abs(activations).max()))
                 [score] = engine.compute_steps([payload], lambda tile_index, gradient: None)
