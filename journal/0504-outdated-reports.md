@@ -8,10 +8,18 @@ steps. The report of a replaced, empty disk had the same effect.
 **Fix.** Each start appends an id to the disk, and each manifest names its holders' ids. A report that lacks the id in the last rounds is
 refused, as is one that is over a day old. The commands clear the directories.
 
-**Not detectable.** Reports from the same day that agree with each other, with an empty etcd. A device's ticket then stops the pool
-([0508](0508-tickets-after-the-remedy.md)). Comparing epochs instead of ids was rejected, because a slow disk may skip a whole epoch.
+With an empty etcd, the command cannot recognize reports that are all equally outdated. So the record keeps the last log entry of each holder's
+report, and each starting server compares its log with that. A later entry fences the record. No server uses the record until at most one holder is
+unchecked, since two could have continued alone. Before, servers with old disks could start first and ack step numbers again, and a single later round
+without steps was deleted as an aborted one.
 
-**Test.** `test_recovery_refuses_reports_that_do_not_cover_the_last_round` in `tests/simulation/test_histories.py`;
-`tests/operations/recovery/test_documented_procedures.py` runs the manual's commands twice.
+| Rejected option | Reason |
+|---|---|
+| Compare epochs instead of start ids | A slow disk may skip a whole epoch. |
+| A challenge in the store, which `inspect-log` must copy | 0.3.0's documented commands give `inspect-log` no etcd options, so they would fail during an outage. A restored etcd would also bring an old challenge back. |
 
-**Cost.** Report format 3, one sync at each start, and 6 bytes a member in each manifest.
+**Test.** `test_recovery_refuses_reports_that_do_not_cover_the_last_round` and the two `test_recovery_from_reports_*` in
+`tests/simulation/test_histories.py`; `tests/operations/recovery/test_documented_procedures.py` has real servers.
+
+**Cost.** Report format 3, one sync and one read of etcd at each start, and 6 bytes a member in each manifest. After a recovery, the pool waits for all
+but one of the last round's members, unless the recovery had `--allow-possible-loss`.

@@ -1,13 +1,14 @@
 # A second recovery dropped the ticket limit
 
-**Found.** An independent, model-labelled test of [0531](0531-later-but-not-latest-disks.md). After a further recovery under a new prefix,
-a ticket that proved a loss stopped nothing.
+**Found.** An independent, model-labelled test of [0531](0531-later-but-not-latest-disks.md). After a further recovery, a ticket that proved a loss
+stopped nothing.
 
-**Cause.** The limit was inherited only from the record under the same prefix.
+**Cause.** Only the record had the limit, so an erased etcd lost it. The remedy of a second rollback replaced it with its own.
 
-**Fix.** It is inherited from any record of the pool. Still open: no log has the limit, so a recovery into an erased etcd drops it.
-Storing it in the manifests was not tried.
+**Fix.** Each manifest repeats the limit, and a recovery takes it from there, or else from any record of the pool. A new limit includes the one in
+effect. A remedy that is repeated with later reports before any commit moves the limit to their version.
 
-**Test.** `test_second_recovery_keeps_the_ticket_limit` in `tests/operations/recovery/test_commit_record.py`. Its case with an erased etcd is expected to fail.
+**Test.** `test_ticket_reveals_outdated_disks_after_a_further_recovery` in `tests/simulation/test_rollback_detection.py`, and
+`test_later_disks_end_a_rollback_for_good` in `tests/operations/recovery/test_documented_procedures.py`.
 
-**Cost.** None.
+**Cost.** Three integers in each manifest for each such remedy. Other pools' manifests are unchanged.

@@ -502,19 +502,67 @@ def test_server_whose_store_no_recovery_has_reached_answers_no_read():
     simulation.run(start_with_the_old_store)
 
 
-@pytest.mark.xfail(
-    reason="the reports equal those of a pool that has not run since (journal/0504)", strict=True
-)
-def test_recovery_into_an_empty_store_refuses_reports_that_are_all_outdated():
-    simulation = Simulation(91)
+@pytest.mark.parametrize("later_disks", ["intact", "without step records", "replaced"])
+def test_recovery_from_reports_that_are_all_outdated_answers_nothing(later_disks):
+    simulation = Simulation(91, server_count=4)
+
+    @run_after_warm_up(simulation)
+    async def reuse_reports():
+        simulation.cut_power(simulation.names)
+        reports = await build_reports(simulation, [])
+        start_servers(simulation, ["s2", "s3"])
+        await simulation.wait_for_acks()
+        await recover_store(simulation, reports=reports)
+        version, files = simulation.record.version, take_snapshots(simulation).files_by_name
+        for name in ("s2", "s3"):
+            removed_prefix = {"intact": (), "without step records": "history", "replaced": ""}[later_disks]
+            simulation.replace_disk(
+                name, {k: v for k, v in files[name].items() if not k.startswith(removed_prefix)}
+            )
+
+        for names in (["s0", "s1"], ["s2", "s3"]):  # The devices and the reader check every answer.
+            start_servers(simulation, names)
+            await asyncio.sleep(60)
+            assert simulation.record.version == version
+
+        errors = pop_mismatch_errors(simulation)
+        assert ["is behind" in error for error in errors] == [True] * (0 if later_disks == "replaced" else 4)
+        for name in ("s2", "s3"):
+            simulation.replace_disk(name, files[name])
+        await recover_store(simulation, is_erased=False)
+        start_servers(simulation, simulation.names)
+
+
+def test_recovery_from_reports_that_lack_only_the_last_round_is_refused_by_the_servers():
+    simulation = Simulation(92)
 
     async def reuse_reports():
         await simulation.wait_for_acks()
-        simulation.cut_power(simulation.names)
-        reports = await build_reports(simulation, [])
+        await take_idle_snapshots(simulation)
+        simulation.stop_clients()
+        reports, version = await build_reports(simulation, []), simulation.record.version
+        command = asyncio.create_task(execute_command(simulation, SetRevoked(["stolen"])))
+        while simulation.record.version == version:
+            await asyncio.sleep(0.0001)
+        command.cancel()
+        await recover_store(simulation, reports=reports)
         start_servers(simulation, simulation.names)
-        await simulation.wait_for_acks()
-        with pytest.raises(InsufficientEvidenceError):
-            await recover_store(simulation, reports=reports)
+        await asyncio.sleep(10)
+
+        assert ["is behind" in error for error in pop_mismatch_errors(simulation)] == [True] * 3
+        await recover_store(simulation, is_erased=False)
+        assert simulation.record.version == version + 1
 
     simulation.run(reuse_reports)
+
+
+@pytest.mark.parametrize(("absent_count", "allows_loss"), [(1, False), (2, True)])
+def test_recovered_pool_starts_without_a_reported_server(absent_count, allows_loss):
+    simulation = Simulation(93, server_count=4)
+
+    @run_after_warm_up(simulation)
+    async def start_the_others():
+        await recover_store(simulation, allows_loss=allows_loss)
+        start_servers(simulation, simulation.names[absent_count:])
+        await simulation.wait_for_acks()
+        start_servers(simulation, simulation.names)

@@ -6,6 +6,7 @@ import logging
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -41,6 +42,7 @@ from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
+from splittune.replication.recovery.report_checks import wait_until_reports_checked
 from splittune.replication.recovery.rescue import VersionRescue
 from splittune.replication.recovery.roll_forward import roll_record_forward
 from splittune.replication.recovery.startup import (
@@ -147,9 +149,9 @@ class Member:
         return self.ledger.control.rollback_evidence or (command.evidence if command else "")
 
     def get_ticket_limit(self) -> TicketLimit | None:
-        recovery = self._context.view.record.recovery
-        limit = recovery.ticket_limit if recovery else None
-        return limit if limit and limit.timeline == self.ledger.control.timeline else None
+        """Return None once an operator has confirmed a later rollback."""
+        limit, control = self._context.view.record.ticket_limit, self.ledger.control
+        return limit if limit and (limit.timeline == control.timeline or control.rollback_evidence) else None
 
     def get_pending_rollback(self) -> RecordRollback | None:
         """Return the command that the record requires before this member serves any device."""
@@ -407,10 +409,19 @@ class Member:
     async def _open_pool(self) -> None:
         context = self._context
         base_digest = await context.replica.trainer.compute_digest()
+        stores = self._metadata, context.log, self._history_files
+        read_checked_record = partial(open_pool, context.settings.job_id, base_digest, *stores)
+
+        def report_wait(reason: str) -> None:
+            self._supervisor.unavailable_reason = reason
+
         while True:
             try:
                 context.view.predecessor = await check_member_id_unused(context.info, self._metadata)
                 await repair_record(self._metadata)
+                await wait_until_reports_checked(
+                    context.info.member_id, *stores, read_checked_record, report_wait
+                )
                 await roll_record_forward(
                     context.info.member_id,
                     self._metadata,
@@ -418,9 +429,7 @@ class Member:
                     self._history_files,
                     context.replica.trainer.tile_sizes,
                 )
-                context.view.record = await open_pool(
-                    context.settings.job_id, base_digest, self._metadata, context.log, self._history_files
-                )
+                context.view.record = await read_checked_record()
                 return
             except (MetadataUnavailableError, OSError) as error:
                 if isinstance(error, OSError) and error.errno != errno.ENOSPC:

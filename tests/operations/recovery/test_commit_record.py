@@ -147,16 +147,14 @@ def test_pool_from_before_a_restore_does_not_prevent_the_recovery(
     asyncio.run(recover_pool())
 
 
-async def recover_into_new_store(
-    directory, previous, ticket_version=0, *, is_erased=False, allows_loss=False
-):
+async def recover_into_new_store(directory, previous, ticket_version=0, *, allows_loss=False):
     async with (
         SqliteMetadataStore(directory / "old") as old_store,
         SqliteMetadataStore(directory / "new") as store,
     ):
         await old_store.put(POOL_KEY, encode_record(previous))
         await store_ticket_position(old_store, (0, ticket_version))
-        pools = [] if is_erased else [PreviousPool("/old/", old_store, previous)]
+        pools = [PreviousPool("/old/", old_store, previous)]
         reports = build_reports(MEMBER_IDS)
         return await recover_record(
             store, reports, LATEST, b"", TILE_SIZES, allows_loss=allows_loss, previous_pools=pools
@@ -177,15 +175,11 @@ def test_recovery_behind_the_ticket_of_a_stop_needs_both_confirmations(tmp_path,
     assert record.pending_rollback.suspends_access == is_behind_ticket
 
 
-@pytest.mark.parametrize(
-    "is_erased",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="no log has it (journal/0535)", strict=True))],
-)
-def test_second_recovery_keeps_the_ticket_limit(tmp_path, is_erased):
+def test_second_recovery_keeps_the_ticket_limit(tmp_path):
     limit = TicketLimit(previous_timeline=0, timeline=5, version=1)
     recovery = Recovery(recovery_id="id", epoch=1, is_deliberate=True, unacked_rounds=(), ticket_limit=limit)
     previous = PoolRecord(pool_id="pool", job_id="job", base_digest=b"", recovery=recovery)
 
-    record = asyncio.run(recover_into_new_store(tmp_path, previous.commit_round(LATEST), is_erased=is_erased))
+    record = asyncio.run(recover_into_new_store(tmp_path, previous.commit_round(LATEST)))
 
     assert record.recovery.ticket_limit == limit

@@ -58,6 +58,11 @@ class Machines:
         self.pool.stop_servers(signal.SIGKILL)
         self.device.connection.close()
 
+    def erase_etcd(self):
+        self.etcd.kill_all_members()
+        shutil.rmtree(self.etcd.members[0].data_directory)
+        self.etcd.start_all_members()
+
     def run_procedure(self, heading):
         commands = re.search(rf"## {heading}\n.*?```sh\n(.*?)```", MANUAL, re.DOTALL)[1]
         subprocess.run(["bash", "-ec", SHELL_FUNCTIONS + commands], cwd=self.directory, check=True)
@@ -113,9 +118,7 @@ def test_recovery_works_twice_and_keeps_the_fixed_settings(machines):
     for count in (1, 2):
         machines.device.take_step()
         machines.stop_servers()
-        machines.etcd.kill_all_members()
-        shutil.rmtree(machines.etcd.members[0].data_directory)
-        machines.etcd.start_all_members()
+        machines.erase_etcd()
         if count == 1:
             assert "is behind" in machines.run_edited_server()
         for path in list(machines.directory.glob("**/reports/server-2.json")):
@@ -127,6 +130,25 @@ def test_recovery_works_twice_and_keeps_the_fixed_settings(machines):
             assert "training.learning_rate=0.00123" in machines.run_edited_server()
         machines.pool.start_servers()
         assert machines.client.read_device_acks("handheld") == machines.device.acks
+
+
+def test_servers_refuse_a_recovery_from_outdated_reports(machines):
+    pool = machines.pool
+    machines.stop_servers()
+    machines.run_procedure("Recover etcd's data")
+    pool.start_servers()
+    machines.device.take_step()
+    machines.stop_servers()
+    machines.erase_etcd()
+    command = ["recover-metadata", *map(str, machines.directory.glob("reports/*.json"))]
+    assert main([*command, f"--job-directory={pool.job.path}", *machines.etcd.build_serve_arguments()]) == 0
+
+    assert "is behind" in machines.run_refused_server()
+
+    assert "was outdated" in pool.servers[1].log_path.read_text()
+    machines.run_procedure("Recover etcd's data")
+    pool.start_servers()
+    assert machines.client.read_device_acks("handheld") == machines.device.acks
 
 
 def test_restore_works_twice_and_retires_the_previous_pool(machines, capsys):
@@ -154,7 +176,8 @@ def test_restore_works_twice_and_retires_the_previous_pool(machines, capsys):
     machines.device.take_step()
 
 
-def test_later_disks_end_a_rollback_for_good(machines, capsys):
+@pytest.mark.parametrize("is_etcd_erased", [False, True])
+def test_later_disks_end_a_rollback_for_good(machines, capsys, is_etcd_erased):
     def copy_disks(source_name, destination_name):
         for server in machines.pool.servers:
             shutil.rmtree(
@@ -169,6 +192,8 @@ def test_later_disks_end_a_rollback_for_good(machines, capsys):
     pool.start_servers()
     for _ in range(30):  # More rounds than the pool commits between the rollback and its stop.
         device.take_step()
+    first_ticket = device.obtain_grant().ticket
+    device.take_step()
     ticket = device.obtain_grant().ticket
     machines.stop_servers()
     copy_disks("data", "later")
@@ -179,8 +204,9 @@ def test_later_disks_end_a_rollback_for_good(machines, capsys):
     with contextlib.closing(other.connection):
         other.take_step()
         other_ticket = other.obtain_grant().ticket
-    assert retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused").cause == "paused"
+    assert retry_refusals(lambda: device.begin_step(last_ticket=first_ticket), "paused").cause == "paused"
     assert any(any(w.kind == "rollback" for w in machines.client.get_status().warnings) for _ in range(3000))
+    assert retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused").cause == "paused"
     operator_options = f"--url={pool.urls[0]}", f"--credential={pool.secrets.operator_credential_path}"
     assert main(["check-removal", "server-3", *operator_options, "--timeout-seconds=120"]) == 1
     assert "rollback" in capsys.readouterr().out
@@ -196,6 +222,11 @@ def test_later_disks_end_a_rollback_for_good(machines, capsys):
     with contextlib.closing(other.connection):
         assert retry_refusals(lambda: other.begin_step(last_ticket=other_ticket)).cause == "diverged"
     assert isinstance(retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused"), Grant)
+    if is_etcd_erased:
+        machines.stop_servers()
+        machines.erase_etcd()
+        machines.run_procedure("Recover etcd's data")
+        pool.start_servers()
     signer = pool.secrets.signer  # This ticket shows that the disks were not the latest ones.
     ticket = signer.sign_ticket(replace(signer.verify_ticket(ticket), version=1000))
     assert retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused").cause == "paused"

@@ -38,6 +38,7 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.formats.ticket_evidence import read_ticket_position
 from splittune.replication.ports import MetadataStore
+from splittune.replication.recovery.lost_commits import find_last_position
 from splittune.server.shared_settings import store_shared_settings
 
 # An epoch without a round leaves no trace in the logs, and its number must not be used again.
@@ -71,6 +72,7 @@ async def recover_record(
     old_records = [*filter(None, [stored]), *(pool.record for pool in previous_pools)]
     epochs = [item.entry.epoch for report in reports for item in report.entries]
     epoch = max(epochs + [old.epoch for old in old_records]) + _EPOCH_MARGIN
+    positions = {r.member_id: find_last_position(item.entry for item in r.entries) for r in reports}
     unacked_rounds = _find_unacked_rounds(stored, reports, tile_sizes)
     reports = [r for r in _omit_rounds(reports, unacked_rounds) if _includes_report(manifest, r)]
     record = PoolRecord(
@@ -96,10 +98,19 @@ async def recover_record(
             store = next((pool.metadata for pool in previous_pools if pool.record is old), metadata)
             if not await _check_ticket_evidence(store, record, allows_loss=allows_loss):
                 rollback = msgspec.structs.replace(rollback, suspends_access=True)
-    ticket_limit = _find_ticket_limit(record, old_records)
-    if abandoned and rollback and not rollback.suspends_access:
+    ticket_limit = manifest.ticket_limit or _find_ticket_limit(record, old_records)
+    if (
+        rollback
+        and not rollback.suspends_access
+        and rollback.timeline > (record.timeline or 0)
+        and (abandoned or any(old.ticket_limit for old in old_records))  # Or it repeats such a recovery.
+    ):
+        previous_limit = ticket_limit if ticket_limit and ticket_limit.timeline == record.timeline else None
         ticket_limit = TicketLimit(
-            previous_timeline=record.timeline or 0, timeline=rollback.timeline, version=record.version
+            previous_timeline=record.timeline or 0,
+            timeline=rollback.timeline,
+            version=record.version,
+            previous_limit=previous_limit or msgspec.UNSET,
         )
     recovery = Recovery(
         recovery_id=secrets.token_hex(4),
@@ -109,6 +120,9 @@ async def recover_record(
         ticket_limit=ticket_limit,
     )
     record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
+    if not allows_loss:
+        unchecked = {holder.member_id: positions.get(holder.member_id) for holder in record.holders}
+        record = msgspec.structs.replace(record, unchecked_reports=unchecked)
     await check_pools_stopped(previous_pools)
     await retire_pools(previous_pools, record.history_id)
     settings = max((report.shared_settings for report in reports), key=len)
@@ -134,8 +148,7 @@ async def _check_ticket_evidence(metadata: MetadataStore, record: PoolRecord, *,
 
 def _find_ticket_limit(record: PoolRecord, old_records: Sequence[PoolRecord]) -> TicketLimit | None:
     """Return the latest ticket_limit of record's pool under any prefix."""
-    recoveries = (old.recovery for old in old_records if old.recovery and old.pool_id == record.pool_id)
-    limits = [recovery.ticket_limit for recovery in recoveries if recovery.ticket_limit]
+    limits = (old.ticket_limit for old in old_records if old.ticket_limit and old.pool_id == record.pool_id)
     return max(limits, key=lambda limit: limit.timeline, default=None)
 
 
@@ -163,6 +176,10 @@ def _has_lost_commits(
         return old.step_count > 0
     if _is_behind_fence(record, old):
         return True
+    if old.unchecked_reports and old.commit_epoch < record.commit_epoch and old.version <= record.version:
+        # No server has used old. Its outdated reports may have ended with a round that was then aborted.
+        parent = old.ancestry._replace(version=old.version - 1)
+        return not record.ancestry.contains_commit(parent.get_last_commit())
     if not _is_dropped_child(old, record):
         return not record.contains_record(old)
     # No server acks a round that lacks copies. But the store may be restored from before it had them all.

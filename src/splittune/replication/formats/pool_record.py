@@ -67,6 +67,13 @@ class TicketLimit(msgspec.Struct, frozen=True, kw_only=True):
     previous_timeline: int
     timeline: int
     version: int
+    previous_limit: "TicketLimit | msgspec.UnsetType" = msgspec.UNSET  # That of previous_timeline.
+
+    def find_exceeded_version(self, timeline: int, version: int) -> int | None:
+        """Return the recovered version that a ticket with timeline and version exceeds, if there is one."""
+        if timeline >= self.previous_timeline:
+            return self.version if timeline < self.timeline and version > self.version else None
+        return self.previous_limit.find_exceeded_version(timeline, version) if self.previous_limit else None
 
 
 class Recovery(msgspec.Struct, frozen=True, kw_only=True):
@@ -104,6 +111,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # These two describe the parent's `JobControl`, after this round's `RecordRollback` commands.
     timeline: int | msgspec.UnsetType = msgspec.UNSET
     is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
+    ticket_limit: TicketLimit | msgspec.UnsetType = msgspec.UNSET  # The record's, for the next recovery.
 
     @property
     def ancestry(self) -> Ancestry:
@@ -163,6 +171,12 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     recovery: Recovery | msgspec.UnsetType = msgspec.UNSET
     # The history_id of a record in another store. No server uses this record any longer.
     replaced_by: str | msgspec.UnsetType = msgspec.UNSET
+    # The last (epoch, version) in each holder's report, or None for a lost member. See `report_checks`.
+    unchecked_reports: dict[str, tuple[int, int] | None] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def ticket_limit(self) -> TicketLimit | None:
+        return self.recovery.ticket_limit if self.recovery else None
 
     @property
     def history_id(self) -> str:
@@ -305,6 +319,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             format_version=FORMAT_VERSION,
             epoch=self.epoch + 1,
             members=members,
+            unchecked_reports=msgspec.UNSET if members else self.unchecked_reports,
             peak_member_count=peak_count,
             durable_snapshot_version=self.get_next_watermark(),
         )

@@ -1,4 +1,4 @@
-"""The (timeline, version) of the latest ticket that has stopped a pool. A lossless recovery reaches it."""
+"""The (timeline, version) of the latest ticket that has proven a rollback. Its remedy must reach it."""
 
 import msgspec
 

@@ -1,6 +1,6 @@
 """Compares the commits that one server can prove with the pool's record (journal/0500)."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -88,6 +88,11 @@ async def read_commit_evidence(
 async def read_manifest(log: RoundLog, entry: LogEntry) -> Manifest | None:
     encoded_manifest = await (await log.open_entry(entry)).read_blob(MANIFEST_BLOB)
     return msgspec.msgpack.decode(encoded_manifest, type=Manifest) if encoded_manifest else None
+
+
+def find_last_position(entries: Iterable[LogEntry]) -> tuple[int, int]:
+    """Return the highest (epoch, version), or (0, 0) without entries."""
+    return max(((entry.epoch, entry.version) for entry in entries), default=(0, 0))
 
 
 def is_entry_ahead(entry: LogEntry, record: PoolRecord) -> bool:

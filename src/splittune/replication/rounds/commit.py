@@ -160,6 +160,7 @@ class RoundCommit:
             start_ids=tuple(derive_start_id(member.incarnation) for member in record.members),
             timeline=control.timeline,
             is_rolled_back=is_rolled_back,
+            ticket_limit=record.ticket_limit or msgspec.UNSET,
             is_empty=result.updates[LEDGER_PART] == EMPTY_LEDGER_UPDATE or msgspec.UNSET,
             earlier_epochs=tuple(
                 (e, last) for e, last in epochs if e < record.epoch and last + 1 >= watermark

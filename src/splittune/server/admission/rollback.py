@@ -13,7 +13,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from splittune.common.signing import Ticket
-from splittune.protocol.control import RecordRollback
+from splittune.protocol.control import RecordRollback, SetAccessConfirmed, get_value_keys
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.formats.ticket_evidence import store_ticket_position
 from splittune.replication.interface import PoolUnavailableError
@@ -28,8 +28,15 @@ class RollbackDetector:
     def __init__(self, member: Member, wait_until_current: Callable[[], Awaitable[None]]) -> None:
         self._member = member
         self._wait_until_current = wait_until_current
-        self._commands: asyncio.Queue[tuple[RecordRollback, Ticket]] = asyncio.Queue()
+        self._commands: asyncio.Queue[RecordRollback | None] = asyncio.Queue()  # None: no new stop.
         self._reported_timeline: int | None = None
+        self._ticket_position = (0, 0)  # The latest (timeline, version) that was evidence.
+
+    @property
+    def is_pool_stopped(self) -> bool:
+        """Whether this server knows a rollback that no operator has confirmed."""
+        is_reported = self._reported_timeline == self._member.ledger.control.timeline
+        return is_reported or bool(self._member.get_rollback_evidence())
 
     @property
     def has_uncommitted_evidence(self) -> bool:
@@ -41,43 +48,60 @@ class RollbackDetector:
     async def check_ticket(self, device_id: str, ticket: Ticket, *, is_diverged: bool) -> None:
         """Start to stop the pool if ticket proves a rollback. Raises PoolUnavailableError.
 
+        During a stop, it stores the position of a later ticket, which a remedy must then reach.
         is_diverged says whether the pool rejects the device's current list. Otherwise that list, which
         extends the ticket's, needs no second comparison.
         """
-        if not self._find_evidence(ticket, is_diverged):
+        position = ticket.timeline, ticket.version
+        if not self._find_evidence(ticket, is_diverged) or (
+            self.is_pool_stopped and position <= self._ticket_position
+        ):
             return
         await self._wait_until_current()  # This server may only lag behind the one that signed the ticket.
-        if (evidence := self._find_evidence(ticket, is_diverged)) and not self.has_uncommitted_evidence:
+        if not (evidence := self._find_evidence(ticket, is_diverged)):
+            return
+        if self.is_pool_stopped:
+            if position > self._ticket_position:
+                self._ticket_position = position
+                self._commands.put_nowait(None)
+        elif not self.has_uncommitted_evidence:
+            self._ticket_position = max(self._ticket_position, position)
             self._reported_timeline = self._member.ledger.control.timeline
             command = RecordRollback(
                 previous_timeline=self._reported_timeline,
                 timeline=max(ticket.timeline + 1, time.time_ns()),
                 evidence=f"{device_id=} has a ticket that the pool signed {evidence}",
             )
-            self._commands.put_nowait((command, ticket))
+            self._commands.put_nowait(command)
 
     async def commit_evidence_forever(self, metadata: MetadataStore) -> None:
         while True:
-            command, ticket = await self._commands.get()
-            _logger.error("stopping the pool, which has lost acked steps: %s", command.evidence)
-            while self._member.ledger.control.timeline == command.previous_timeline:
+            if command := await self._commands.get():
+                _logger.error("stopping the pool, which has lost acked steps: %s", command.evidence)
+            while True:
                 with contextlib.suppress(PoolUnavailableError, MetadataUnavailableError):
-                    await store_ticket_position(metadata, (ticket.timeline, ticket.version))
+                    await store_ticket_position(metadata, self._ticket_position)
+                    if not command or command.previous_timeline != self._member.ledger.control.timeline:
+                        break
                     await self._member.execute_command(command)
                 await asyncio.sleep(_RETRY_SECONDS)
 
     def _find_evidence(self, ticket: Ticket, is_diverged: bool) -> str:
         """Return what ticket attests and this server's ledger lacks, or an empty string."""
         ledger = self._member.ledger
-        limit = self._member.get_ticket_limit() if ticket.timeline < ledger.control.timeline else None
-        if limit and ticket.timeline >= limit.previous_timeline and ticket.version > limit.version:
-            return f"at version={ticket.version}, but the pool was recovered at version={limit.version}"
-        if ticket.timeline < ledger.control.timeline:  # The pool has recorded that rollback.
-            return ""
-        if ticket.timeline > ledger.control.timeline:
+        control, last_version = ledger.control, ledger.version
+        if ticket.timeline < control.timeline:
+            limit = self._member.get_ticket_limit()
+            if limit and (version := limit.find_exceeded_version(ticket.timeline, ticket.version)):
+                return f"at version={ticket.version}, but the pool was recovered at {version=}"
+            if not control.rollback_evidence:  # An operator has chosen this history.
+                return ""
+            [access_key] = get_value_keys(SetAccessConfirmed())
+            last_version = control.command_versions[access_key] - 1  # The last one before the stop.
+        if ticket.timeline > control.timeline:
             return "after a rollback or a restore of which it has no record"
-        if ticket.version > ledger.version:
-            return f"at version={ticket.version}, but the pool was back at version={ledger.version}"
+        if ticket.version > last_version:
+            return f"at version={ticket.version}, but the pool was back at version={last_version}"
         if is_diverged:
             result = ledger.check_sequence(ticket.device_key, ticket.sequence, ticket.chain_hash)
             if isinstance(result, Rejection) and result.cause is RejectionCause.DIVERGED:

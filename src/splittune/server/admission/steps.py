@@ -88,7 +88,6 @@ class StepService:
     async def begin_step(
         self, caller: Caller, sequence: int, chain_hash: bytes, last_ticket: Ticket | None
     ) -> Permit | Ack:
-        await self.check_access(caller)
         if ack := await self._check_step(caller, sequence, chain_hash, last_ticket):
             # A process that has had this step's grant may only have lost the ack.
             if last_ticket is not None and last_ticket.sequence < sequence:
@@ -104,7 +103,6 @@ class StepService:
 
     async def submit_step(self, caller: Caller, upload: Upload) -> Receipt:
         """Concurrent attempts share one pending step, so reusing a ticket takes no memory or compute."""
-        await self.check_access(caller)
         ticket = upload.ticket
         if ack := await self._check_step(caller, ticket.sequence, ticket.chain_hash, ticket):
             self._detect_conflict(caller, ack, upload.payload_hash)
@@ -214,6 +212,9 @@ class StepService:
         self, caller: Caller, sequence: int, chain_hash: bytes, ticket: Ticket | None
     ) -> Ack | None:
         """Return the ack if the step is committed, or None if it is next and the job accepts steps."""
+        if ticket is not None and self.rollback_detector.is_pool_stopped:
+            await self.rollback_detector.check_ticket(caller.device_id, ticket, is_diverged=True)
+        await self.check_access(caller)
         member = self._member
         result = member.check_sequence(caller.device_key, sequence, chain_hash)
         if not isinstance(result, Ack) and (
