@@ -7,7 +7,7 @@ import pytest
 
 from splittune.cli.main import main
 from splittune.common.checked_file import DamagedFileError
-from splittune.job.checksums import verify_job_files
+from splittune.job.checksums import verify_job_files, write_checksums
 from tests.device.test_recovery import delete_file, flip_middle_bit, truncate_file
 from tests.support.commands import build_command
 from tests.support.jobs import copy_tiny_job
@@ -85,4 +85,16 @@ def test_only_the_int8_graph_may_be_missing(tmp_path):
 
     (job.huggingface_directory / "tokenizer_config.json").unlink()
     with pytest.raises(DamagedFileError, match=r"tokenizer_config\.json is missing"):
+        verify_job_files(job)
+
+
+def test_missing_file_of_an_export_subdirectory_is_refused(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    template_path = job.huggingface_directory / "additional_chat_templates" / "tool_use.jinja"
+    template_path.parent.mkdir()
+    template_path.write_text("{{ messages }}")
+    write_checksums(job)
+    template_path.unlink()
+
+    with pytest.raises(DamagedFileError, match=r"tool_use\.jinja is missing"):
         verify_job_files(job)

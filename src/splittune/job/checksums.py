@@ -57,7 +57,7 @@ def _list_files(job: JobDirectory, *, has_export_files: bool = False) -> dict[st
     paths = [job.back_weights_path, job.bundle_directory / bundle.GRAPH_FILE_NAME]
     paths += job.bundle_directory.glob(bundle.INT8_GRAPH_FILE_NAME)  # An operator may delete it.
     if has_export_files:
-        paths += filter(Path.is_file, job.huggingface_directory.glob("*"))
+        paths += filter(Path.is_file, job.huggingface_directory.rglob("*"))
     if job.load_settings().architecture.has_learned_positions:
         paths.append(job.position_weights_path)
     return {path.relative_to(job.path).as_posix(): path for path in paths}

@@ -61,6 +61,9 @@ class CsvParser:
         self._names: list[str] = []
         self._delimiter = ""
         self._row_lines: list[Line] = []  # Of the row that is being parsed.
+        self._has_data_row = False
+        self._has_name_as_value = False  # Another column had the value required_column, as a type may.
+        csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_CHARACTERS))  # The limit is process-wide.
 
     def read_rows(self, encoding: str) -> Iterator[CsvRow]:
         """Yield the nonempty rows of the whole file."""
@@ -103,6 +106,7 @@ class CsvParser:
                 if name_prefix in line.lower() and self._is_repeated_header(line_number, line):
                     self._set_header(line_number, split_field_names(line, self._delimiter))
                 else:
+                    self._has_data_row = True
                     yield line_number, self._build_row(line_number, values)
         except csv.Error as error:
             if is_complete or not has_ended:
@@ -119,10 +123,20 @@ class CsvParser:
         lines = [line for _, line in self._row_lines if line]
         text = "".join(value for value in values if "\n" in value)
         is_prose = self._delimiter != "\t" and f"{self._delimiter} " in text
-        has_field_delimiter = not is_prose and self._delimiter in prose_delimiter.sub("", text)
-        if has_field_delimiter and all(line.count(self._delimiter) == len(self._names) - 1 for line in lines):
+        has_field_delimiter = self._delimiter in prose_delimiter.sub("", text)
+        if has_field_delimiter and all(self._is_whole_row(line, is_prose=is_prose) for line in lines):
             last_line_number = self._row_lines[-1][0]
             raise csv.Error(f"a quote joins the rows of this line to line {last_line_number} into one value")
+
+    def _is_whole_row(self, line: str, *, is_prose: bool) -> bool:
+        """In prose, a delimiter before a space separates nothing, and only required_column has spaces."""
+        if not is_prose:
+            return line.count(self._delimiter) == len(self._names) - 1
+        fields = line.replace(f"{self._delimiter} ", " ").split(self._delimiter)
+        return len(fields) == len(self._names) and all(
+            name == self._required_column or " " not in field
+            for name, field in zip(self._names, fields, strict=True)
+        )
 
     def _build_row(self, line_number: int, values: list[str]) -> dict[str, str]:
         names = self._names
@@ -165,9 +179,15 @@ class CsvParser:
         """Concatenated files repeat their header, possibly with reordered or other columns."""
         fields, column = split_field_names(line, self._delimiter), self._required_column
         names, header = set(fields) - {""}, set(self._names) - {""}
-        if names == header or column not in names or len(names & header) == 1:
+        if names == header or column not in names:
             return names == header
-        if names < header or names > header or fields.index(column) == self._names.index(column):
+        is_moved = fields.index(column) != self._names.index(column)
+        if names & header == {column}:
+            has_only_names = all(map(str.isidentifier, names)) and not re.search(r"\w +\w", line)
+            if self._has_name_as_value or not (is_moved and has_only_names and self._has_data_row):
+                self._has_name_as_value |= is_moved
+                return False
+        elif names < header or names > header or not is_moved:
             return True
         cause = f"the row may be data, or a header that moves the {column!r} column"
         hint = "give all headers the same names, or rename the column that is also a value"

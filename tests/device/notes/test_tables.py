@@ -1,0 +1,52 @@
+"""Tables in which a row may be a header, or a quote may join rows."""
+
+import pytest
+
+from splittune.common.errors import InvalidInputError
+from tests.device.notes.test_reader import parse_notes
+
+
+@pytest.fixture
+def parse_texts(tmp_path):
+    return lambda content: [note.text for note in parse_notes(content.encode(), tmp_path / "a.csv")]
+
+
+def mark_as_valid_csv(content):
+    mark = pytest.mark.xfail(strict=True, reason="a correct writer produces the same bytes (journal/0803)")
+    return pytest.param(content, marks=mark)
+
+
+@pytest.mark.parametrize("header", ["text,time", "Text,created_at", mark_as_valid_csv("text,Created at")])
+def test_header_that_shares_only_a_moved_text_column_is_an_error(parse_texts, header):
+    with pytest.raises(InvalidInputError, match="line 3: the row may be data, or a header"):
+        parse_texts(f"id,text\n1,bin empty\n{header}\npallet damaged,12:30\n")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [["text,ok", "text,done"], ["voice,ok", "text,bin empty", "text,done"], ["voice,ok", "voice,text"]],
+)
+def test_column_with_the_value_text_is_data(parse_texts, rows):
+    assert parse_texts("\n".join(["type,text", *rows])) == [row.partition(",")[2] for row in rows]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        'id,text\n1,"fragile, top\n2,bin empty\n3,pipe 12"\n',
+        'text;site\n"fragile;north\nwet; pipe 12";south\n',
+        mark_as_valid_csv('id,text\n1,"fragile\n2,4 pipes of 12"\n'),
+    ],
+)
+def test_stray_quote_among_notes_that_contain_the_delimiter_is_an_error(parse_texts, content):
+    with pytest.raises(InvalidInputError, match="a quote joins the rows"):
+        parse_texts(content)
+
+
+@pytest.mark.parametrize("text", ["damaged, wet\nbins A1,A2", "short, again\n1,000 cases"])
+def test_quoted_prose_with_a_delimiter_in_each_line_is_one_note(parse_texts, text):
+    assert parse_texts(f'id,text\n1,"{text}"\n') == [text]
+
+
+def test_unused_column_may_fill_the_limit_of_a_row(parse_texts):
+    assert parse_texts(f"photo,text\n{'A' * 1_000_000},bin empty\n") == ["bin empty"]
