@@ -231,3 +231,46 @@ def test_row_that_may_be_a_header_with_a_moved_text_column_is_an_error():
 def test_quoted_lines_with_a_comma_of_prose_are_one_note():
     text = "pallet damaged\nbins A1,A2\ntold Bob, twice"
     assert parse_notes(f'id,text\n1,"{text}"\n'.encode(), Path("a.csv")) == [Note(text)]
+
+
+@pytest.mark.parametrize(
+    ("encoding", "text", "utf8_text"),
+    [
+        *(("cp1252", "café", text) for text in ("voilà", "5 €", "torn ✓", "нет")),
+        ("latin-1", "Malmö", "Straße"),
+        ("cp1251", "нет", "да"),
+        ("gbk", "货位", "破损"),
+    ],
+)
+@pytest.mark.parametrize(
+    ("name", "template"),
+    [
+        ("a.txt", b"ok\n%b\n%b"),
+        ("a.csv", b"text\r\n%b\r\n%b\r\nok\r\n"),
+        ("a.json", b'[\n"%b",\n"%b"]'),
+    ],
+)
+def test_utf8_line_in_another_encoding_is_an_error(name, template, encoding, text, utf8_text):
+    with pytest.raises(InvalidInputError, match=f"{name}, line 3: .* is UTF-8, but encoding='{encoding}'"):
+        parse_notes(template % (text.encode(encoding), utf8_text.encode()), Path(name), encoding=encoding)
+
+
+def test_utf8_character_that_spans_two_chunks_is_an_error():
+    content = b"\n" * (2**18 - 4) + "café\n".encode()
+    with pytest.raises(InvalidInputError, match=f"line {2**18 - 3}: 'café' is UTF-8"):
+        parse_notes(content, Path("a.txt"), encoding="cp1252")
+
+
+@pytest.mark.parametrize(
+    ("encoding", "text"),
+    [
+        *(("cp1252", text) for text in ("NESTLÉ® NESCAFÉ®", "Fuß…", "CASSÉ\xa0!", "«\xa0cassé\xa0»")),
+        ("cp1251", "\u041d\u0456"),
+        ("gbk", "状态"),
+        ("gbk", "A1位"),
+        ("utf-8", "cafÃ©"),
+        ("utf-16-le", "\ua9c3"),
+    ],
+)
+def test_text_that_resembles_utf8_is_read_in_its_encoding(encoding, text):
+    assert parse_notes(text.encode(encoding), Path("a.txt"), encoding=encoding) == [Note(text)]
