@@ -172,6 +172,13 @@ def test_client_with_one_url_reconnects_after_unavailable(fake_pool):
     assert len(threads) == 3
 
 
+def test_client_leaves_a_server_that_is_overloaded_with_downloads(fake_pool):
+    fake_pool.faults["bundle/front.onnx"].append(refuse_request(RefusalCause.OVERLOADED))
+    with fake_pool.run_server():
+        assert run_client(*fake_pool.arguments, "--steps=1")["sequence"] == 1
+    assert [url for url, name in fake_pool.requests if name == "bundle/front.onnx"] == fake_pool.urls
+
+
 def test_each_note_gets_its_passes_when_the_file_changes(fake_pool, tmp_path):
     for indexes, step_count in ((range(10), 3), (range(20), 5), (range(20), 100), (range(15, 30), 100)):
         (tmp_path / "notes.txt").write_text("".join(f"pallet {index} short\n" for index in indexes))

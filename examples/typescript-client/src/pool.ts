@@ -88,7 +88,8 @@ export class Pool {
 
   private async waitAfterRefusal(endpoint: string, refusal: Message & { type: "refusal" }): Promise<void> {
     console.error(`${endpoint} refused: ${refusal.cause}`);
-    if (refusal.cause === "unavailable") this.failOver();
+    const isRead = endpoint !== "begin" && endpoint !== "submit";
+    if (refusal.cause === "unavailable" || (refusal.cause === "overloaded" && isRead)) this.failOver();
     await sleep(1000 * refusal.retry_after_seconds * (1 + Math.random() / 2));
   }
 

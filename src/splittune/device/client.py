@@ -59,7 +59,8 @@ _INACTIVITY_HEARTBEAT_RATIO = 1.75  # Allows one retransmission of a lost heartb
 _MULTIPLIER_GROWTH = 2.0
 _MULTIPLIER_DECAY = 0.9
 _MAX_MULTIPLIER = 16.0
-_REQUESTS_WITH_HEARTBEATS = ("begin", "submit", "job")
+_STEP_REQUESTS = ("begin", "submit")
+_REQUESTS_WITH_HEARTBEATS = (*_STEP_REQUESTS, "job")
 _MAX_IMMEDIATE_RETRY_COUNT = 2  # More refusals in a row suggest that the whole pool is unavailable.
 
 _Reply = TypeVar("_Reply")
@@ -249,6 +250,8 @@ class DeviceClient:
             delay_seconds = reply.retry_after_seconds * (1 + _RETRY_AFTER_JITTER * random.random())
             if reply.cause is RefusalCause.UNAVAILABLE and self._leave_unavailable_server(reply):
                 delay_seconds = 0.0
+            if reply.cause is RefusalCause.OVERLOADED and self.request_name not in _STEP_REQUESTS:
+                self.connection.fail_over()  # Each server has its own limit of concurrent reads.
             raise RetryableError(f"{source} refused the request ({reply.cause})", delay_seconds, reply.cause)
         if isinstance(reply, Rejection):
             self._record_failure(RejectionEvent, cause=reply.cause, message=reply.message)
