@@ -70,6 +70,7 @@ class FakePool:
             "heartbeat_seconds": math.inf,
             "lifetime_seconds": 0.0,
             "encodings": ("float16",),
+            "max_pass_marker_size_bytes": messages.MAX_PASS_MARKER_SIZE_BYTES,
         }
         self.resumed_urls: list[str] = []  # One for each connection that resumed a TLS session.
         self.faults: dict[str, deque[Fault]] = defaultdict(deque)  # By request name; each applies once.

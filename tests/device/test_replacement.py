@@ -114,3 +114,37 @@ def test_damaged_log_repeats_no_note(pool, open_device, tmp_path):
     zero_file(find_file(tmp_path, "acks.log"))
     with open_device(notes=OLD_NOTES) as device:
         assert device.train(1000) == 0
+
+
+def test_marker_has_the_size_that_the_pool_accepts(pool, open_device):
+    del pool.grant_fields["max_pass_marker_size_bytes"]  # As in release 0.3.0.
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(2)
+    pool.grant_fields["max_pass_marker_size_bytes"] = 11
+    for directory_name, step_count in (("second", 2), ("third", 1000)):
+        with open_device(directory_name, OLD_NOTES) as device:
+            device.train(step_count)
+
+    assert [len(payload.pass_marker) for payload in pool.payloads[:4]] == [8, 8, 11, 11]
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
+
+
+def test_isolated_marker_returns_whole_from_the_history(pool, open_device, monkeypatch):
+    """The limit makes this history long for 38 bits of hash, but not for 62."""
+    monkeypatch.setattr("splittune.device.notes.pass_markers._MAX_FALSE_MATCH_PROBABILITY", 2**-45)
+    for notes in (NEW_NOTES[:2], OLD_NOTES, NEW_NOTES[2:4]):
+        with open_device(notes=notes) as device:
+            device.train(1000)
+    with open_device("replacement", OLD_NOTES + NEW_NOTES[4:]) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
+@pytest.mark.xfail(strict=True, reason="it equals a note that was moved or restored (journal/0971)")
+def test_new_note_that_equals_a_trimmed_one_gets_its_passes(open_device):
+    for notes in (["torn label", "bin empty"], ["bin empty"]):
+        with open_device(notes=notes) as device:
+            device.train(1000)
+    with open_device(notes=["bin empty", "torn label"]) as device:
+        assert device.train(1000) == PASS_COUNT

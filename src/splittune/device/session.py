@@ -36,7 +36,7 @@ from splittune.protocol.events import (
 )
 from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_payload, hash_steps
 from splittune.protocol.messages import (
-    PASS_MARKER_SIZE_BYTES,
+    MAX_PASS_MARKER_SIZE_BYTES,
     Ack,
     BeginRequest,
     Encoding,
@@ -269,7 +269,8 @@ class JobSession:
         self.get_state().store_ticket(grant.ticket)
 
     def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _EncodedUpload:
-        payload = step.payload
+        marker = step.payload.pass_marker[-grant.max_pass_marker_size_bytes :]
+        payload = msgspec.structs.replace(step.payload, pass_marker=marker)
         payload_hash = hash_payload(payload)
         self._recorder.record_payload(payload_hash, payload)
         sent_step = SentStep(payload.token_count, step.segment_keys)
@@ -331,7 +332,7 @@ class JobSession:
                 )
             segment_keys, marker = (
                 step.segment_keys if step else (),
-                ack.payload_hash[-PASS_MARKER_SIZE_BYTES:],
+                ack.payload_hash[-MAX_PASS_MARKER_SIZE_BYTES:],
             )
             records.append(AckRecord(ack.step_number, seed, ack.scalar, segment_keys, marker))
 

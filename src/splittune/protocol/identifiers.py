@@ -4,7 +4,7 @@ import hashlib
 import struct
 from collections.abc import Iterable
 
-from splittune.protocol.messages import PASS_MARKER_SIZE_BYTES, Encoding, StepPayload
+from splittune.protocol.messages import MAX_PASS_MARKER_SIZE_BYTES, Encoding, StepPayload
 
 HASH_SIZE_BYTES = 16
 EMPTY_CHAIN_HASH = bytes(HASH_SIZE_BYTES)
@@ -43,5 +43,5 @@ def hash_payload(payload: StepPayload) -> bytes:
     for field in fields:
         digest.update(struct.pack("<I", len(field)))
         digest.update(field)
-    marker = payload.pass_marker[:PASS_MARKER_SIZE_BYTES]
+    marker = payload.pass_marker[:MAX_PASS_MARKER_SIZE_BYTES]
     return digest.digest()[: HASH_SIZE_BYTES - len(marker)] + marker

@@ -19,7 +19,8 @@ import msgspec
 
 PROTOCOL_VERSION = 1
 CONTENT_TYPE = "application/msgpack"
-PASS_MARKER_SIZE_BYTES = 8
+PASS_MARKER_SIZE_BYTES = 8  # The only size that pools of releases 0.2.0 and 0.3.0 accept.
+MAX_PASS_MARKER_SIZE_BYTES = 11
 
 
 class Encoding(StrEnum):
@@ -49,7 +50,7 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     minus: bytes  # One row per token. In the int8 encoding, the difference minus - plus.
     encoding: Encoding = Encoding.FLOAT16
     unseen_token_count: int = 0  # This many leading tokens belong to notes on their first pass.
-    # Empty, or 8 opaque bytes that become the end of the payload hash, and so return in the history.
+    # Empty, or 8 to 11 opaque bytes that become the end of the payload hash, and so return in the history.
     pass_marker: bytes = b""
 
     @property
@@ -99,6 +100,7 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     )
     encodings: tuple[str, ...]  # Those that an upload should use. Clients skip unknown names.
     accepts_pass_marker: bool = True  # Devices of release 0.2.0 send no marker without it.
+    max_pass_marker_size_bytes: int = PASS_MARKER_SIZE_BYTES
 
 
 class Ack(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="ack"):

@@ -7,7 +7,12 @@ import numpy as np
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobSettings
 from splittune.protocol.activations import MIN_SCALE, decode_passes, get_row_size, view_int8_rows
-from splittune.protocol.messages import PASS_MARKER_SIZE_BYTES, Encoding, StepPayload
+from splittune.protocol.messages import (
+    MAX_PASS_MARKER_SIZE_BYTES,
+    PASS_MARKER_SIZE_BYTES,
+    Encoding,
+    StepPayload,
+)
 
 _FLOAT16_MAGNITUDE_MASK = 0x7FFF
 _ENVELOPE_SIZE_BYTES = 1024
@@ -49,9 +54,11 @@ class PayloadValidator:
             raise InvalidInputError(
                 f"unseen_token_count={payload.unseen_token_count} must be between 0 and {token_count=}"
             )
-        if len(payload.pass_marker) not in (0, PASS_MARKER_SIZE_BYTES):
+        marker_size_bytes = len(payload.pass_marker)
+        if 0 < marker_size_bytes < PASS_MARKER_SIZE_BYTES or marker_size_bytes > MAX_PASS_MARKER_SIZE_BYTES:
             raise InvalidInputError(
-                f"pass_marker has {len(payload.pass_marker)} bytes; expected 0 or {PASS_MARKER_SIZE_BYTES}"
+                f"pass_marker has {marker_size_bytes} bytes; "
+                f"expected 0, or {PASS_MARKER_SIZE_BYTES} to {MAX_PASS_MARKER_SIZE_BYTES}"
             )
         self._validate_size("plus", payload.plus, payload.encoding, token_count)
         self._validate_size("minus", payload.minus, payload.encoding, token_count)

@@ -51,12 +51,10 @@ def test_replacement_with_many_notes_continues_with_the_next_note(create_packer)
 
 
 @pytest.mark.parametrize(
-    ("earlier_count", "later_count", "new_note_count", "is_trusted"),
-    [(9000, 9000, 1, True), (400_000, 0, 1, True), (200_000, 200_000, 0, True), (200_000, 200_000, 1, False)],
+    ("earlier_count", "later_count", "new_note_count"),
+    [(9000, 9000, 1), (400_000, 0, 1), (200_000, 200_000, 0), (200_000, 200_000, 1)],
 )
-def test_marker_of_an_earlier_release_counts_unless_it_may_match_by_chance(
-    create_packer, earlier_count, later_count, new_note_count, is_trusted
-):
+def test_marker_of_an_earlier_release_counts(create_packer, earlier_count, later_count, new_note_count):
     texts, generator = [f"bin {index}" for index in range(100)], random.Random(0)
     keys = {key for step in pack_all_steps(create_packer(texts)) for key in step.segment_keys}
     markers = [generator.randbytes(8) for _ in range(earlier_count + later_count)]
@@ -66,4 +64,29 @@ def test_marker_of_an_earlier_release_counts_unless_it_may_match_by_chance(
     replacement.restore_passes(markers)
 
     pass_count = sum(len(step.segment_keys) for step in pack_all_steps(replacement))
-    assert pass_count == 4 * (new_note_count + (0 if is_trusted else len(texts)))
+    assert pass_count == 4 * new_note_count
+
+
+def restore_isolated_marker(create_packer, convert_marker):
+    """Return the pass counts that are left after a first step, whose marker lies among 400,000 others."""
+    texts, generator = [f"bin {index}" for index in range(100)], random.Random(0)
+    step = create_packer(texts).pack_step(0)
+    markers = [generator.randbytes(len(step.pass_marker)) for _ in range(400_000)]
+    markers.insert(200_000, convert_marker(step.pass_marker))
+    replacement = create_packer([*texts, "new"])
+    replacement.restore_passes(markers)
+    counts = Counter(key for step in pack_all_steps(replacement) for key in step.segment_keys)
+    return {counts.pop(key) for key in step.segment_keys}, set(counts.values())
+
+
+def test_isolated_marker_counts_in_a_long_history(create_packer):
+    assert restore_isolated_marker(create_packer, lambda marker: marker) == ({3}, {4})
+
+
+def test_fingerprint_that_matches_by_chance_skips_no_pass(create_packer):
+    assert restore_isolated_marker(create_packer, lambda marker: bytes(3) + marker[-8:]) == ({4}, {4})
+
+
+@pytest.mark.xfail(strict=True, reason="8 bytes cannot rule out a match by chance (journal/0970)")
+def test_isolated_marker_that_a_pool_of_release_0_3_0_stored_counts_in_a_long_history(create_packer):
+    assert restore_isolated_marker(create_packer, lambda marker: marker[-8:]) == ({3}, {4})

@@ -30,6 +30,15 @@ def format_submit_header(device, size_bytes):
     ).encode()
 
 
+@pytest.mark.parametrize("size_bytes", [8, 11])
+def test_pass_marker_ends_the_payload_hash(create_device, size_bytes):
+    device, marker = create_device(), bytes(range(size_bytes))
+    grant = device.obtain_grant()
+    ack = retry_refusals(lambda: device.submit_step(grant.ticket, device.build_payload(pass_marker=marker)))
+    assert grant.max_pass_marker_size_bytes == 11
+    assert ack.payload_hash == hash_payload(device.build_payload())[:-size_bytes] + marker
+
+
 def test_retry_gets_original_ack_from_every_server_even_if_paused_and_stale(pool, operator, create_device):
     device, other = create_device(), create_device()
     grant = device.obtain_grant()

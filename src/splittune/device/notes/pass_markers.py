@@ -1,21 +1,27 @@
-"""Eight bytes per step from which a replacement device recovers its pass counts (journal/0163, 0757).
+"""Eleven bytes per step from which a replacement device recovers its pass counts (journal/0163, 0757, 0970).
 
 A marker says: none of my first n segments has a priority below this threshold. Its upper bits, the
 fingerprint, identify those segments by a keyed hash, and the others are the threshold, rounded down. A device
 with the same segments, followed by any others, raises their pass counts to match. Other notes match no
 marker. The counts are exact, because a step ends only where a threshold can describe it.
+
+Those are the last 8 bytes. The first 3, the extension, are further bits of the hash. A pool of release 0.3.0
+or earlier stores no extension, and its history has arbitrary bytes there.
 """
 
 import hashlib
 from array import array
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 
 from splittune.device.notes.compact import Keys
 from splittune.device.notes.schedule import PASS_COUNT_SHIFT, SegmentSchedule
-from splittune.protocol.messages import PASS_MARKER_SIZE_BYTES
+from splittune.protocol.messages import MAX_PASS_MARKER_SIZE_BYTES, PASS_MARKER_SIZE_BYTES
 
+_EXTENSION_BIT_COUNT = 8 * (MAX_PASS_MARKER_SIZE_BYTES - PASS_MARKER_SIZE_BYTES)
+_EXTENSION_SHIFT = 64 - _EXTENSION_BIT_COUNT  # Selects bits of the hash that the fingerprint lacks.
 _MARKER_MASK = (1 << 8 * PASS_MARKER_SIZE_BYTES) - 1
 _MAX_PASS_BIT_COUNT = 8
 _THRESHOLD_BIT_COUNT = 26  # Of the pass count, and of the position within that pass.
@@ -23,8 +29,13 @@ _THRESHOLD_MASK = (1 << _THRESHOLD_BIT_COUNT) - 1
 # Histories also have the first format, from releases 0.2.0 and 0.3.0. Its position has 12 bits.
 _FIRST_THRESHOLD_MASK = (1 << 20) - 1
 _FIRST_PRIORITY_SHIFT = PASS_COUNT_SHIFT - 12
-# Up to this many pairs of a fingerprint and a prefix, a false match has a probability of about 1e-4.
-_MAX_TRUSTED_COMPARISON_COUNT = 2**25
+_MAX_FALSE_MATCH_PROBABILITY = 2**-13
+
+
+class _Match(NamedTuple):
+    segment_index: int  # Of the last segment that the marker covers.
+    threshold: int
+    hash_bit_count: int  # The number of bits that matched.
 
 
 class PassMarkers:
@@ -36,19 +47,21 @@ class PassMarkers:
         self._priority_shift = PASS_COUNT_SHIFT + pass_bit_count - _THRESHOLD_BIT_COUNT
         # In the order of their steps: the highest marker of each run with one fingerprint.
         self._markers = array("Q")
+        self._extensions = array("I")  # By index in _markers.
         self.reset_progress()
 
     def reset_progress(self) -> None:
         """Call after the schedule's segments were cleared."""
         self._checked_count = self._checked_key_sum = 0
-        # By index in _markers: the index of the last segment that the marker covers, and its threshold.
-        self._matches: dict[int, tuple[int, int]] = {}
+        self._matches: dict[int, _Match] = {}  # By index in _markers.
 
     def create_marker(self, taken_count: int) -> bytes:
         """Return the marker that holds after a pass over the schedule's next taken_count segments."""
         threshold = min(self._compute_threshold(taken_count), _THRESHOLD_MASK)
-        marker = self._hash_segments(self._schedule.key_sum) << _THRESHOLD_BIT_COUNT | threshold
-        return (marker & _MARKER_MASK).to_bytes(PASS_MARKER_SIZE_BYTES, "little")
+        segment_hash = self._hash_segments(self._schedule.key_sum)
+        marker = (segment_hash << _THRESHOLD_BIT_COUNT | threshold) & _MARKER_MASK
+        extended_marker = marker << _EXTENSION_BIT_COUNT | segment_hash >> _EXTENSION_SHIFT
+        return extended_marker.to_bytes(MAX_PASS_MARKER_SIZE_BYTES, "little")
 
     def is_exact(self, taken_count: int) -> bool:
         """Return whether that marker implies the pass over each of the taken segments."""
@@ -58,17 +71,19 @@ class PassMarkers:
     def add_markers(self, markers: Iterable[bytes]) -> None:
         """Keep markers for `raise_pass_counts`. Arbitrary bytes, as in a payload hash, have no effect."""
         for marker in filter(None, markers):
-            value = int.from_bytes(marker, "little")
+            value = int.from_bytes(marker[-PASS_MARKER_SIZE_BYTES:], "little")
             if self._markers and self._markers[-1] ^ value <= _THRESHOLD_MASK:
                 value = max(value, self._markers.pop())
+                self._extensions.pop()
             self._markers.append(value)
+            self._extensions.append(int.from_bytes(marker[:-PASS_MARKER_SIZE_BYTES], "little"))
             self.reset_progress()
 
     def raise_pass_counts(self) -> Keys:
         """Apply the markers that match a prefix of the segments, and return a key for each added pass."""
         if not self._find_matches() or not (matches := self._select_trusted_matches()):
             return np.empty(0, np.uint64)
-        indexes, values = zip(*matches, strict=True)
+        indexes, values, _ = zip(*matches, strict=True)
         thresholds = np.zeros(max(indexes) + 1, np.uint64)
         np.maximum.at(thresholds, list(indexes), np.array(values, np.uint64))
         return self._schedule.raise_priorities(np.maximum.accumulate(thresholds[::-1])[::-1])
@@ -93,18 +108,21 @@ class PassMarkers:
             for index in np.flatnonzero(fingerprints[offsets] == markers | mask).tolist():
                 threshold = (self._markers[index] & mask) << shift
                 if threshold <= self._schedule.max_pass_count << PASS_COUNT_SHIFT:
-                    self._matches[index] = start_index + int(offsets[index]), threshold
+                    offset, bit_count = int(offsets[index]), (_MARKER_MASK ^ mask).bit_count()
+                    if int(hashes[offset]) >> _EXTENSION_SHIFT == self._extensions[index]:
+                        bit_count += _EXTENSION_BIT_COUNT
+                    self._matches[index] = _Match(start_index + offset, threshold, bit_count)
         return len(self._matches) > match_count
 
-    def _select_trusted_matches(self) -> list[tuple[int, int]]:
-        """In a long history, omit a partial match between two that failed. A false one would skip notes."""
-        is_history_short = len(self._markers) * self._checked_count <= _MAX_TRUSTED_COMPARISON_COUNT
+    def _select_trusted_matches(self) -> list[_Match]:
+        """Omit a partial match of too few bits between two that failed. A false one would skip notes."""
+        comparison_count = len(self._markers) * self._checked_count
         anchors = {-1, len(self._markers), *self._matches}
         return [
             match
             for index, match in self._matches.items()
-            if is_history_short
-            or match[0] == self._checked_count - 1
+            if comparison_count / 2**match.hash_bit_count <= _MAX_FALSE_MATCH_PROBABILITY
+            or match.segment_index == self._checked_count - 1
             or index - 1 in anchors
             or index + 1 in anchors
         ]

@@ -9,7 +9,15 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.signing import InvalidTicketError, Signer, Ticket
 from splittune.job.settings import JobSettings
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
-from splittune.protocol.messages import Ack, BeginRequest, Encoding, Grant, RejectionCause, SubmitRequest
+from splittune.protocol.messages import (
+    MAX_PASS_MARKER_SIZE_BYTES,
+    Ack,
+    BeginRequest,
+    Encoding,
+    Grant,
+    RejectionCause,
+    SubmitRequest,
+)
 from splittune.server.interface import Caller, Permit, RequestError, StepGateway, Upload, build_rejection
 from splittune.server.replies import check_job
 from splittune.server.validation import PayloadValidator
@@ -74,6 +82,7 @@ class StepRequests:
             heartbeat_seconds=self.heartbeat_seconds if has_heartbeats else permit.ack_timeout_seconds,
             lifetime_seconds=permit.lifetime_seconds,
             encodings=tuple(Encoding) if self._settings.pool.uses_int8_passes else (Encoding.FLOAT16,),
+            max_pass_marker_size_bytes=MAX_PASS_MARKER_SIZE_BYTES,
         )
 
     def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:
