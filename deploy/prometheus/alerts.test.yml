@@ -75,6 +75,22 @@ tests:
         eval_time: 20m
         exp_samples: []
 
+  - name: a target that is cut off reports a stall while another sees commits, which end after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: 'splittune_warnings{job="splittune", instance="a", kind="stall"}', values: 1+0x20}
+      - {series: 'splittune_committed_steps{job="splittune", instance="a"}', values: 100+0x20}
+      - {series: 'splittune_warnings{job="splittune", instance="b", kind="stall"}', values: 0+0x20}
+      - {series: 'splittune_committed_steps{job="splittune", instance="b"}', values: 100+1x10 110+0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="SplittuneStalled"}', value: 1}
+
   - name: no target answers
     interval: 1m
     input_series:

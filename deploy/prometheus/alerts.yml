@@ -9,8 +9,11 @@ groups:
         annotations:
           summary: "No target reports a serving server."
 
+      # A target that is cut off from etcd and its peers does not see their commits.
       - alert: SplittuneStalled
-        expr: max by (job) (splittune_warnings{kind="stall"}) > 0
+        expr: >-
+          max by (job) (splittune_warnings{kind="stall"}) > 0
+          unless max by (job) (splittune_committed_steps - splittune_committed_steps offset 1m) > 0
         for: 2m
         labels: {severity: critical}
         annotations:

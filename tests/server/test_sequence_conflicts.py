@@ -1,7 +1,5 @@
-import pytest
-
 from splittune.device import Device
-from splittune.server.sequence_conflicts import SequenceConflicts
+from splittune.server.sequence_conflicts import SequenceConflicts, count_consecutive_repeats
 
 
 def test_retries_count_once_and_counts_expire():
@@ -16,6 +14,15 @@ def test_retries_count_once_and_counts_expire():
     conflicts.record_conflict("clone", 5)
 
     assert conflicts.get_counts() == {"clone": 1}
+
+
+def test_only_consecutive_repeats_count_even_on_different_servers():
+    servers = [SequenceConflicts(), SequenceConflicts()]
+    for sequence in range(1, 9):
+        servers[sequence % 2].record_repeat("shared", sequence)
+        servers[sequence % 2].record_repeat("lossy", 2 * sequence)
+
+    assert count_consecutive_repeats(server.get_repeated_sequences() for server in servers) == {"shared": 8}
 
 
 def test_status_names_only_the_credential_that_two_processes_use(pool, operator, tmp_path):
@@ -55,7 +62,6 @@ def test_only_steps_that_another_process_took_count_at_begin(operator, create_de
     assert repr(honest.device_id) not in messages
 
 
-@pytest.mark.xfail(strict=True, reason="without last_ticket, such a request equals one after a lost ack")
 def test_clients_without_last_ticket_that_alternate_single_steps_are_named(operator, create_device):
     device = create_device()
     for _ in range(20):

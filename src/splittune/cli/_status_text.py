@@ -124,7 +124,11 @@ def _format_server(server: ServerStatus) -> list[object]:
     name = f"{server.member_id} (coordinator)" if server.is_coordinator else server.member_id
     row: list[object] = [name, server.zone or "-", server.release or "-", server.state]
     if figures := server.figures:
-        row += [f"{figures.version:,}", figures.copy_count, f"{figures.steps_per_second:,.1f}"]
+        row += [
+            f"{figures.version:,}",
+            _format_number(figures.copy_count, "d"),
+            f"{figures.steps_per_second:,.1f}",
+        ]
         row += [figures.queued_step_count, figures.connection_count, _format_bytes(figures.resident_bytes)]
     return row + ["-"] * (len(_SERVER_COLUMNS) - len(row))
 

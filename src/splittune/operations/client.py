@@ -196,7 +196,11 @@ class OperatorClient:
 
     def shrink_pool(self, server_count: int) -> PoolSize:
         """Make the pool count as one that never had more than server_count members."""
-        request = ShrinkRequest(server_count=server_count, epoch=self.get_status().epoch)
+        if (epoch := self.get_status().epoch) is None:
+            raise OperatorUnavailableError(
+                "the server has not read the pool's record from the metadata store"
+            )
+        request = ShrinkRequest(server_count=server_count, epoch=epoch)
         return self._request_json("POST", "/shrink", PoolSize, msgspec.json.encode(request))
 
     def _request_json(

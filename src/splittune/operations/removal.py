@@ -12,7 +12,7 @@ def list_removal_blockers(
     status: PoolStatus, history_holders: HistoryHolders, member_ids: Collection[str]
 ) -> list[str]:
     """Return the reasons to keep the data directories of member_ids; none if they may be deleted."""
-    if status.state is JobState.UNAVAILABLE:
+    if status.state is JobState.UNAVAILABLE or status.copy_count is None:
         return ["the pool is not serving, so it may need their data"]
     if history_holders.has_unconfirmed_rollback:
         return ["the pool has lost acked steps in a rollback, and they may hold those"]

@@ -15,11 +15,11 @@ class Distribution(msgspec.Struct, frozen=True, kw_only=True):
     """A histogram's summary. Quantiles are upper bounds, at most 10% above the exact value."""
 
     count: int = 0
-    mean: float = 0.0
-    p50: float = 0.0
-    p90: float = 0.0
-    p99: float = 0.0
-    max: float = 0.0
+    mean: float | None = None  # This and the next four are None if count is 0.
+    p50: float | None = None
+    p90: float | None = None
+    p99: float | None = None
+    max: float | None = None
     buckets: list[tuple[float, int]] = []  # Ascending (inclusive upper bound, count); empty ones omitted.
 
 
@@ -44,10 +44,10 @@ class RequestCounters(msgspec.Struct, kw_only=True):
 
 
 class ServerMetrics(msgspec.Struct, frozen=True, kw_only=True):
-    epoch: int
+    epoch: int | None  # This, snapshot_version and copy_count are None until it has read the pool's record.
     version: int
-    snapshot_version: int
-    copy_count: int
+    snapshot_version: int | None
+    copy_count: int | None
     has_full_history: bool  # It has copied its share of the step history, and no step is missing.
     # Steps that no server it reaches holds. None until this server has copied its share of the others.
     missing_step_count: int | None = None
@@ -192,9 +192,10 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     pool_id: str
     state: JobState
     pool_state: JobState  # Of the server that supplied the totals; a serving one if any is reachable.
-    epoch: int
-    version: int
-    step_count: int
+    # The next three and copy_count are None, and pool_id is empty, until a server has read the pool's record.
+    epoch: int | None
+    version: int | None
+    step_count: int | None
     # The next six are None, and sites is empty, if no reachable server has the ledger of version.
     token_count: int | None
     generated_token_count: int | None = 0  # The part of token_count that does not spend the budget.
@@ -203,7 +204,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     revoked_device_count: int | None
     pinned_checkpoint: PinnedCheckpoint | None
     max_staleness_versions: int
-    copy_count: int
+    copy_count: int | None
     # If steps are missing from the history: the servers, also stopped ones, that are known to lack them.
     gap_confirming_member_ids: list[str] = []
     serving_server_count: int

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks import status_cost
+from splittune.cli._status_text import format_pool_status
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
@@ -79,19 +80,16 @@ def run_with_server(monkeypatch):
     return run_scenario
 
 
-@pytest.mark.parametrize(
-    ("is_pool_committing", "is_store_reachable"), [(True, True), (True, False), (False, True)]
-)
+@pytest.mark.parametrize("is_pool_committing", [True, False])
 def test_server_without_peers_warns_of_a_stall_only_if_the_store_shows_one(
-    run_with_server, is_pool_committing, is_store_reachable
+    run_with_server, is_pool_committing
 ):
     @run_with_server
     async def request_steps(server):
         server.lose_peers()
-        server.metadata.get.side_effect = None if is_store_reachable else MetadataUnavailableError
         for step_count in range(10):
             server.reporter.statistics.record_step_request()
-            if is_pool_committing and is_store_reachable:
+            if is_pool_committing:
                 server.member_status = replace(server.member_status, committed_step_count=step_count)
             await asyncio.sleep(4)
         assert ("stall" in await server.list_warning_kinds()) == (not is_pool_committing)
@@ -178,24 +176,24 @@ def test_server_without_the_record_exports_no_copy_count(run_with_server):
         assert not any(name in metrics for name in names)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a server cannot distinguish this outage from a partition"
-)
-def test_stall_is_reported_when_the_store_and_half_of_the_servers_are_down(run_with_server):
+@pytest.mark.parametrize("running_count", [1, 2, 3])
+def test_stall_is_reported_when_the_store_and_half_of_the_servers_are_down(run_with_server, running_count):
+    """A partition looks the same. `alerts.test.yml` shows that no alert fires if its other side commits."""
+
     @run_with_server
     async def request_steps(server):
         server.lose_peers()
         infos = status_cost.INFOS[:4]
-        server.silent_ids = {info.member_id for info in infos[2:]}
+        server.silent_ids = {info.member_id for info in infos[running_count:]}
         server.member_status = replace(server.member_status, members=infos, registered_members=infos)
         server.metadata.get.side_effect = MetadataUnavailableError
         for _ in range(10):
             server.reporter.statistics.record_step_request()
             await asyncio.sleep(4)
-        assert "stall" in await server.list_warning_kinds()
+        [warning] = [w for w in (await server.collector.collect_status()).warnings if w.kind == "stall"]
+        assert ("as far as this server can tell" in warning.message) == (running_count <= 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these fields of PoolStatus are not nullable")
 def test_server_without_the_record_reports_no_epoch_version_or_step_count(run_with_server):
     @run_with_server
     async def collect_status(server):
@@ -205,3 +203,15 @@ def test_server_without_the_record_reports_no_epoch_version_or_step_count(run_wi
         )
         status = await server.collector.collect_status()
         assert (status.epoch, status.version, status.step_count) == (None, None, None)
+        [figures] = [entry.figures for entry in status.servers]
+        assert {status.copy_count, figures.epoch, figures.snapshot_version, figures.copy_count} == {None}
+        assert "None" not in format_pool_status(status)
+
+
+def test_distribution_without_steps_has_no_statistics(run_with_server):
+    @run_with_server
+    async def collect_status(server):
+        distribution = msgspec.to_builtins((await server.collector.collect_status()).recent.ack_seconds)
+        assert distribution == {"count": 0, "buckets": []} | dict.fromkeys(
+            ["mean", "p50", "p90", "p99", "max"]
+        )

@@ -147,6 +147,13 @@ def _run_stage(
             "Other processes used %.0f%% of the servers' cores, so this stage understates their capacity",
             100 * contention_fraction,
         )
+    if (
+        before.step_count is None
+        or after.step_count is None
+        or before.version is None
+        or after.version is None
+    ):
+        raise SplittuneError("a server has not read the pool's record, so step_count and version are unknown")
     step_count = max(1, after.step_count - before.step_count)
     return stage | {
         "meets_latency_target": stage["on_time_fraction"] >= ON_TIME_TARGET_FRACTION,

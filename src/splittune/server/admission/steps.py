@@ -90,7 +90,9 @@ class StepService:
     ) -> Permit | Ack:
         if ack := await self._check_step(caller, sequence, chain_hash, last_ticket):
             # A process that has had this step's grant may only have lost the ack.
-            if last_ticket is not None and last_ticket.sequence < sequence:
+            if last_ticket is None:
+                self._statistics.conflicts.record_repeat(caller.device_id, sequence)
+            elif last_ticket.sequence < sequence:
                 self._statistics.conflicts.record_conflict(caller.device_id, sequence)
             return ack
         if is_device_deferred(self._member.ledger, caller.device_key, time.time()):

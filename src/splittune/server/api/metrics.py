@@ -112,10 +112,9 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
         warning_count = sum(warning.kind == kind for warning in status.warnings)
         if can_count_copies or kind is not WarningKind.LOW_COPY_COUNT:
             add_sample("warnings", "Active warnings", warning_count, kind=kind)
-    if status.pool_id:  # Otherwise this server has not read the pool's record yet.
-        add_sample("epoch", "Membership epoch", status.epoch)
-        add_sample("version", "Committed weight version", status.version)
-        add_sample("committed_steps", "Committed steps", status.step_count)
+    add_sample("epoch", "Membership epoch", status.epoch)
+    add_sample("version", "Committed weight version", status.version)
+    add_sample("committed_steps", "Committed steps", status.step_count)
     add_sample("pinned_version", "Version of the pinned checkpoint", pinned.version if pinned else None)
     add_sample("committed_tokens", "Tokens of committed steps", status.token_count)
     if status.token_budget != UNLIMITED_TOKEN_BUDGET:
@@ -175,7 +174,7 @@ def _add_step_metrics(samples: _Samples, prefix: str, figures: StepMetrics) -> N
         ("staleness_steps", "Recent staleness in committed steps", figures.staleness_steps),
         ("staleness_seconds", "Recent staleness in seconds", figures.staleness_seconds),
     ):
-        for statistic in ("p50", "p90", "p99", "max") if distribution.count else ():
+        for statistic in ("p50", "p90", "p99", "max"):
             value = getattr(distribution, statistic)
             samples.add_sample(prefix + name, description, value, statistic=statistic)
 

@@ -28,6 +28,7 @@ def find_warnings(
     is_access_confirmed: bool = True,
     rollback_evidence: str = "",
     is_pin_changing: bool = False,
+    is_isolated: bool = False,
 ) -> Iterator[PoolWarning]:
     if rollback_evidence:
         yield PoolWarning(WarningKind.ROLLBACK, describe_rollback(rollback_evidence))
@@ -39,6 +40,8 @@ def find_warnings(
         yield PoolWarning(WarningKind.ACCESS_UNCONFIRMED, message)
     if stalled_seconds > stall_timeout_seconds and status.state in (JobState.TRAINING, JobState.UNAVAILABLE):
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
+        if is_isolated:
+            message += ", as far as this server can tell: it reaches neither etcd nor most members"
         yield PoolWarning(WarningKind.STALL, message)
     yield from find_training_warnings(status)
     yield from _find_shared_credentials(conflict_counts or {})
@@ -52,7 +55,7 @@ def find_warnings(
     missing_data = list(_find_missing_data(status, is_pin_changing))
     yield from _find_down_servers(status, missing_data)
     expected_copy_count = min(COPY_COUNT, len(status.servers))
-    if status.step_count and status.copy_count < expected_copy_count:
+    if status.step_count and status.copy_count is not None and status.copy_count < expected_copy_count:
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, message)
     yield from missing_data

@@ -30,6 +30,7 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=4):
     pinned_checkpoint: PinnedCheckpoint | None  # To which `figures.has_pinned_checkpoint` refers.
     site_refusal_counts: dict[str, int]
     conflict_counts: dict[str, int] = {}  # By device id; see `server.sequence_conflicts`.
+    repeated_sequences: dict[str, frozenset[int]] = {}  # Likewise.
 
 
 @dataclass(kw_only=True)
@@ -59,10 +60,10 @@ class ServerReporter:
         engine_settings = self.trainer.engine.settings
         process = psutil.Process()
         figures = ServerMetrics(
-            epoch=status.epoch,
+            epoch=status.epoch if status.pool_id else None,
             version=status.version,
-            snapshot_version=status.snapshot_version,
-            copy_count=status.copy_count,
+            snapshot_version=status.snapshot_version if status.pool_id else None,
+            copy_count=status.copy_count if status.pool_id else None,
             has_full_history=status.has_full_history,
             missing_step_count=repair.missing_step_count if self.member.is_serving else None,
             history_copy_count=repair.copy_count if self.member.is_serving else None,
@@ -99,4 +100,5 @@ class ServerReporter:
             pinned_checkpoint=self.member.ledger.control.pinned_checkpoint,
             site_refusal_counts=dict(statistics.site_refusal_counts),
             conflict_counts=statistics.conflicts.get_counts(),
+            repeated_sequences=statistics.conflicts.get_repeated_sequences(),
         )

@@ -31,6 +31,7 @@ from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerPoller
 from splittune.server.monitoring.site_shares import SiteShares
 from splittune.server.peers import PeerClient
+from splittune.server.sequence_conflicts import count_consecutive_repeats
 from splittune.server.statistics import Window, compute_stalled_seconds, merge_windows
 from splittune.server.step_histograms import METRIC_NAMES, StepHistograms, merge_histograms
 
@@ -179,9 +180,14 @@ class StatusCollector:
             sites=sites,
         )
         status = status if has_totals else _remove_totals(status)
+        if not status.pool_id:  # This server has not read the pool's record yet.
+            status = msgspec.structs.replace(
+                status, epoch=None, version=None, step_count=None, copy_count=None
+            )
         warnings = find_warnings(
             status,
-            stalled_seconds=self._compute_stalled_seconds(reports, is_store_reachable),
+            stalled_seconds=self._compute_stalled_seconds(reports),
+            is_isolated=not (is_store_reachable or self._has_majority(reports)),
             stall_timeout_seconds=self.reporter.statistics.stall_timeout_seconds,
             is_pin_changing=any(
                 report.pinned_checkpoint != status.pinned_checkpoint
@@ -189,18 +195,22 @@ class StatusCollector:
                 if report.state == MemberState.SERVING or report.member_id == self._info.member_id
             ),
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
-            conflict_counts=sum((Counter(report.conflict_counts) for report in reports), Counter[str]()),
+            conflict_counts=sum(
+                (Counter(report.conflict_counts) for report in reports),
+                count_consecutive_repeats(report.repeated_sequences for report in reports),
+            ),
             recent_refusal_counts=window.refusal_counts,
             is_access_confirmed=not ledger.control.is_access_unconfirmed,
             rollback_evidence=ledger.control.rollback_evidence,
         )
         return msgspec.structs.replace(status, warnings=list(warnings))
 
-    def _compute_stalled_seconds(self, reports: Sequence[ServerReport], is_store_reachable: bool) -> float:
-        ledger, members = self._member.ledger, self._member.get_status().members
-        reporting_count = len({info.member_id for info in members} & {r.member_id for r in reports})
-        if not is_store_reachable and 2 * reporting_count <= len(members):
-            return 0.0  # The other members may be committing.
+    def _has_majority(self, reports: Sequence[ServerReport]) -> bool:
+        member_ids = {info.member_id for info in self._member.get_status().members}
+        return 2 * len(member_ids & {report.member_id for report in reports}) > len(member_ids)
+
+    def _compute_stalled_seconds(self, reports: Sequence[ServerReport]) -> float:
+        ledger = self._member.ledger
         if ledger.control.is_paused or ledger.is_finished:
             return 0.0
         # A device that reaches only a server which is not serving does not show that the pool is stalled.

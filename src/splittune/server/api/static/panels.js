@@ -94,8 +94,7 @@ function buildSummary(status) {
   const pinned = status.pinned_checkpoint ? `, pinned ${formatNumber(status.pinned_checkpoint.version)}` : "";
   const tokens = `${formatCompact(spentCount)} of ${formatCompact(status.token_budget)} tokens`;
   const rates = `${formatNumber(status.tokens_per_second)} tokens/s, ${formatCompact(status.rounds_per_second)} rounds/s`;
-  const copies = `${status.copy_count} ${status.copy_count === 1 ? "copy" : "copies"} of the last round`;
-  const [stepCount, version] = [status.step_count, status.version].map((value) => (status.pool_id ? value : null));
+  const copies = `${formatNumber(status.copy_count)} ${status.copy_count === 1 ? "copy" : "copies"} of the last round`;
   const firstPass = status.health.first_pass;
   const unseen = firstPass ? `${formatCompact(firstPass.token_count)} tokens, ${formatAge(firstPass.age_seconds)}` : "";
   return [
@@ -104,7 +103,7 @@ function buildSummary(status) {
       : createTile("Token budget", formatPercent(100 * progress), tokens, createBar(progress)),
     createTile("First-pass accuracy", formatPercent(firstPass?.accuracy), unseen),
     createTile("Steps/s", formatNumber(status.recent.steps_per_second, 1), rates),
-    createTile("Committed steps", formatNumber(stepCount), `version ${formatNumber(version)}${pinned}`),
+    createTile("Committed steps", formatNumber(status.step_count), `version ${formatNumber(status.version)}${pinned}`),
     createTile("Devices", formatNumber(status.device_count), `${formatNumber(status.revoked_device_count)} revoked`),
     createTile("Servers serving", `${status.serving_server_count} of ${status.servers.length}`, copies),
   ];
