@@ -22,7 +22,7 @@ SCENARIOS = {
     "power loss at 8,000": (24, 1, 8_000, 0.2, True),
     "partition": (8, 3, 1_700, 0.55, False),
 }
-SHORT_ROUNDS = [(0.35,) * 3, (0.35,), (0.5,) * 3, (0.6,) * 3, (0.35, 0.55, 0.75), ()]
+SHORT_ROUNDS = [(0.35,) * 3, (0.35,), (0.5,) * 3, (0.6,) * 3, (0.35, 0.55, 0.75), (0.2, 0.3, 0.45, 0.75), ()]
 SEED_COUNT = 6
 PEER_TIMEOUT_SECONDS = 0.8
 DEVICE_TIMEOUT_SECONDS = 1.05

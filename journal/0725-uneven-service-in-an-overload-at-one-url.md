@@ -1,12 +1,18 @@
-# Service is uneven in a deep overload at one URL (open)
+# Service was uneven in a deep overload at one URL
 
 **Found by.** An independent, model-labelled test of admission (0720). The scheduling simulation reproduces it.
 
 **Symptom.** 2,700 devices offered three servers 30 times their capacity for 120 s, and got 2.9 steps each on average. Over three seeds,
-with one first URL the median was 1, at least a tenth got none, and the most was 33 to 37. With three URLs the median was 3, and the most 5 to 7.
+with one first URL the median was 1, at least a tenth got none, and the most was 33 to 37.
 
-**Cause.** A server redirects only as many devices as fill its peers, and each server reserves turns separately.
+**Cause.** Only a grant moved a device, so moving one took a step of a peer's capacity. The few devices that had moved kept the peers full,
+while the rest waited on the first server.
 
-**Why it is open.** Reservations across servers would be a new design. We have not attempted it.
+**Fix.** A server whose wait exceeds its peers' by a tenth plus 3.5 s refuses a step once as `unavailable`. Devices of every release then try
+another server, and wait there. The wait includes devices beyond the last reservation. The median is now 3 and the most 5 or 6, over two
+seeds. With 24 servers, or 100 times the capacity, one first URL also gives the same median and deciles as all URLs.
 
-**Test.** `test_thirtyfold_overload_serves_devices_equally`, expected to fail with one URL.
+**Test.** `test_thirtyfold_overload_serves_devices_equally`.
+
+**Cost.** One more request and handshake for each device that moves. In a sudden overload at all URLs, up to 5% of the refusals moved a device
+needlessly. A new field in `overloaded` would name the cause better, but existing clients would ignore it.

@@ -47,6 +47,7 @@ class Conditions:
     pause_interval_seconds: float = 15.0  # Mean time between two pauses in the pool.
     pause_seconds: tuple[float, float] = (0.1, 0.3)
     regroup_seconds: float = 1.0
+    keeps_computation: bool = False  # Of the oldest aborted round, as real members do.
     max_open_round_count: int = 2
     round_token_limit: float = math.inf  # As under a token budget; the coordinator defers the excess.
     busy_fraction: float = 1.0  # Of a computation. The threads wait for tiles or for a core in the rest.
@@ -144,6 +145,7 @@ class SchedulingSimulation:
         self._device_keys, self._server_numbers = itertools.count(), itertools.count()
         self._version = self._step_count = self._epoch = 0
         self._open_rounds = []
+        self._kept_batches = {}  # By server.
         self._is_waiting = True  # For steps that justify the next round.
         self._start_time = self._commit_time = self._stall_end_time = 0.0
         self._next_pause_time = self._rng.expovariate(1) * self._conditions.pause_interval_seconds
@@ -224,6 +226,11 @@ class SchedulingSimulation:
     def remove_servers(self, urls):
         """Kill servers. The open rounds abort, and the others regroup."""
         self._epoch += 1
+        if self._conditions.keeps_computation and self._open_rounds:
+            for server in self.servers.values():
+                if server.url not in urls:
+                    self._kept_batches[server] = self._open_rounds[0].pop(server)
+                    server.scheduler.record_abort()
         while self._open_rounds:
             for server, steps in self._open_rounds.pop().items():
                 server.scheduler.return_steps(steps)
@@ -339,7 +346,11 @@ class SchedulingSimulation:
 
     def _start_round(self):
         conditions, scored_version = self._conditions, self._version + len(self._open_rounds)
-        batches = {server: server.scheduler.take_steps(scored_version) for server in self.servers.values()}
+        kept_batches, self._kept_batches = self._kept_batches, {}
+        batches = {
+            server: kept_batches.get(server) or server.scheduler.take_steps(scored_version)
+            for server in self.servers.values()
+        }
         if is_size_limited := self._defer_steps(batches):
             self.measurements.size_limited_round_count += 1
         token_counts, compute_seconds, is_truncated = {}, {}, {}
@@ -364,7 +375,9 @@ class SchedulingSimulation:
         if self.now > self._next_pause_time:
             self._next_pause_time += self._rng.expovariate(1) * conditions.pause_interval_seconds
             compute_seconds[self._rng.choice(list(batches))] += self._rng.uniform(*conditions.pause_seconds)
-        end_time = max(self.now, self._stall_end_time) + max(compute_seconds.values())
+        end_time = max(self.now, self._stall_end_time) + max(
+            0.0 if kept_batches.get(server) else seconds for server, seconds in compute_seconds.items()
+        )
         self._stall_end_time = end_time + conditions.stall_seconds
         self._commit_time = max(end_time + conditions.commit_seconds, self._commit_time)
         records = np.zeros(sum(map(len, batches.values())), STEP_RECORD_DTYPE)

@@ -1,3 +1,6 @@
+import numpy as np
+import pytest
+
 from splittune.job.pool_settings import PoolSettings
 from tests.support.scheduling import Conditions, SchedulingSimulation
 
@@ -16,3 +19,18 @@ def test_closed_loop_devices_do_not_alternate_between_full_and_empty_rounds():
     simulation.run_for(100)
 
     assert min(filter(None, simulation.run_for(300).round_step_counts)) == 48
+
+
+@pytest.mark.parametrize(("device_count", "interval_seconds"), [(1_200, 1e6), (4, 4)])
+def test_first_uploads_and_rare_steps_are_paced(device_count, interval_seconds):
+    simulation = SchedulingSimulation([200.0] * 3)
+    simulation.add_devices(device_count, interval_seconds=interval_seconds, start_seconds=60)
+    simulation.run_for(2)
+
+    start_times = set()
+    for _ in range(6_000):
+        simulation.run_for(0.01)
+        start_times.add(simulation._start_time)
+
+    assert len(start_times) > 10
+    assert min(np.diff(sorted(start_times))) > 0.62

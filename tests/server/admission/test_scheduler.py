@@ -88,18 +88,10 @@ def test_overload_keeps_goodput_and_serves_devices_equally(load_factor, upload_s
     assert np.quantile(result.upload_latencies, 0.95) < 2
 
 
-@pytest.mark.parametrize(
-    "urls",
-    [
-        ["0", "1", "2"],
-        pytest.param(
-            ["0"],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="reservations are per server"),
-        ),
-    ],
-)
-def test_thirtyfold_overload_serves_devices_equally(urls):
-    simulation = SchedulingSimulation([30.0] * 3)
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("urls", [["0", "1", "2"], ["0"]])
+def test_thirtyfold_overload_serves_devices_equally(urls, seed):
+    simulation = SchedulingSimulation([30.0] * 3, seed=seed)
     simulation.warm_up_servers()
     devices = simulation.add_devices(30 * 90, interval_seconds=1, urls=urls)
     result = simulation.run_for(120)
@@ -234,8 +226,9 @@ def test_demoted_server_accepts_a_repeated_upload():
     assert len(scheduler.queue) == queued_count + 1
 
 
-def test_paced_devices_share_few_rounds():
-    result = start_simulation(28 / CAPACITY).run_for(40)
+@pytest.mark.parametrize("seed", range(12))
+def test_paced_devices_share_few_rounds(seed):
+    result = start_simulation(28 / CAPACITY, seed=seed).run_for(40)
     assert len(result.round_step_counts) < 40 / 0.8
     assert max(result.latencies) < 2
 
@@ -259,22 +252,35 @@ def test_tight_staleness_bound_still_serves_steps(max_staleness_versions):
     assert simulation.run_for(20).steps_per_second > 0.2 * CAPACITY
 
 
+@pytest.mark.parametrize("keeps_computation", [True, False])
 @pytest.mark.parametrize(("server_count", "steps_per_second", "seed_count"), [(6, 700, 24), (24, 3_000, 12)])
 def test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog(
-    server_count, steps_per_second, seed_count
+    server_count, steps_per_second, seed_count, keeps_computation
 ):
-    """The late fraction of one failure depends on the phase of the round at which it occurs."""
+    """Even members that computed the aborted round again would meet the target on average (journal/0911)."""
     speeds, latencies = [350.0, 450.0, 550.0] * (server_count // 3), []
+    conditions = Conditions(pause_interval_seconds=1e9, keeps_computation=keeps_computation)
     for seed in range(seed_count):
-        simulation = SchedulingSimulation(speeds, Conditions(pause_interval_seconds=1e9), seed=seed)
+        simulation = SchedulingSimulation(speeds, conditions, seed=seed)
         simulation.add_devices(steps_per_second * INTERVAL_SECONDS)
         simulation.run_for(10)
         simulation.remove_servers(["0"])
         result = simulation.run_for(10)
         assert not result.refusal_counts, f"{seed=}"
         assert max(result.latencies) < 2 + Conditions.regroup_seconds, f"{seed=}"
+        assert result.on_time_fraction >= 0.99 or not keeps_computation, f"{seed=}"
         latencies += result.latencies
     assert np.mean(np.array(latencies) <= 2) >= 0.99
+
+
+@pytest.mark.parametrize("phase_seconds", [0.02 * index for index in range(11)])  # Rounds are 0.21 s apart.
+def test_failure_at_any_phase_of_a_round_leaves_steps_on_time(phase_seconds):
+    conditions = Conditions(pause_interval_seconds=1e9, keeps_computation=True)
+    simulation = SchedulingSimulation([350.0, 450.0, 550.0] * 2, conditions)
+    simulation.add_devices(700 * INTERVAL_SECONDS)
+    simulation.run_for(10 + phase_seconds)
+    simulation.remove_servers(["0"])
+    assert simulation.run_for(10).on_time_fraction >= 0.99
 
 
 def test_first_steps_of_a_process_have_a_short_round():

@@ -47,6 +47,7 @@ class AdmissionController:
         self._backlog = 0.0  # In steps.
         self._deferred_step_counts = deque([0], _STANDING_ROUND_COUNT)  # What each round left in the queue.
         self._suspensions = DecayingCount(_SUSPENSION_ROUNDS * capacity.target_round_seconds)
+        self._unreserved = DecayingCount(_MAX_RESERVATION_ROUNDS * capacity.target_round_seconds)
         self._unused_step_count = 0.0  # Capacity that reservations left idle; decays with the correction.
         self._update_time = 0.0
         self._last_slot_time = -math.inf
@@ -55,10 +56,16 @@ class AdmissionController:
         """Return the time until the last reservation is due; 0 unless the server is overloaded."""
         return max(0.0, self._last_slot_time - now)
 
+    def count_refused_steps(self, now: float) -> float:
+        """Return the steps that wait for a reservation or for its slot."""
+        wait_seconds = self.get_wait_seconds(now)
+        return wait_seconds and wait_seconds * self._capacity.steps_per_second + self._unreserved.get_count(
+            now
+        )
+
     def count_waiting_steps(self, now: float) -> float:
         """Return the predicted backlog, the measured one and the refused steps, for routing."""
-        reserved_count = self.get_wait_seconds(now) * self._capacity.steps_per_second
-        reserved_count += self._suspensions.get_count(now)
+        reserved_count = self.count_refused_steps(now) + self._suspensions.get_count(now)
         return self._update_backlog(now) + self._deferred_step_counts[-1] + reserved_count
 
     def count_free_steps(
@@ -124,7 +131,10 @@ class AdmissionController:
         drain_seconds = (self._update_backlog(now) - self._count_steps(_OVERLOAD_BACKLOG_ROUNDS)) / rate
         slot_time = max(self._last_slot_time, now + max(drain_seconds, 0)) + 1 / (_RESERVED_FRACTION * rate)
         if slot_time - now > _MAX_RESERVATION_ROUNDS * self._capacity.target_round_seconds:
+            self._unreserved.add_one(now)
             return None
+        if now >= self._last_slot_time:  # A new overload.
+            self._unreserved = DecayingCount(self._unreserved.time_constant_seconds)
         self._last_slot_time = slot_time
         return slot_time
 

@@ -18,6 +18,7 @@ class DeviceAdmission(msgspec.Struct, kw_only=True, gc=False):
     granted_sequence: int = 0  # The last sequence that `begin` granted.
     counted_sequence: int = 0  # The last sequence that this server's backlog and demand include.
     reserved_sequence: int = 0  # The sequence that has a reservation for next_begin_time.
+    diverted_sequence: int = 0  # The last sequence that was refused so that it waits on another server.
     next_begin_time: float = 0.0  # The end of the last retry-after.
     is_suspension_candidate: bool = False  # Drawn at each ack; see `get_candidate_fraction`.
     last_ack_time: float = -math.inf

@@ -20,18 +20,21 @@ _MAX_HELD_FRACTION = 0.25  # Of the previous round. Holding a larger group costs
 _RETURN_MARGIN = 1.25
 
 # Durations, as multiples of target_round_seconds.
-_PACED_ACK_ROUNDS = 1.75  # From the upload of a round's oldest step to its ack, if the round is repeated.
+_PACED_ACK_ROUNDS = 1.8  # From the upload of a round's oldest step to its ack, if the round is repeated.
 _PACED_TURNAROUND_ROUNDS = 1.0
+_SAMPLE_EXPIRY_ROUNDS = 3.0  # A closed-loop device would have uploaded again by then.
 _LIGHT_PERIOD_ROUNDS = 0.9  # Between two rounds that have fewer steps than justify one (journal/0253).
 _MIN_BATCH_ROUNDS = 0.3  # A wait this short also leaves time to detect a silent server (journal/0207).
 
 
 class RoundPacer:
     def __init__(self, capacity: CapacityEstimator, queue: StepQueue) -> None:
+        self.has_training_started = False  # Whether a round has had steps. The first such round never waits.
         self._capacity = capacity
         self._queue = queue
         self._paced_fraction = 0.0  # Of recent steps.
         self._sample_count = 0
+        self._sample_time = -math.inf
         self._turnaround_seconds = 0.0  # The recent mean of closed-loop devices.
         self._taken_step_count = self._returned_step_count = 0
         self._take_time = -math.inf
@@ -39,6 +42,7 @@ class RoundPacer:
 
     def record_take(self, step_count: int, now: float) -> None:
         self._taken_step_count, self._returned_step_count, self._take_time = step_count, 0, now
+        self.has_training_started |= step_count > 0
         self._has_requeued_steps = False
 
     def record_return(self) -> None:
@@ -50,6 +54,7 @@ class RoundPacer:
         if turnaround_seconds < math.inf:
             is_paced = turnaround_seconds > _PACED_TURNAROUND_ROUNDS * self._capacity.target_round_seconds
             self._sample_count = min(self._sample_count + 1, _PACED_SAMPLE_COUNT)
+            self._sample_time = now
             self._paced_fraction += (is_paced - self._paced_fraction) / self._sample_count
             self._returned_step_count += now - turnaround_seconds > self._take_time
             if not is_paced:
@@ -69,18 +74,20 @@ class RoundPacer:
         # Rounds overlap, so without this bound their fixed cost would lengthen the acks and shorten the hold.
         period_seconds = _LIGHT_PERIOD_ROUNDS * capacity.target_round_seconds
         expects_more_steps = pool_steps_per_second * max(hold_seconds, period_seconds) > 2
-        if (
-            queue.token_count < capacity.round_token_budget
-            and expects_more_steps
-            and self._paced_fraction > 0.5
-        ):
-            batch_seconds = max(
-                _BATCH_STEP_COUNT / pool_steps_per_second, _MIN_BATCH_ROUNDS * capacity.target_round_seconds
+        if queue.token_count < capacity.round_token_budget:
+            batch_seconds = _BATCH_STEP_COUNT / pool_steps_per_second if expects_more_steps else math.inf
+            earliest_time, oldest_time = (
+                self._take_time + min(period_seconds, batch_seconds),
+                queue.get_oldest_time(),
             )
-            return max(
-                queue.get_oldest_time() + min(hold_seconds, batch_seconds),
-                self._take_time + min(period_seconds, _BATCH_STEP_COUNT / pool_steps_per_second),
+            if self._paced_fraction > 0.5 and expects_more_steps:
+                batch_seconds = max(batch_seconds, _MIN_BATCH_ROUNDS * capacity.target_round_seconds)
+                return max(oldest_time + min(hold_seconds, batch_seconds), earliest_time)
+            has_only_first_uploads = oldest_time > max(
+                self._take_time, self._sample_time + _SAMPLE_EXPIRY_ROUNDS * capacity.target_round_seconds
             )
+            if self._paced_fraction > 0.5 or (has_only_first_uploads and self.has_training_started):
+                return earliest_time
         return self._get_return_time()
 
     def _get_return_time(self) -> float:

@@ -18,7 +18,9 @@ from splittune.server.admission.load import LoadReport
 # Durations, as multiples of target_round_seconds.
 _DEMAND_ROUNDS = 3.0  # Time constant of the demand, and time until a peer's report confirms a redirect.
 _PROBE_INTERVAL_ROUNDS = 15.0
+_WAIT_MARGIN_ROUNDS = 5.0  # Redirected grants remove a smaller difference between two servers' waits.
 
+_MAX_WAIT_RATIO = 1.1
 _MARGIN_STEP_COUNT = 16  # About one closed-loop device's demand. Moving it would only move a smaller excess.
 
 
@@ -56,6 +58,7 @@ class UploadRouter:
         self._peers: dict[MemberInfo, _Peer] = {}
         self._redirect_probability = 0.0
         self._allowance_fraction = 0.0
+        self._reported_wait_seconds = 0.0
 
     def update_loads(self, own_load: LoadReport, peer_loads: Mapping[MemberInfo, LoadReport]) -> None:
         """Recompute the shares from the last report that each server sent."""
@@ -63,6 +66,7 @@ class UploadRouter:
             info: self._peers.get(info) or _Peer(load, DecayingCount(self.demand.time_constant_seconds))
             for info, load in peer_loads.items()
         }
+        self._reported_wait_seconds = own_load.waiting_step_count / (own_load.steps_per_second or math.inf)
         loads = [own_load, *peer_loads.values()]
         total_demand = sum(load.demand for load in loads)
         self.pool_steps_per_second = total_demand / self.demand.time_constant_seconds
@@ -107,6 +111,18 @@ class UploadRouter:
             if peer.load.free_step_count > 0 and self._is_reachable(info, now)
         }
         return self._redirect_step(free_counts, now)
+
+    def is_wait_excessive(self, wait_seconds: float, now: float) -> bool:
+        """Return whether the peers' mean wait is far shorter than wait_seconds."""
+        wait_seconds = min(wait_seconds, self._reported_wait_seconds)  # The peers' reports are as old.
+        if (excess_seconds := wait_seconds - _WAIT_MARGIN_ROUNDS * self._round_seconds) <= 0:
+            return False
+        loads = [peer.load for info, peer in self._peers.items() if self._is_reachable(info, now)]
+        waiting_step_count = sum(load.waiting_step_count for load in loads)
+        return (
+            excess_seconds * sum(load.steps_per_second for load in loads)
+            > _MAX_WAIT_RATIO * waiting_step_count
+        )
 
     def has_other_url(self) -> bool:
         return any(info.url != self._own_url for info in self._peers)

@@ -30,8 +30,8 @@ _RETRY_SECONDS = {
     RefusalCause.FINISHED: 10.0,
 }
 # The first rounds after an abort are short, so that the oldest steps do not wait for the whole backlog.
-# They grow, because the smallest drains no backlog at half of the capacity (journal/0372).
-_SHORT_ROUND_FRACTIONS = 0.35, 0.55, 0.75
+# They grow, because the smallest drains no backlog at half of the capacity (journal/0372, 0911).
+_SHORT_ROUND_FRACTIONS = 0.2, 0.3, 0.45, 0.75
 # Of the first steps that a process takes. After a restart, a full round would delay the first ack by most of
 # target_round_seconds (journal/0450).
 _FIRST_ROUND_FRACTION = 0.1
@@ -41,6 +41,7 @@ _FIRST_ROUND_FRACTION = 0.1
 _LATE_ACK_ROUNDS = 2.6
 _MAX_POSTPONEMENT_ROUNDS = 4.0
 _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
+_FAILOVER_WAIT_ROUNDS = 0.4  # How long their steps have waited there (journal/0911).
 # Of the round's token budget. A member takes more than it can compute, so that the coordinator's deadline
 # ends all members' computations together.
 _TAKEN_FRACTION = 1.35
@@ -73,7 +74,7 @@ class StepScheduler:
         self.is_demoted = False
         self._upload_count = self._peer_count = 0
         self._failover_end_time = -math.inf
-        self._scored_version = -1
+        self._scored_version: float = -1  # Of the last take.
         self._has_taken_steps = False
         self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
@@ -99,7 +100,7 @@ class StepScheduler:
             retry_seconds = (self.rehearsal_end_time - now) * self._rng.uniform(0.5, 1.5)
             raise self._defer_device(device, RefusalCause.OVERLOADED, retry_seconds)
         elif self._is_queue_full():
-            raise self.reserve_slot(device, sequence)
+            raise self._refuse_begin(device, sequence)
         elif is_repeated:
             # It takes no capacity, so a device that never uploads takes no other's share. It stays on this
             # server, which the device can evidently reach.
@@ -116,7 +117,7 @@ class StepScheduler:
             is_admissible = free_step_count > 0 and (has_reservation or recent_step_count >= wait_step_count)
             if (url := self._router.select_peer(now, is_admissible=is_admissible)) is None:
                 if not is_admissible:
-                    raise self.reserve_slot(device, sequence)
+                    raise self._refuse_begin(device, sequence)
                 self._count_step(device, sequence)
         if not is_repeated:
             device.granted_sequence = sequence
@@ -147,6 +148,8 @@ class StepScheduler:
         self.capacity.record_upload(step.payload.token_count)
         if self._is_queue_full():
             raise self.reserve_slot(device, step.sequence)
+        if device.counted_sequence < step.sequence - 1:  # Another server granted it.
+            step.times.failover_seconds = _FAILOVER_WAIT_ROUNDS * self.capacity.target_round_seconds
         if device.counted_sequence != step.sequence:
             self._count_step(device, step.sequence)
         self._upload_count += 1
@@ -231,18 +234,33 @@ class StepScheduler:
 
     def record_abort(self) -> None:
         self._min_ticket_version = self._excess_token_count = 0
+        self._scored_version = math.inf  # The member may keep its computation, and so repeat no take.
 
     def record_round(self, report: RoundReport) -> None:
         self.is_demoted = report.is_demoted
         if report.version > self._scored_version:
             self._excess_token_count = 0
         self.capacity.record_round(report)
+        self._pacer.has_training_started |= len(report.records) > 0
         for observe_round in self.round_observers:
             observe_round(report)
 
     def get_load_report(self) -> bytes:
         self._sent_load = self._build_load_report()
         return msgspec.msgpack.encode(self._sent_load)
+
+    def _refuse_begin(self, device: DeviceAdmission, sequence: int) -> RequestError:
+        """Reserve a slot, unless the wait is far shorter elsewhere. Only `unavailable` moves a device."""
+        controller, now = self._controller, self._get_time()
+        if sequence not in (
+            device.reserved_sequence,
+            device.diverted_sequence,
+        ) and self._router.is_wait_excessive(
+            controller.count_refused_steps(now) / self.capacity.steps_per_second, now
+        ):
+            device.diverted_sequence = sequence  # If it returns, it cannot reach another server.
+            return build_default_refusal(RefusalCause.UNAVAILABLE)
+        return self.reserve_slot(device, sequence)
 
     def _is_queue_full(self) -> bool:
         return self.queue.token_count + self._excess_token_count >= self._controller.max_queue_tokens
@@ -256,10 +274,12 @@ class StepScheduler:
         max_wait_seconds = _MAX_POSTPONEMENT_ROUNDS * capacity.target_round_seconds
         late_wait_seconds = _LATE_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
         # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
-        is_fifo = is_short or now < self._failover_end_time or self._controller.is_overloaded(now)
-        self.queue.sort_steps(
-            lambda step: not is_fifo and late_wait_seconds < now - step.times.received < max_wait_seconds
-        )
+        if is_short or now < self._failover_end_time:
+            self.queue.sort_steps(lambda times: times.received - times.failover_seconds)
+        elif self._controller.is_overloaded(now):
+            self.queue.sort_steps(lambda times: times.received)
+        else:
+            self.queue.sort_steps(lambda times: late_wait_seconds < now - times.received < max_wait_seconds)
         # If memory limits the round, its exchange takes longer than its computation, however short that is.
         is_short = is_short and capacity.round_token_budget < capacity.max_round_tokens
         fraction = short_fraction if is_short else _TAKEN_FRACTION

@@ -18,6 +18,7 @@ class StepTimes:
     granted: float
     received: float
     proposed: float = 0.0
+    failover_seconds: float = 0.0  # The estimated wait on another server, if that one has failed.
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -50,9 +51,9 @@ class StepQueue:
             self.token_count += step.payload.token_count
         self._arrival.set()
 
-    def sort_steps(self, is_postponed: Callable[[QueuedStep], bool]) -> None:
-        """Order the steps by their arrival, but put the postponed ones last."""
-        self._steps = deque(sorted(self._steps, key=lambda step: (is_postponed(step), step.times.received)))
+    def sort_steps(self, get_key: Callable[[StepTimes], float]) -> None:
+        """Order the steps by get_key, and then by their arrival."""
+        self._steps = deque(sorted(self._steps, key=lambda step: (get_key(step.times), step.times.received)))
 
     def pop_steps(self, max_token_count: int) -> list[QueuedStep]:
         """Remove the first steps that fit in max_token_count, and at least one."""
