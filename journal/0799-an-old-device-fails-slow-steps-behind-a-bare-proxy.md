@@ -1,12 +1,18 @@
-# An old device fails slow steps behind a bare proxy
+# An old device failed slow steps behind a bare proxy
 
 **Found by.** An independent, model-labelled reading of the journal and the code.
 
-**Symptom.** Behind a terminating proxy that adds no header, a device of 0.2.0 gets `102`, which the proxy takes for the final response.
+**Symptom.** Behind nginx with HTTP/1.1 and no `X-Forwarded-For`, a device of 0.2.0 got `102`, which nginx takes for the final response. With acks that
+take 1.3 s, it did not finish two steps in 5 minutes.
 
-**Cause.** Its request equals a direct one.
+**Cause.** That release sends no `Sent-Connection`, so the request had the same headers as a direct one.
 
-**Fix.** None; the bug is open. Without heartbeats for such requests, every direct device of 0.2.0 would lose its quick failover. Both shipped proxy
-files and later devices are unaffected.
+**Fix.** Their order differs: the device sends `Accept-Encoding: identity` before `Content-Length`, and nginx moves `Content-Length` ahead. Such a request
+gets no heartbeats, and its grant says so. Requiring `Sent-Connection` instead would take the heartbeats from all direct devices of 0.2.0, and from
+clients that follow the protocol's page. A proxy that keeps the order and adds nothing cannot be recognized; HAProxy is one, and forwards `102`. Nor can
+a `GET /v1/job`, which has no `Content-Length`; it is no part of a step, and a slow one is retried.
 
-**Test.** `tests/server/frontend/test_heartbeats.py`, which is expected to fail.
+**Test.** `test_device_of_release_0_2_0_trains_through_nginx_that_adds_no_header` in `tests/server/test_reverse_proxies.py` runs that release and nginx. It
+replaces an expected failure whose request had only `Prefer`, which no device sends and which must get heartbeats.
+
+**Cost.** Another direct client with those two headers in nginx's order gets heartbeats only if it sends `Sent-Connection`.

@@ -1,7 +1,9 @@
 """Devices and operators behind nginx and HAProxy, with acks that take longer than the heartbeat timeout."""
 
 import contextlib
+import json
 import socket
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -9,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from splittune.cli.main import main
+from splittune.common.credentials import write_credential
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.emulation.pool.processes import PortReservation, ProcessGroup
@@ -18,6 +21,7 @@ from splittune.protocol.status import JobState
 from tests.server.test_process import wait_until
 from tests.support.jobs import copy_tiny_job
 from tests.support.programs import find_program
+from tests.support.release import get_released_launcher
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 SLOW_SERVER_SCRIPT = """
@@ -95,6 +99,12 @@ def run_proxy(command, configuration, pool, path, port):
         yield
 
 
+def run_nginx(pool, directory, site, port):
+    configuration = NGINX_CONFIGURATION.format(directory=directory, site=NGINX_SITES[site])
+    configuration = configuration.replace("listen 443", f"listen 127.0.0.1:{port}")
+    return run_proxy(["nginx", "-e", "stderr", "-c"], configuration, pool, directory / "nginx.conf", port)
+
+
 def run_haproxy(pool, directory, passthrough_port, terminating_port):
     configuration = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("maxconn 32768", "maxconn 256")
     configuration = configuration.replace("bind :8443", f"bind 127.0.0.1:{passthrough_port}")
@@ -118,12 +128,22 @@ def assert_device_trains_without_retries(pool, port, directory):
 
 @pytest.mark.parametrize("site", NGINX_SITES)
 def test_device_and_operator_work_through_nginx(pool, ports, tmp_path, site):
-    configuration = NGINX_CONFIGURATION.format(directory=tmp_path, site=NGINX_SITES[site])
-    configuration = configuration.replace("listen 443", f"listen 127.0.0.1:{ports[0]}")
-    with run_proxy(["nginx", "-e", "stderr", "-c"], configuration, pool, tmp_path / "nginx.conf", ports[0]):
+    with run_nginx(pool, tmp_path, site, ports[0]):
         assert_device_trains_without_retries(pool, ports[0], tmp_path)
         arguments = [f"--job-directory={pool.job.path}", f"--url=https://127.0.0.1:{ports[0]}"]
         assert main(["backup", *arguments, f"--output-directory={tmp_path / 'backup'}"]) == 0
+
+
+def test_device_of_release_0_2_0_trains_through_nginx_that_adds_no_header(pool, ports, tmp_path):
+    write_credential(tmp_path / "device.json", pool.secrets.issue_credential("released"))
+    (tmp_path / "notes.txt").write_text("pallet is short\n" * 50)
+    command = [*get_released_launcher("0.2.0"), "device", f"--url=https://127.0.0.1:{ports[0]}", "--steps=2"]
+    command += ["--credential=device.json", "--notes=notes.txt", "--data-directory=state"]
+    with run_nginx(pool, tmp_path, "keep-alive", ports[0]):
+        subprocess.run([*command, "--event-file=events.jsonl"], cwd=tmp_path, check=True, timeout=300)
+
+    event_types = [json.loads(line)["event"] for line in (tmp_path / "events.jsonl").read_text().splitlines()]
+    assert (event_types.count("submit"), event_types.count("timeout")) == (2, 0)
 
 
 def test_device_trains_through_terminating_haproxy(pool, ports, tmp_path):

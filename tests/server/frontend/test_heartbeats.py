@@ -1,9 +1,20 @@
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
+from splittune.protocol.connection import PROGRESS_HEADERS
 from splittune.server.frontend.heartbeats import can_receive_heartbeats
 
 
-@pytest.mark.xfail(strict=True, reason="the request equals a direct one (journal/0799)")
-def test_device_of_release_0_2_0_behind_a_proxy_that_adds_no_header_gets_no_heartbeats():
-    assert not can_receive_heartbeats(make_mocked_request("POST", "/v1/submit", {"Prefer": "processing"}))
+@pytest.mark.parametrize(
+    ("headers", "expected"),
+    [
+        ({"Accept-Encoding": "identity", "Content-Length": "1"}, True),  # Release 0.2.0.
+        ({"Content-Length": "1", "Accept-Encoding": "identity"}, False),  # The same through nginx.
+        ({"Content-Length": "1", "Accept-Encoding": "identity", **PROGRESS_HEADERS}, True),
+        ({"Content-Length": "1", "Accept-Encoding": "gzip"}, True),
+        ({"Content-Length": "1"}, True),
+    ],
+)
+def test_order_of_headers_reveals_a_proxy_that_adds_none(headers, expected):
+    request = make_mocked_request("POST", "/v1/submit", headers | {"Prefer": "processing"})
+    assert can_receive_heartbeats(request) is expected
