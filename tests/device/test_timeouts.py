@@ -15,18 +15,26 @@ from splittune.protocol.http_stream import HttpStream
 from tests.device.fake_pool import drop_request, pass_request
 
 
-def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(pool, open_device, monkeypatch):
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(
+    pool, open_device, monkeypatch, is_announced
+):
     def record_timeout(stream, deadline):
         timeouts.append(min(stream.sock.gettimeout(), deadline - time.monotonic()))
         return read_head(stream, deadline)
 
     read_head, timeouts = HttpStream.read_head, []
     monkeypatch.setattr(HttpStream, "read_head", record_timeout)
-    with pool.run_server() as pool.upload_url, open_device(min_request_timeout_seconds=60) as device:
-        assert device.run_step().ack == pool.acks[0]
+    with pool.run_server() as pool.upload_url:
+        if not is_announced:
+            pool.urls.remove(pool.upload_url)
+        with open_device(min_request_timeout_seconds=60) as device:
+            assert device.run_step().ack == pool.acks[0]
 
     assert [url for url, name in pool.requests if name == "submit"] == [pool.upload_url]
-    assert timeouts[pool.requests.index((pool.upload_url, "submit"))] > 30  # Not that of the handshake.
+    # No request keeps the timeout of its handshake. Two have heartbeats, and may leave for another server.
+    names = {name for (_, name), seconds in zip(pool.requests, timeouts, strict=True) if seconds <= 30}
+    assert names == ({"job", "begin"} if is_announced else set())
 
 
 def test_download_to_an_unwritable_path_is_not_retried(pool, tmp_path):

@@ -108,6 +108,11 @@ def test_average_window_stops_growing(age_tokens, round_token_count):
     )
     small_fractions = [fraction for fraction in fractions if fraction <= 9e-4]
     assert small_fractions == pytest.approx([round_token_count / 10**6] * len(small_fractions), rel=1e-3)
+    # All moves together: 1,024 rounds of each window take a whole interval, and the others their own tokens.
+    window_count = 2 * (2 - min(1024 * round_token_count / 10**6, 1))
+    assert math.prod(1 - fraction for fraction in fractions) == pytest.approx(
+        math.exp(-window_count), rel=1 / 1024
+    )
 
 
 @pytest.mark.parametrize("round_token_count", [10, 1280, 102_400])
