@@ -10,7 +10,9 @@ import pytest
 
 from splittune.cli.main import main
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.engine.background_process import PROCESS_ERRORS
 from splittune.model.checkpoint_files import write_checkpoint
+from splittune.model.tensor_files import TensorReader
 from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
@@ -46,11 +48,27 @@ def test_pool_pins_by_itself_until_an_operator_pins(tmp_path):
         assert client.get_status().pinned_checkpoint == pinned and not pinned.is_automatic
 
 
+@pytest.fixture(autouse=True)
+def equal_scores(monkeypatch):
+    """The weights of `FakeServices` are no model."""
+
+    async def compute_scores(*paths):
+        return [SimpleNamespace(loss=1.0) for _ in paths]
+
+    monkeypatch.setattr(
+        "splittune.server.automatic_pin.PinComparison",
+        lambda _: SimpleNamespace(compute_scores=compute_scores),
+    )
+
+
 class FakeServices:
     """A pool in which each day has one step."""
 
+    job = None
+
     def __init__(self, directory):
         self.directory, self.warnings, self.is_serving = directory, [], True
+        self.weights = {"a": np.ones(1, "f4")}
         self.missing_point_numbers = []  # Of the loss curve.
         self.ledger = SimpleNamespace(
             step_count=0, control=SimpleNamespace(pinned_checkpoint=None, timeline=0)
@@ -76,10 +94,11 @@ class FakeServices:
     @contextlib.asynccontextmanager
     async def export_latest(self, kinds):
         count = self.ledger.step_count
-        version = PoolVersion(job_id="", version=count, step_count=count, token_count=0, budget_changes=[])
-        write_checkpoint(
-            self.directory / "latest", version, {"a": (1,)}, {WeightKind.AVERAGE: {"a": np.ones(1, "f4")}}
+        version = PoolVersion(
+            job_id="", version=count, step_count=count, token_count=count, budget_changes=[]
         )
+        shapes = {name: array.shape for name, array in self.weights.items()}
+        write_checkpoint(self.directory / "latest", version, shapes, {WeightKind.AVERAGE: self.weights})
         yield self.directory / "latest", version
 
     async def pin_file(self, path, checkpoint, after_version):
@@ -87,6 +106,9 @@ class FakeServices:
         self.ledger.control.pinned_checkpoint = checkpoint
 
     async def check_pin_space(self, size_bytes):
+        pass
+
+    async def check_directory(self):
         pass
 
     def has_pinned_file(self):
@@ -178,17 +200,68 @@ def test_returning_member_does_not_move_the_pin_backward(tmp_path):
     assert services.train_days(2) == [4, 6]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="With one pin, only the warnings can tell a good model from a bad one."
-)
-@pytest.mark.parametrize("is_model_damaged", [False, True])
-def test_pin_is_the_last_good_model_even_if_the_warnings_are_wrong(tmp_path, is_model_damaged):
+@pytest.fixture
+def model_services(tmp_path, monkeypatch):
+    """Its checkpoints hold a model with confident predictions, and are compared by the production code."""
+    monkeypatch.undo()
     services = FakeServices(tmp_path)
-    services.train_days(3)
+    services.job = copy_tiny_job(tmp_path / "job")
+    services.weights = dict(TensorReader(services.job.back_weights_path))
+    services.weights["head.weight"] = build_head(services, seed=0)
+    return services
 
-    services.warnings = [] if is_model_damaged else [PoolWarning("regression", "")]
 
-    assert (services.train_days(3)[-1] <= 3) == is_model_damaged
+def build_head(services, seed):
+    return np.random.default_rng(seed).standard_normal(services.weights["head.weight"].shape, np.float32)
+
+
+@pytest.mark.parametrize(("is_model_damaged", "expected_versions"), [(False, [3, 4, 5]), (True, [3, 3, 3])])
+def test_pin_is_the_last_good_model_without_a_warning(model_services, is_model_damaged, expected_versions):
+    model_services.train_days(3)
+
+    model_services.weights["head.weight"] += (1 if is_model_damaged else 0.01) * build_head(
+        model_services, seed=1
+    )
+
+    assert model_services.train_days(3) == expected_versions
+
+
+def test_early_pin_is_replaced_although_the_model_has_changed_much(model_services):
+    model_services.train_days(1)
+
+    model_services.ledger.step_count = 24
+    model_services.weights["head.weight"] = build_head(model_services, seed=1)
+
+    assert model_services.train_days(2) == [1, 25]
+
+
+def test_candidate_waits_until_its_comparison_succeeds(model_services):
+    model_services.train_days(2)
+    path = model_services.job.bundle_directory / "front.safetensors"
+    moved_path = path.rename(path.with_name("moved"))
+
+    with pytest.raises(PROCESS_ERRORS):
+        model_services.train_days(1)
+
+    moved_path.rename(path)
+    assert model_services.train_days(1) == [2]
+
+
+def test_pin_that_no_server_holds_is_replaced_without_a_comparison(model_services):
+    model_services.train_days(2)
+    (model_services.directory / model_services.ledger.control.pinned_checkpoint.sha256).unlink()
+    model_services.warnings = [PoolWarning("missing_checkpoint", "")]
+
+    assert model_services.train_days(1) == [2]
+
+
+@pytest.mark.xfail(strict=True, reason="Equal scores do not show that a warning is false (journal/0570).")
+def test_pin_advances_during_a_false_warning(model_services):
+    model_services.train_days(3)
+
+    model_services.warnings = [PoolWarning("regression", "")]
+
+    assert model_services.train_days(3)[-1] > 3
 
 
 def test_pin_of_an_operator_is_never_replaced(tmp_path):

@@ -74,22 +74,26 @@ class NoteScorer:
             return np.zeros((0, 3))
         limit_blas_threads(self._thread_count)
         batches = group_segments((segment for note in notes for segment in note), _BATCH_TOKEN_COUNT)
-        token_rows = [self._score_tokens(weights, batch) for batch in batches]
+        token_rows = [score_tokens(self._architecture, weights, batch) for batch in batches]
         token_counts = [sum(len(segment) - 1 for segment in note) for note in notes]
         note_offsets = np.cumsum([0, *token_counts[:-1]])
         totals: NoteTotals = np.add.reduceat(np.concatenate(token_rows), note_offsets)
         return totals
 
-    def _score_tokens(self, weights: WeightSource, segments: Sequence[TokenIds]) -> NoteTotals:
-        operations = NumpyOperations(self._architecture, weights, [len(segment) - 1 for segment in segments])
-        hidden = operations.embed_tokens(np.concatenate([segment[:-1] for segment in segments]))
-        logits, labels = (
-            run_back(operations, hidden, 0),
-            np.concatenate([segment[1:] for segment in segments]),
-        )
-        logits -= logits.max(1, keepdims=True)
-        losses = np.log(np.exp(logits).sum(1)) - logits[np.arange(len(labels)), labels]
-        return np.stack([losses, logits.argmax(1) == labels, np.ones(len(labels))], 1)
+
+def score_tokens(
+    architecture: Architecture, weights: WeightSource, segments: Sequence[TokenIds]
+) -> NoteTotals:
+    """Return one row for each label of segments."""
+    operations = NumpyOperations(architecture, weights, [len(segment) - 1 for segment in segments])
+    hidden = operations.embed_tokens(np.concatenate([segment[:-1] for segment in segments]))
+    logits, labels = (
+        run_back(operations, hidden, 0),
+        np.concatenate([segment[1:] for segment in segments]),
+    )
+    logits -= logits.max(1, keepdims=True)
+    losses = np.log(np.exp(logits).sum(1)) - logits[np.arange(len(labels)), labels]
+    return np.stack([losses, logits.argmax(1) == labels, np.ones(len(labels))], 1)
 
 
 def evaluate_job(

@@ -47,6 +47,10 @@ def join_names(names: Sequence[str], total_count: int | None = None) -> str:
     return ", ".join(names[:_MAX_NAME_COUNT]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
 
 
+def has_regressed(loss: float, baseline: float) -> bool:
+    return _has_risen(loss, baseline, _REGRESSION_LIMIT)
+
+
 def _has_risen(loss: float, baseline: float, limit: tuple[float, float]) -> bool:
     return not loss <= limit[0] * baseline + limit[1]  # Also true of NaN.
 
@@ -95,7 +99,7 @@ def _check_heldout_loss(health: TrainingHealth) -> Iterator[PoolWarning]:
     elif has_gap:
         message = f"{rise}, while training loss is {loss:.3f}; add notes, or pause the job"
         yield PoolWarning(WarningKind.OVERFITTING, message)
-    elif _has_risen(last.loss, best.loss, _REGRESSION_LIMIT):
+    elif has_regressed(last.loss, best.loss):
         yield PoolWarning(WarningKind.REGRESSION, f"{rise}; recent notes may differ from the held-out ones")
 
 
@@ -108,7 +112,7 @@ def _check_first_pass_losses(sites: Sequence[SiteStatus]) -> Iterator[PoolWarnin
         is_memorized = (figures.repeated_loss or math.inf) < _MAX_MEMORIZED_LOSS_RATIO * figures.best_loss
         if is_memorized and _has_risen(figures.loss, figures.best_loss, _SITE_OVERFITTING_LIMIT):
             overfitted.append(name)
-        elif _has_risen(figures.loss, figures.best_loss, _REGRESSION_LIMIT):
+        elif has_regressed(figures.loss, figures.best_loss):
             regressed.append(name)
     if overfitted:
         message = f"first-pass loss rose at {join_names(overfitted)}, while repeated notes score far better"
