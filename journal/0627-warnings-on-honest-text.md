@@ -1,16 +1,24 @@
-# Honest text can still raise `regression` or `outlying_site`
+# Honest text raised `regression` or `outlying_site`
 
-**Found by** reading [0176](0176-outliers-and-warnings.md), and reproduced with chosen losses. **This is open.**
+**Found by** reading [0176](0176-outliers-and-warnings.md), and reproduced with chosen losses.
 
-**Symptom.** A new site whose text stays worse than a uniform guess for 32 of its rounds is named. One device with other text
-raises `regression` if it sends most of its site's recent first-pass tokens.
+| Symptom | Cause | Fix |
+|---|---|---|
+| One device with other text raised `regression` or `overfitting`, if it sent most of its site's recent first-pass tokens. | The site's loss is a mean over tokens. | Each site has 8 more means, each without the device keys of one remainder. All that have 512 tokens must have risen too. |
+| A new site was named if its text stayed worse than a uniform guess for 32 of its rounds. | The score ignored whether the model was learning the text. | Below 32, the score starts again when the site's loss has fallen by 0.75. A loss counts with at most 16, so that can happen only about 10 times. |
 
-| Considered, not built | Why not |
+**Measurements.** The reference model, trained on generated notes, got one step a round from a new site, at the learning rate of an old job. Random and shuffled labels were named after
+32 rounds, with and without the fix. GCIDE, MaintNorm and Japanese text began at losses of 8.3 to 12.2 and were named by neither rule, so the second symptom was seen only with chosen losses.
+With noisy losses around 12, 14 of 20 sites were named after 32 rounds and the slowest after 62.
+
+| Rejected | Reason |
 |---|---|
-| Exempt a site whose loss is falling | The loss of wrong labels should fall too, towards that of a uniform guess. The pool keeps no text, so the two have the same figures. |
-| Wait for more rounds | It delays every true warning, and only moves the limit. |
-| A median over devices for `regression` | It needs stored figures for each device and site, and step records have no site. |
+| A fall of 0.25 | It is within the noise of a new site's mean. |
+| Accuracy as the sign of honest text | Shuffled labels had 36 correct tokens in their first 32 steps, as did GCIDE. |
 
-Both warnings meet their documented conditions, and end by themselves once the model has learned the text.
+**Limits.** Text that stays far above a uniform guess and falls more slowly has the figures of wrong labels, and is still named. A real regression at a site where only one of several
+devices still trains raises no warning.
 
-**Tests,** expected to fail: `test_site_whose_unfamiliar_text_is_learned_slowly_is_not_named`, `test_one_device_with_other_text_raises_no_regression`.
+**Tests.** `test_site_whose_unfamiliar_text_is_learned_slowly_is_not_named` and the four after it, and `test_statistics_of_an_earlier_release_continue`.
+
+**Cost.** The statistics have two optional fields, with 392 bytes a site. The status has `trimmed_loss`.

@@ -40,6 +40,21 @@ def test_snapshot_and_update_without_statistics_open_with_an_equal_digest():
     assert released.statistics.sites["step_count"][POOL_INDEX] == len(STEPS)
 
 
+def test_statistics_of_an_earlier_release_continue():
+    ledger = Ledger("job", 10**9)
+    commit_round(ledger, STEPS)
+    state = msgspec.msgpack.decode(ledger.statistics.export_state())
+    del state["trimmed_means"], state["outlier_baselines"]
+    statistics, update = TrainingStatistics(msgspec.msgpack.encode(state)), build_update(ledger, STEPS)
+    ledger.apply_update(msgspec.msgpack.encode(update))
+    ledger.update_statistics()
+
+    statistics.add_round(ledger.last_records, update.observations)
+
+    assert statistics.sites["unseen"].tobytes() == ledger.statistics.sites["unseen"].tobytes()
+    assert len(msgspec.msgpack.decode(statistics.export_state())["sites"]) == 4 * 232  # As in 0.3.0.
+
+
 def test_tables_are_bounded_and_keep_the_strongest_evidence():
     ledger = Ledger("job", 10**9)
     for _ in range(WARNING_SCORE_THRESHOLD):

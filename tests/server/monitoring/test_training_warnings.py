@@ -150,18 +150,39 @@ def test_new_site_with_unfamiliar_text_is_not_named(training):
         assert training.get_warnings() == {}
 
 
-@pytest.mark.xfail(strict=True, reason="the losses of unfamiliar text equal those of wrong labels")
 def test_site_whose_unfamiliar_text_is_learned_slowly_is_not_named(training):
     for loss in np.linspace(11, 9.5, 40):
         training.commit_steps(training.build_steps(loss, "second", 20))
     assert training.get_warnings() == {}
 
 
-@pytest.mark.xfail(strict=True, reason="a site's first-pass loss is a mean over tokens, not over devices")
 def test_one_device_with_other_text_raises_no_regression(training):
     for _ in range(300):
         training.commit_steps([ScoredStep("other-text", "first", 5.0)])
     assert training.get_warnings() == {}
+
+
+def test_one_device_with_other_text_raises_no_overfitting(training):
+    for _ in range(5):
+        training.commit_steps(training.build_steps(1.0, unseen_token_count=0))
+    for index in range(600):
+        steps = training.build_steps(4.0, device_count=int(index % 50 == 49))
+        training.commit_steps([ScoredStep("other-text", "first", 5.0), *steps])
+    assert training.get_warnings() == {}
+
+
+@pytest.mark.parametrize("device_count", [1, 2, 3])
+def test_regression_of_a_small_site_is_reported(training, device_count):
+    for loss in [3.0] * 200 + [5.0] * 100:
+        training.commit_steps(training.build_steps(loss, "second", device_count))
+    assert list(training.get_warnings()) == ["regression"]
+
+
+def test_wrong_labels_are_named_once_their_loss_stops_falling_and_stay_named(training):
+    for losses in [*np.linspace(15, 11, 40), *[11] * 50], np.linspace(11, 10, 40):
+        for loss in losses:
+            training.commit_steps([*training.build_steps(3.0), *training.build_steps(loss, "second", 20)])
+        assert list(training.get_warnings()) == ["outlying_site"]
 
 
 def test_site_with_wrong_labels_is_named(training):

@@ -27,6 +27,7 @@ _MIN_BEST_TOKENS = 4096  # Fewer give a minimum that is mostly noise.
 _INITIAL_TOKENS = 1024
 _MIN_REFERENCE_TOKENS = 256
 _OUTLIER_MARGIN_NATS = 2.0
+_MIN_PROGRESS_NATS = 0.75  # A fall of a site's loss that restarts its outlier score. Less can be noise.
 # One rare token can have a loss above 1,000, so a step's mean is limited before it enters a recent mean.
 MAX_LOSS_NATS = 16.0
 _MAX_SAMPLE_COUNT = 2048
@@ -44,7 +45,7 @@ _MEAN_DTYPE = np.dtype(
         ("unix_time", "<f8"),
     ]
 )
-_SITE_DTYPE = np.dtype(
+_STORED_SITE_DTYPE = np.dtype(
     [
         ("step_count", "<u8"),
         ("token_count", "<u8"),
@@ -58,6 +59,16 @@ _SITE_DTYPE = np.dtype(
         ("outlier_score", "<i8"),  # A cumulative-sum test over rounds in which most steps are far outlying.
     ]
 )
+# `_State` holds the further fields separately, so that earlier releases can read it.
+_SITE_DTYPE = np.dtype(
+    [
+        *_STORED_SITE_DTYPE.descr,
+        # Like "unseen", but element i omits the devices whose key has the remainder i.
+        ("trimmed", _MEAN_DTYPE, (_DEVICES_PER_SITE,)),
+        ("outlier_baseline", "<f8"),  # The training loss when outlier_score last started to count.
+    ]
+)
+_STORED_SITE_FIELDS = list(_STORED_SITE_DTYPE.names or ())
 _SAMPLE_DTYPE = np.dtype([("device_key", "<u8"), ("scalar", "<f4"), ("linearized_scalar", "<f4")])
 _Floats = npt.NDArray[np.float64]
 
@@ -65,12 +76,14 @@ _Floats = npt.NDArray[np.float64]
 class _State(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     site_names: list[str] = []
-    sites: bytes = bytes(_SITE_DTYPE.itemsize)
+    sites: bytes = bytes(_STORED_SITE_DTYPE.itemsize)
     outliers: bytes = b""
     suspect_ids: list[str] = []
     scalar_samples: bytes = b""
     site_device_keys: bytes = b""
     generated_device_count: int = 0
+    trimmed_means: bytes = b""
+    outlier_baselines: bytes = b""
 
 
 _decode_observations = msgspec.msgpack.Decoder(Observations).decode
@@ -81,7 +94,7 @@ class TrainingStatistics:
         """encoded_state is a result of `export_state`, or empty for no steps."""
         state = msgspec.msgpack.decode(encoded_state, type=_State) if encoded_state else _State()
         self.site_indexes = {name: index for index, name in enumerate(state.site_names, 1)}
-        self.sites = np.frombuffer(state.sites, _SITE_DTYPE).copy()
+        self.sites = _decode_sites(state)
         self.outliers = OutlierScores(state.outliers, state.suspect_ids)
         self.scalar_samples = np.frombuffer(state.scalar_samples, _SAMPLE_DTYPE)  # Oldest first.
         self.generated_device_count = state.generated_device_count  # Of rehearsal.
@@ -100,12 +113,14 @@ class TrainingStatistics:
     def export_state(self) -> bytes:
         state = _State(
             site_names=list(self.site_indexes),
-            sites=self.sites.tobytes(),
+            sites=self.sites[_STORED_SITE_FIELDS].astype(_STORED_SITE_DTYPE).tobytes(),
             outliers=self.outliers.rows.tobytes(),
             suspect_ids=self.outliers.device_ids.tolist(),
             scalar_samples=self.scalar_samples.tobytes(),
             site_device_keys=self._site_device_keys.tobytes(),
             generated_device_count=self.generated_device_count,
+            trimmed_means=self.sites["trimmed"].tobytes(),
+            outlier_baselines=self.sites["outlier_baseline"].tobytes(),
         )
         return msgspec.msgpack.encode(state)
 
@@ -145,17 +160,23 @@ class TrainingStatistics:
         limits = self._compute_outlier_limits()
         is_kept = ~self._add_outliers(records, rows, site_indexes, parts, unix_time, limits)
         is_kept &= is_uploaded(records)
+        step_unseen_losses = np.minimum(rows["unseen_loss_sum"], MAX_LOSS_NATS * rows["unseen_token_count"])
         unseen_tokens, unseen_losses, correct_counts, tokens, loss_sums = (
             sum_by_site(values * is_kept)
             for values in (
                 rows["unseen_token_count"],
-                np.minimum(rows["unseen_loss_sum"], MAX_LOSS_NATS * rows["unseen_token_count"]),
+                step_unseen_losses,
                 rows["unseen_correct_count"],
                 token_counts,
                 step_losses,
             )
         )
         _add_tokens(sites["unseen"], unseen_tokens, unseen_losses, correct_counts, version, unix_time)
+        trimmed_tokens, trimmed_losses = (
+            _sum_without_each_group(values * is_kept, records, site_indexes, len(sites))
+            for values in (rows["unseen_token_count"], step_unseen_losses)
+        )
+        _add_tokens(sites["trimmed"], trimmed_tokens, trimmed_losses, 0.0, version, unix_time)
         _add_tokens(
             sites["repeated"], tokens - unseen_tokens, loss_sums - unseen_losses, 0.0, version, unix_time
         )
@@ -169,6 +190,7 @@ class TrainingStatistics:
         changes = np.where(is_outlying, 2 * sum_by_site(exceeds_loss_limit & is_kept) > kept_counts, -2) * (
             kept_counts > 0
         )
+        self._restart_outlier_scores()
         sites["outlier_score"] = np.clip(
             sites["outlier_score"] + changes, 0, 2 * SITE_WARNING_SCORE_THRESHOLD
         )
@@ -225,6 +247,15 @@ class TrainingStatistics:
         self.outliers.add_steps(records["device_key"], outliers, counted_ids)
         return is_counted
 
+    def _restart_outlier_scores(self) -> None:
+        """Name no site while the model learns its text. The loss of wrong labels soon stops falling."""
+        scores, baselines = self.sites["outlier_score"], self.sites["outlier_baseline"]
+        losses = compute_means(self.sites["training"])
+        is_noisy = self.sites["training"]["token_count"] < _MIN_WINDOW_TOKENS
+        np.copyto(baselines, losses, where=(scores == 0) | is_noisy)
+        has_progress = (scores < SITE_WARNING_SCORE_THRESHOLD) & (losses < baselines - _MIN_PROGRESS_NATS)
+        scores[has_progress], baselines[has_progress] = 0, losses[has_progress]
+
     def _update_baselines(self) -> None:
         sites = self.sites
         is_due = (sites["initial_loss"] == 0) & (sites["training"]["token_count"] >= _INITIAL_TOKENS)
@@ -245,6 +276,34 @@ class TrainingStatistics:
 def compute_means(means: npt.NDArray[np.void], field: str = "loss_sum") -> _Floats:
     """Return field per token for each row of _MEAN_DTYPE, and 0 for a row without tokens."""
     return np.asarray(means[field] / np.maximum(means["weight"], 1))
+
+
+def compute_trimmed_loss(site_row: np.void) -> float | None:
+    """Return the lowest first-pass loss without one group of devices. One device cannot raise it."""
+    means = site_row["trimmed"][["token_count", "loss_sum", "weight"]].tolist()
+    return min(
+        (total / weight for count, total, weight in means if count >= _MIN_WINDOW_TOKENS), default=None
+    )
+
+
+def _decode_sites(state: _State) -> npt.NDArray[np.void]:
+    stored_sites = np.frombuffer(state.sites, _STORED_SITE_DTYPE)
+    sites = np.zeros(len(stored_sites), _SITE_DTYPE)
+    sites[_STORED_SITE_FIELDS] = stored_sites
+    if state.trimmed_means:
+        sites["trimmed"] = np.frombuffer(state.trimmed_means, _MEAN_DTYPE).reshape(len(sites), -1)
+        sites["outlier_baseline"] = np.frombuffer(state.outlier_baselines, "<f8")
+    return sites
+
+
+def _sum_without_each_group(
+    values: _Floats, records: StepRecords, site_indexes: npt.NDArray[np.intp], site_count: int
+) -> _Floats:
+    """Return [site_count, _DEVICES_PER_SITE] sums, each without the device keys of one remainder."""
+    indexes = site_indexes * _DEVICES_PER_SITE + (records["device_key"] % _DEVICES_PER_SITE).astype(np.intp)
+    sums = np.bincount(indexes, values, site_count * _DEVICES_PER_SITE).reshape(site_count, -1)
+    sums[POOL_INDEX] = sums.cumsum(0)[-1]
+    return np.asarray(sums.cumsum(1)[:, -1:] - sums, np.float64)
 
 
 def _add_tokens(

@@ -17,7 +17,11 @@ from splittune.protocol.status import (
 )
 from splittune.replication.state.ledger import Ledger
 from splittune.replication.state.outliers import WARNING_SCORE_THRESHOLD
-from splittune.replication.state.statistics import POOL_INDEX, SITE_WARNING_SCORE_THRESHOLD
+from splittune.replication.state.statistics import (
+    POOL_INDEX,
+    SITE_WARNING_SCORE_THRESHOLD,
+    compute_trimmed_loss,
+)
 
 _MAX_LISTED_DEVICE_COUNT = 100
 _MIN_AGREEMENT_SAMPLE_COUNT = 24
@@ -97,6 +101,7 @@ def _build_first_pass(row: np.void, version: int, unix_time: float) -> FirstPass
         loss=float(unseen["loss_sum"] / unseen["weight"]),
         accuracy=float(100 * unseen["correct_sum"] / unseen["weight"]),
         token_count=int(unseen["token_count"]),
+        trimmed_loss=compute_trimmed_loss(row),
         best_loss=float(row["best_unseen_loss"]) or None,
         repeated_loss=_compute_mean(row["repeated"]),
         age_seconds=_compute_age(unseen["unix_time"], unix_time) or 0.0,

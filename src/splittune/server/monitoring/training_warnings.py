@@ -110,9 +110,11 @@ def _check_first_pass_losses(sites: Sequence[SiteStatus]) -> Iterator[PoolWarnin
             continue
         name = f"site {site.site!r} ({figures.best_loss:.2f} to {figures.loss:.2f})"
         is_memorized = (figures.repeated_loss or math.inf) < _MAX_MEMORIZED_LOSS_RATIO * figures.best_loss
-        if is_memorized and _has_risen(figures.loss, figures.best_loss, _SITE_OVERFITTING_LIMIT):
+        # A rise at only one device shows other text, and no change of the model.
+        loss = min(figures.loss, figures.trimmed_loss or math.inf)
+        if is_memorized and _has_risen(loss, figures.best_loss, _SITE_OVERFITTING_LIMIT):
             overfitted.append(name)
-        elif has_regressed(figures.loss, figures.best_loss):
+        elif has_regressed(loss, figures.best_loss):
             regressed.append(name)
     if overfitted:
         message = f"first-pass loss rose at {join_names(overfitted)}, while repeated notes score far better"
