@@ -14,8 +14,10 @@ import pytest
 from splittune.common.credentials import write_credential
 from splittune.common.secrets import SecretsDirectory
 from splittune.device import Device, DeviceOptions, StepStatus
+from splittune.device.client import DeviceClient, RetryableError
 from splittune.device.replay.front import replay_front
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.protocol.control import SetPinnedCheckpoint
 from splittune.protocol.events import AckEvent, GrantEvent, read_events, read_payload
 from splittune.protocol.messages import Encoding
 from tests.support.commands import build_command, read_ack_rows, run_failing_command, run_json_command
@@ -177,3 +179,30 @@ def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(
     grants = [event for event in events if isinstance(event, GrantEvent)]
     assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {encoding}
     assert {grant.sent_time for grant in grants} & {ack.sent_time for ack in acks}
+
+
+@pytest.mark.parametrize("change", ["set", "replace", "clear"])
+def test_completion_starts_again_when_the_pin_changes(tmp_path, monkeypatch, change):
+    job, predict_token, row_counts = copy_tiny_job(tmp_path / "job"), DeviceClient.predict_token, []
+
+    def predict_and_change_pin(client, request):
+        row_counts.append(len(request.activations) // (2 * job.load_settings().architecture.hidden_size))
+        if len(row_counts) == 2:
+            operator.execute_command(
+                SetPinnedCheckpoint(None)
+            ) if change == "clear" else operator.pin_checkpoint()
+            raise RetryableError("refused", 0.0)
+        return predict_token(client, request)
+
+    with (
+        LocalPool(job, tmp_path / "servers", server_count=1, thread_count=1) as pool,
+        pool.create_client() as operator,
+    ):
+        pool.start_servers()
+        if change != "set":
+            operator.pin_checkpoint()
+        monkeypatch.setattr(DeviceClient, "predict_token", predict_and_change_pin)
+        with Device(pool.urls, pool.secrets.issue_credential("device"), tmp_path / "state") as device:
+            device.complete("pallet", 3)
+
+    assert [count - row_counts[0] for count in row_counts] == [0, 1, 1, 0, 1, 2]

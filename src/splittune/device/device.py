@@ -24,7 +24,7 @@ from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
-from splittune.device.session import Completion, JobSession, StepResult, StepStatus
+from splittune.device.session import Completion, JobSession, PartialCompletion, StepResult, StepStatus
 from splittune.device.state import DeviceState, FrontState
 from splittune.protocol.messages import JobDescription, RefusalCause, RejectionCause, WeightKind
 
@@ -242,9 +242,9 @@ class Device:
         if max_token_count < 1:
             raise InvalidInputError(f"{max_token_count=} must be positive")
         deadline = _get_deadline(timeout_seconds)
-        token_ids = defaultdict[str, list[int]](list)  # By job id.
+        partials = defaultdict[str, PartialCompletion](PartialCompletion)  # By job id.
         return self._retry_operation(
-            lambda session: session.complete_text(text, max_token_count, weights, token_ids[session.job_id]),
+            lambda session: session.complete_text(text, max_token_count, weights, partials[session.job_id]),
             deadline,
         )
 

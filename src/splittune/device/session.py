@@ -79,6 +79,12 @@ class Completion(NamedTuple):
     weights: WeightKind
 
 
+@dataclass
+class PartialCompletion:
+    token_ids: list[int] = field(default_factory=list)  # Of the prompt and its continuation.
+    pinned_version: int | None = None  # Of the continuation. None stands for the latest weights.
+
+
 class _EncodedUpload(NamedTuple):
     step: SentStep
     ticket_version: int
@@ -189,11 +195,11 @@ class JobSession:
             self._commit_acks(acks)
 
     def complete_text(
-        self, text: str, max_token_count: int, weights: WeightKind | None, token_ids: list[int]
+        self, text: str, max_token_count: int, weights: WeightKind | None, partial: PartialCompletion
     ) -> Completion:
         """Return up to max_token_count predicted tokens after text, ending at the end of the note.
 
-        token_ids is empty at first. A retry with the same list continues after the tokens that it has.
+        A retry with the same partial continues after its tokens. A change of the pin discards them.
         """
         tokenizer = self.runtime.tokenizer
         max_input_count = self.runtime.manifest.device.max_step_tokens
@@ -204,6 +210,7 @@ class JobSession:
         self.restore_acks()
         state = self.get_state()
         assert isinstance(state, FrontState), "a prediction needs a front"
+        token_ids = partial.token_ids
         token_ids[: len(prompt_ids)] = prompt_ids
         while len(token_ids) < min(len(prompt_ids) + max_token_count, max_input_count):
             activations = self.runtime.compute_activations(
@@ -211,6 +218,11 @@ class JobSession:
             )
             request = PredictRequest(job_id=self.job_id, activations=activations.tobytes(), weights=weights)
             prediction = self._client.predict_token(request)
+            previous_version = partial.pinned_version
+            partial.pinned_version = prediction.version if prediction.is_pinned else None
+            if partial.pinned_version != previous_version and len(token_ids) > len(prompt_ids):
+                del token_ids[len(prompt_ids) :]
+                continue
             if prediction.token_id == tokenizer.end_of_text_id:
                 break
             token_ids.append(prediction.token_id)

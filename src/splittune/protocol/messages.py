@@ -125,6 +125,7 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True, tag="prediction"):
     token_id: int
     version: int
     weights: WeightKind = WeightKind.AVERAGE
+    is_pinned: bool = False  # Whether version is that of an operator's pin, instead of the latest one.
 
 
 class BundleFile(msgspec.Struct, frozen=True, kw_only=True):

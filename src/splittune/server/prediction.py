@@ -66,7 +66,7 @@ class Predictor:
                     return await self._predict_on_latest(activations, kind or WeightKind.AVERAGE)
                 kind = kind or pinned.weights
                 token_id = await self._predict_on_pin(activations, kind, pinned.sha256)
-                return Prediction(token_id=token_id, version=pinned.version, weights=kind)
+                return Prediction(token_id=token_id, version=pinned.version, weights=kind, is_pinned=True)
         finally:
             self._waiting_devices.remove(device_key)
 
