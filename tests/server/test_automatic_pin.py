@@ -264,6 +264,18 @@ def test_pin_advances_during_a_false_warning(model_services):
     assert model_services.train_days(3)[-1] > 3
 
 
+@pytest.mark.xfail(strict=True, reason="Healthy training changes a model as much in a day (journal/0570).")
+def test_gradual_damage_does_not_reach_the_pin(model_services):
+    model_services.train_days(1)
+    good_head = model_services.weights["head.weight"]
+
+    for scale in (0.8, 0.6, 0.45, 0.35):
+        model_services.weights["head.weight"] = scale * good_head
+        model_services.train_days(1)
+
+    assert model_services.train_days(1) < [5]
+
+
 def test_pin_of_an_operator_is_never_replaced(tmp_path):
     services = FakeServices(tmp_path)
     services.train_days(2)
