@@ -179,6 +179,26 @@ def test_client_leaves_a_server_that_is_overloaded_with_downloads(fake_pool):
     assert [url for url, name in fake_pool.requests if name == "bundle/front.onnx"] == fake_pool.urls
 
 
+def test_client_checks_its_log_before_it_exits_on_paused(fake_pool):
+    """A pool that waits for `confirm-access` refuses without checking the chain hash."""
+    run_client(*fake_pool.arguments, "--steps=2")
+    fake_pool.acks.pop()
+    fake_pool.faults["begin"].append(refuse_request(RefusalCause.PAUSED))
+    command = [find_program("node"), MAIN_PATH, *fake_pool.arguments, "--steps=0"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1 and "diverged" in result.stderr
+
+
+def test_submit_has_the_timeout_of_its_grant(fake_pool, tmp_path):
+    (tmp_path / "print.cjs").write_text(
+        'require("diagnostics_channel").subscribe("http.client.request.start", '
+        "({ request }) => console.log(request.path, request.timeout));"
+    )
+    fake_pool.grant_fields["ack_timeout_seconds"] = 900.0
+    arguments = f"--require={tmp_path / 'print.cjs'}", MAIN_PATH, *fake_pool.arguments, "--steps=1"
+    assert "/v1/submit 900000\n" in run_program("node", *arguments)
+
+
 def test_each_note_gets_its_passes_when_the_file_changes(fake_pool, tmp_path):
     for indexes, step_count in ((range(10), 3), (range(20), 5), (range(20), 100), (range(15, 30), 100)):
         (tmp_path / "notes.txt").write_text("".join(f"pallet {index} short\n" for index in indexes))

@@ -23,10 +23,18 @@ export interface Job {
   server_urls: string[];
 }
 
+interface Grant {
+  seed: number;
+  ticket: Uint8Array;
+  upload_url?: string | null;
+  encodings?: string[];
+  ack_timeout_seconds?: number;
+}
+
 export type Message =
   | ({ type: "job" } & Job)
   | ({ type: "ack"; payload_hash: Uint8Array } & Ack)
-  | { type: "grant"; seed: number; ticket: Uint8Array; upload_url?: string | null; encodings?: string[] }
+  | ({ type: "grant" } & Grant)
   | { type: "history"; acks: Ack[]; next_cursor?: number | null; chain_hash?: Uint8Array | null }
   | { type: "refusal"; cause: string; retry_after_seconds: number }
   | { type: "rejection"; cause: string; message: string };
@@ -35,6 +43,7 @@ export class Pool {
   private readonly agent: Agent;
   private urls: string[] = [];
   private url: string;
+  private ackTimeoutSeconds = 0; // Of the latest grant.
 
   constructor(
     urls: string[],
@@ -63,6 +72,7 @@ export class Pool {
   /** Returns the response. A refusal other than `finished` is returned after its retry-after has passed. */
   async sendMessage(endpoint: string, body?: object): Promise<Message> {
     const message = await this.fetchWithFailover(endpoint, decodeMessage, body && encode(body));
+    if (message.type === "grant") this.ackTimeoutSeconds = message.ack_timeout_seconds ?? 0;
     if (message.type === "refusal" && message.cause !== "finished") await this.waitAfterRefusal(endpoint, message);
     return message;
   }
@@ -99,9 +109,11 @@ export class Pool {
     parseBody: (bytes: Buffer, status?: number) => T,
     body?: Uint8Array,
   ): Promise<T> {
+    const firstTimeoutSeconds = Math.max(20, endpoint === "submit" ? this.ackTimeoutSeconds : 0);
     for (let attempt = 1; ; attempt++) {
       try {
-        const response = await this.sendRequest(endpoint, body, Math.min(10 * 2 ** attempt, 600));
+        const timeoutSeconds = Math.min(firstTimeoutSeconds * 2 ** (attempt - 1), firstTimeoutSeconds + 600);
+        const response = await this.sendRequest(endpoint, body, timeoutSeconds);
         return parseBody(await buffer(response), response.statusCode);
       } catch (error) {
         const description = `${endpoint} failed on ${this.url} (attempt ${attempt}): ${(error as Error).message}`;

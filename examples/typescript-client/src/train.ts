@@ -63,7 +63,12 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
     if (response.type === "ack") {
       commitAcks([response]);
     } else if (response.type === "refusal") {
-      if (response.cause === "finished" || (response.cause === "paused" && isDone)) return front;
+      if (response.cause === "finished") return front;
+      if (response.cause === "paused" && isDone) {
+        // A pool that waits for `confirm-access` refuses before that check.
+        commitAcks(await fetchHistory(pool, job_id, front));
+        return front;
+      }
     } else if (response.type === "rejection" && response.cause === "behind") {
       commitAcks(await fetchHistory(pool, job_id, front));
     } else if (response.type === "rejection" && response.cause === "wrong_job") {
