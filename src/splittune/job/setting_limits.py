@@ -63,8 +63,9 @@ def check_setting_limits(settings: TunableSettings) -> None:
                 )
     device = settings.device
     max_update = min(_MAX_FRONT_UPDATE, _MAX_FRONT_DISTANCE / math.sqrt(device.decay_start_steps))
-    if device.step_ratio * device.epsilon > max_update:
+    max_step_ratio = max_update / device.epsilon
+    if device.step_ratio > max_step_ratio:
         raise InvalidInputError(
-            f"device.step_ratio={device.step_ratio} must be at most {max_update / device.epsilon:.3g} with "
+            f"device.step_ratio={device.step_ratio} must be at most {max_step_ratio} with "
             f"device.epsilon={device.epsilon} and device.decay_start_steps={device.decay_start_steps}"
         )
