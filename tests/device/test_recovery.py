@@ -177,7 +177,7 @@ def test_download_resumes_without_repeating_a_range(pool, open_device, monkeypat
 
 
 def test_corrupt_download_is_not_used(pool, open_device):
-    pool.faults["bundle/front.safetensors"].append(lambda execute: execute()[::-1])
+    pool.faults["bundle/front.safetensors"].extend([lambda execute: execute()[::-1]] * 10)
     with open_device() as device:
         with pytest.raises(SplittuneError, match=r"front\.safetensors does not have sha256"):
             device.run_step()

@@ -62,6 +62,7 @@ _MAX_MULTIPLIER = 16.0
 _STEP_REQUESTS = ("begin", "submit")
 _REQUESTS_WITH_HEARTBEATS = (*_STEP_REQUESTS, "job")
 _MAX_IMMEDIATE_RETRY_COUNT = 2  # More refusals in a row suggest that the whole pool is unavailable.
+_MAX_DAMAGED_DOWNLOAD_COUNT = 10  # Behind a load balancer, one URL stands for several servers.
 
 _Reply = TypeVar("_Reply")
 _REPLY_DECODER = msgspec.msgpack.Decoder(
@@ -106,6 +107,7 @@ class DeviceClient:
         # Once set, a foreign certificate is a fault of the network, such as a captive portal.
         self.has_reached_pool = False
         self._damaged_file_urls: set[str] = set()
+        self._damaged_download_count = 0
         self._recorder = recorder
         self._min_timeout_seconds = options.min_request_timeout_seconds
         self._ack_timeout_seconds, self._heartbeat_seconds = 0.0, math.inf  # Of the latest grant.
@@ -137,10 +139,20 @@ class DeviceClient:
         return response.body
 
     def leave_damaged_server(self) -> bool:
-        """Select another server after a damaged download. Returns False once all have sent one."""
+        """Select another server after a damaged download. Returns False if no intact one is likely."""
         self._damaged_file_urls.add(self.request_url)
         self.connection.fail_over()
-        return not self._damaged_file_urls.issuperset(self.connection.servers.urls)
+        if not self._damaged_file_urls.issuperset(self.connection.servers.urls):
+            return True
+        self._damaged_download_count += 1
+        # With equally many requests in each attempt, round robin could select the same server every time.
+        for _ in range(random.randrange(3)):
+            self.get_job()
+        return self._damaged_download_count < _MAX_DAMAGED_DOWNLOAD_COUNT
+
+    def record_intact_download(self) -> None:
+        self._damaged_file_urls.clear()
+        self._damaged_download_count = 0
 
     def begin_step(self, request: BeginRequest) -> Grant | Ack:
         response = self._send_request("begin", msgspec.msgpack.encode(request))

@@ -55,6 +55,7 @@ def download_bundle(
             if resume_offset or client.get_job().job_id != job.job_id or client.leave_damaged_server():
                 client.raise_with_backoff(message)
             raise SplittuneError(f"{message}; check the job directory of {client.request_url}")
+        client.record_intact_download()
         commit_file(partial_path, directory / file.name)
 
 
