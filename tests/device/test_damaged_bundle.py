@@ -141,3 +141,26 @@ def test_digest_repairs_a_damaged_bundle(pool, open_device, tmp_path):
         flip_middle_bit(find_file(tmp_path, "front.safetensors"))
         device.stop()
         assert device.compute_digest() == pool.compute_expected_digest()
+
+
+@pytest.mark.parametrize("has_saved_job", [True, False])
+def test_damaged_manifest_of_a_given_bundle_does_not_change_the_front(
+    pool, open_device, tmp_path, has_saved_job
+):
+    with open_device(snapshot_interval_steps=4) as device:
+        device.train(5)
+    zero_file(find_file(tmp_path, "snapshot.safetensors"))
+    if not has_saved_job:
+        (tmp_path / "state" / "job.json").unlink()
+    path = shutil.copytree(pool.job.bundle_directory, tmp_path / "bundle") / "bundle.json"
+    path.write_text(path.read_text().replace('"step_ratio": 0.2', '"step_ratio": 0.3'))
+
+    with Device(pool.urls, pool.credential, tmp_path / "state", runtime=FrontRuntime(path.parent)) as device:
+        device.synchronize()
+        assert device.compute_digest() == pool.compute_expected_digest()
+
+
+def test_device_with_one_url_repeats_a_damaged_download(pool, open_device):
+    pool.faults["bundle/front.safetensors"].extend([lambda execute: execute()[::-1]] * 3)
+    with open_device() as device:
+        assert device.train(1) == 1

@@ -148,3 +148,40 @@ def test_new_note_that_equals_a_trimmed_one_gets_its_passes(open_device):
             device.train(1000)
     with open_device(notes=["bin empty", "torn label"]) as device:
         assert device.train(1000) == PASS_COUNT
+
+
+def test_reset_keeps_the_passes_of_the_acks_that_the_pool_still_has(pool, open_device):
+    with open_device(notes=OLD_NOTES) as device:
+        step_count = device.train(1000)
+    notes = OLD_NOTES[1:] + NEW_NOTES
+    with open_device(notes=notes) as device:
+        device.train(1000)
+    del pool.acks[step_count:], pool.payloads[step_count:]
+    for _ in range(2):
+        with open_device(notes=notes, reset_on_divergence=True) as device:
+            device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
+_MARKER_IS_TOO_SMALL = pytest.mark.xfail(strict=True, reason="a marker has one threshold (journal/0977)")
+
+
+@pytest.mark.parametrize(
+    ("notes", "step_count"),
+    [
+        (OLD_NOTES + NEW_NOTES, 1),
+        (OLD_NOTES[1:] + NEW_NOTES, 2),
+        pytest.param(OLD_NOTES[1:] + NEW_NOTES, 1, marks=_MARKER_IS_TOO_SMALL),
+        pytest.param(NEW_NOTES + OLD_NOTES, 1, marks=_MARKER_IS_TOO_SMALL),
+    ],
+)
+def test_replacement_continues_soon_after_a_change_of_the_file(pool, open_device, notes, step_count):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+    with open_device(notes=notes) as device:
+        device.train(step_count)
+    with open_device("replacement", notes) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}

@@ -24,25 +24,32 @@ class AckRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pass_marker: bytes = b""  # The end of the payload hash; absent from logs of release 0.1.
 
 
+def read_records(path: Path, size_bytes: int = -1) -> Iterator[AckRecord]:
+    """Decode `read_frames` lazily: a record in memory is several times larger than its frame."""
+    bodies = read_frames(path, size_bytes)
+    return map(msgspec.msgpack.Decoder(AckRecord).decode, itertools.islice(bodies, 1, None))
+
+
 class AckLog:
     def __init__(self, path: Path, *, job_id: str, device_id: str, sync_writes: bool = True) -> None:
         """Open or create the log. Raises InvalidInputError if it has another owner or format version."""
         self._path = path
         header = {"format_version": ACK_LOG_FORMAT_VERSION, "job_id": job_id, "device_id": device_id}
-        header_body = next(read_frames(path), None)
+        bodies = read_frames(path)
+        header_body = next(bodies, None)
         stored_header = header if header_body is None else msgspec.msgpack.decode(header_body)
         for name, expected in header.items():
             if (actual := stored_header.get(name)) != expected:
                 raise InvalidInputError(f"{path} has {name}={actual!r}; expected {expected!r}")
 
-        self._file = FrameFile(path, read_frames(path), sync_writes=sync_writes)
+        if header_body is not None:
+            bodies = itertools.chain([header_body], bodies)
+        self._file = FrameFile(path, bodies, sync_writes=sync_writes)
         if header_body is None:
             self._file.append_frames([header])
 
     def read_records(self) -> Iterator[AckRecord]:
-        """Decode lazily: a record in memory is several times larger than its frame."""
-        bodies = read_frames(self._path, self._file.size_bytes)
-        return map(msgspec.msgpack.Decoder(AckRecord).decode, itertools.islice(bodies, 1, None))
+        return read_records(self._path, self._file.size_bytes)
 
     def append_records(self, records: Sequence[AckRecord]) -> None:
         """Append records. With sync_writes, they are durable on return."""

@@ -101,6 +101,8 @@ class Device:
                 self._client.connection.servers.set_announced_urls(job.server_urls)
                 self._client.has_reached_pool = True
                 bundle_directory = self._directory.get_bundle_directory(job.job_id)
+                if state is None and runtime is not None and runtime.manifest.job_id == job.job_id:
+                    runtime = runtime if runtime.has_bundle(job) else None
                 if runtime is None and not find_missing_files(job, bundle_directory):
                     runtime = FrontRuntime(bundle_directory)
             self._saves_job = state is None

@@ -1,8 +1,10 @@
 """The lock on a device's data directory."""
 
+import contextlib
 import fcntl
+import os
+from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
 
 from splittune.common.errors import SplittuneError
 
@@ -11,15 +13,20 @@ class DirectoryLockedError(SplittuneError):
     """Another `Device` has the data directory open."""
 
 
-def lock_directory(directory: Path) -> BinaryIO:
-    """Create and lock directory. Closing the returned file, or exiting the process, releases the lock."""
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create and lock directory. A forked child shares the lock, and cannot release it."""
     directory.mkdir(parents=True, exist_ok=True)
-    file = (directory / "lock").open("ab")
-    try:
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        file.close()
-        raise DirectoryLockedError(
-            f"data_directory={directory} is in use by another device process"
-        ) from None
-    return file
+    with (directory / "lock").open("ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise DirectoryLockedError(
+                f"data_directory={directory} is in use by another device process"
+            ) from None
+        owner_process_id = os.getpid()
+        try:
+            yield
+        finally:
+            if os.getpid() == owner_process_id:
+                fcntl.flock(file, fcntl.LOCK_UN)  # Closing the file would leave the lock to the children.

@@ -1,10 +1,12 @@
 """An append-only file of frames: CRC-32 of the rest (uint32), body size (uint32), MessagePack body."""
 
+import errno
 import logging
 import os
 import struct
 import zlib
 from collections.abc import Iterator, Sequence
+from io import BufferedReader
 from pathlib import Path
 
 import msgspec
@@ -13,6 +15,7 @@ from splittune.common.durability import sync_path
 
 _UINT32 = struct.Struct("<I")
 _FRAME_PREFIX = struct.Struct("<II")
+_READ_BYTES = 2**16
 
 logger = logging.getLogger(__name__)
 
@@ -51,10 +54,14 @@ class FrameFile:
 
 
 def read_frames(path: Path, size_bytes: int = -1) -> Iterator[bytes]:
-    """Yield the body of each frame in the first size_bytes, up to a damaged one. A missing file has none."""
+    """Yield the body of each frame in the first size_bytes, up to a damaged one. A missing file has none.
+
+    Without size_bytes, an unreadable block counts as damage. With it, the caller relies on all frames of that
+    size, so the block raises OSError.
+    """
     try:
         with path.open("rb") as file:
-            content = file.read(size_bytes)
+            content = file.read(size_bytes) if size_bytes >= 0 else b"".join(_read_until_bad_block(file))
     except FileNotFoundError:
         return
     offset = 0
@@ -65,6 +72,15 @@ def read_frames(path: Path, size_bytes: int = -1) -> Iterator[bytes]:
             return
         yield content[offset + _FRAME_PREFIX.size : end]
         offset = end
+
+
+def _read_until_bad_block(file: BufferedReader) -> Iterator[bytes]:
+    try:
+        while chunk := file.read1(_READ_BYTES):
+            yield chunk
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
 
 
 def _encode_frame(body: bytes) -> bytes:

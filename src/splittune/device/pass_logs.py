@@ -58,7 +58,7 @@ class RecoveredPassLog:
         self._file = FrameFile(path, bodies, sync_writes=sync_writes)
 
     def read_keys(self) -> Iterator[int]:
-        for body in read_frames(self._path):
+        for body in read_frames(self._path, self._file.size_bytes):
             yield from map(int, np.frombuffer(_decode_passes(body).segment_keys, "<u8"))
 
     def append_keys(self, step_count: int, segment_keys: Keys) -> None:

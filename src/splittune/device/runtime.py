@@ -90,6 +90,7 @@ class FrontRuntime:
         self._files = {name: CheckedFile(directory / name) for name in bundle.list_file_names(directory)}
         bundle.verify_base_digest(directory, self.manifest.base_digest, lambda name: self._files[name].sha256)
         self.base_weights_file = self._files[bundle.WEIGHTS_FILE_NAME]
+        self.manifest_sha256 = self._files[bundle.MANIFEST_FILE_NAME].sha256
         self.thread_count = thread_count
         self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME
         self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.delimiters)

@@ -127,6 +127,8 @@ class JobSession:
         self._ack_time: float | None = None  # Monotonic; None once the next step has started.
         self._idle_seconds = 0.0  # Between the latest ack and the start of the step after it.
         self._pending = _StepAttempts()
+        self._step_due_time: float | None = None  # Of the latest `attempt_step`; equal in its retries.
+        self._restored_result: StepResult | None = None  # Of that step, if `restore_acks` received its ack.
         self.get_state()
 
     def get_state(self) -> DeviceState:
@@ -148,6 +150,10 @@ class JobSession:
         """Try to get the next step acked. Raises RetryableError, or RejectedError if no retry can help."""
         state = self.get_state()
         pending = self._pending
+        result, self._restored_result = self._restored_result, None
+        if result is not None and self._step_due_time == self._client.due_time:
+            return result
+        self._step_due_time = self._client.due_time
         try:
             if pending.upload is None:
                 if not state.has_notes() and not pending.sent_steps:
@@ -189,7 +195,10 @@ class JobSession:
             )
             self._client.raise_with_backoff("the ack log was reset")
         if len(acks) == 1:
-            self._finish_step(acks[0])
+            is_own_step = acks[0].payload_hash in self._pending.sent_steps
+            result = self._finish_step(acks[0])
+            if is_own_step:
+                self._restored_result = result
         elif acks:
             logger.info("Replaying %d steps from the pool's history", len(acks))
             self._commit_acks(acks)

@@ -10,18 +10,19 @@ from pathlib import Path
 from typing import Annotated, NamedTuple
 
 import msgspec
-from safetensors import SafetensorError, safe_open
+from safetensors import SafetensorError
 from safetensors.numpy import save_file
 
+from splittune.common.checked_file import CheckedFile
 from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
-from splittune.device.ack_log import AckLog, AckRecord
+from splittune.device.ack_log import AckLog, AckRecord, read_records
 from splittune.device.note_source import NoteSource
 from splittune.device.notes.compact import Keys
 from splittune.device.notes.packer import NotePacker
 from splittune.device.options import DeviceOptions
 from splittune.device.pass_logs import RecoveredPassLog, SentStep, UploadLog
-from splittune.device.replay.front import Front
+from splittune.device.replay.front import Front, read_header
 from splittune.device.runtime import FrontRuntime
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.messages import Encoding, StepPayload
@@ -33,6 +34,7 @@ SNAPSHOT_FILE_NAME = "snapshot.safetensors"
 TICKET_FILE_NAME = "ticket"
 UPLOAD_LOG_FILE_NAME = "uploads.log"
 RECOVERED_PASS_LOG_FILE_NAME = "recovered-passes.log"
+_ARCHIVE_FILE_NAME = "acks.diverged-{}.log"
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +44,11 @@ class _SnapshotMetadata(msgspec.Struct, frozen=True, kw_only=True):
     step_count: Annotated[int, msgspec.Meta(ge=0)]
     chain_hash: str
     digest: str
+    manifest_sha256: str = ""  # Of the bundle.json whose update rule gave the weights.
+
+
+class _SnapshotHeader(msgspec.Struct, frozen=True):
+    metadata: _SnapshotMetadata = msgspec.field(name="__metadata__")
 
 
 class ComputedStep(NamedTuple):
@@ -146,6 +153,7 @@ class FrontState(DeviceState):
         )
         self.packer.record_passes(self._recovered_passes.read_keys())
         self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
+        self.packer.record_markers(record.pass_marker for record in self._log.read_records())
         self.packer.restore_passes(_select_markers(self._log.read_records()))
         if self.step_count and not self._snapshot_step_count and (directory / SNAPSHOT_FILE_NAME).exists():
             self._save_snapshot()  # Replaces the ignored one, which an idle device would keep.
@@ -197,12 +205,14 @@ class FrontState(DeviceState):
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""
+        records = self._add_archived_keys(records)
         self._log.append_records(records)
         self._uploads.discard_uploads()
         super().commit_records(records)
         self._apply_records(records)
         self._runtime.prepare_front(self.front)
         self.packer.record_passes(key for record in records for key in record.segment_keys)
+        self.packer.record_markers(record.pass_marker for record in records)
         if markers := list(_select_markers(records)):
             self.packer.restore_passes(markers)
             self.has_notes()  # Stores the counts while the file still has the notes that the markers cover.
@@ -221,6 +231,7 @@ class FrontState(DeviceState):
             step_count=step_count,
             chain_hash=self.chain_hash.hex(),
             digest=self.front.compute_digest(),
+            manifest_sha256=self._runtime.manifest_sha256,
         )
         path = self._directory / SNAPSHOT_FILE_NAME
         temporary_path = path.with_suffix(".tmp")
@@ -235,9 +246,20 @@ class FrontState(DeviceState):
 
     def discard_records(self) -> None:
         """Rename the ack log, so that the directory next opens with no steps. Discard the object after."""
-        path = self._directory / f"acks.diverged-{self.chain_hash.hex()}.log"
+        path = self._directory / _ARCHIVE_FILE_NAME.format(self.chain_hash.hex())
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
         logger.warning("Moved the ack log to %s", path)
+
+    def _add_archived_keys(self, records: Sequence[AckRecord]) -> list[AckRecord]:
+        """Give each downloaded record the segment keys that a log from before a reset has for its step."""
+        records = list(records)
+        if not all(record.segment_keys for record in records):
+            for path in self._directory.glob(_ARCHIVE_FILE_NAME.format("*")):
+                archived_records = itertools.islice(read_records(path), self.step_count, None)
+                for index, (record, archived) in enumerate(zip(records, archived_records, strict=False)):
+                    if archived.segment_keys and _identify_step(archived) == _identify_step(record):
+                        records[index] = msgspec.structs.replace(record, segment_keys=archived.segment_keys)
+        return records
 
     def _apply_records(self, records: Iterable[AckRecord]) -> None:
         self.front.apply_steps((record.seed, record.scalar) for record in records)
@@ -248,12 +270,14 @@ class FrontState(DeviceState):
         if not path.exists():
             return None
         try:
-            with safe_open(path, framework="numpy") as file:
-                metadata = msgspec.convert(file.metadata(), _SnapshotMetadata, strict=False)
+            header = read_header(CheckedFile(path))
+            metadata = msgspec.json.decode(header, type=_SnapshotHeader, strict=False).metadata
             if metadata.format_version != SNAPSHOT_FORMAT_VERSION:
                 raise InvalidInputError(
                     f"format_version={metadata.format_version} is not {SNAPSHOT_FORMAT_VERSION}"
                 )
+            if metadata.manifest_sha256 != self._runtime.manifest_sha256:
+                raise InvalidInputError(f"manifest_sha256={metadata.manifest_sha256!r} is not the bundle's")
             prefix = itertools.islice(self._log.read_records(), metadata.step_count)
             if _hash_records(EMPTY_CHAIN_HASH, prefix).hex() != metadata.chain_hash:
                 raise InvalidInputError(f"its {metadata.step_count} steps are not a prefix of the ack log")
@@ -267,10 +291,15 @@ class FrontState(DeviceState):
             )
             if front.compute_digest() != metadata.digest:
                 raise InvalidInputError(f"its weights do not have digest={metadata.digest}")
-        except (OSError, SafetensorError, msgspec.ValidationError, InvalidInputError) as error:
+        except (OSError, UnicodeDecodeError, msgspec.DecodeError, InvalidInputError) as error:
             logger.warning("Ignoring %s: %s", path, error)
             return None
         return front
+
+
+def _identify_step(record: AckRecord) -> tuple[int, float]:
+    """Return what differs between two steps of one sequence, before and after a restore."""
+    return record.step_number, record.scalar
 
 
 def _select_markers(records: Iterable[AckRecord]) -> Iterable[bytes]:

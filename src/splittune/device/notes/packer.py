@@ -165,6 +165,10 @@ class NotePacker:
         """Count one pass over each segment of an acked step."""
         self._schedule.record_passes(segment_keys)
 
+    def record_markers(self, markers: Iterable[bytes]) -> None:
+        """Call with the markers of acked steps, in their order."""
+        self._markers.record_acked_markers(markers)
+
     def restore_passes(self, markers: Iterable[bytes]) -> None:
         """Count the passes that the markers of earlier steps imply, now and when their notes arrive."""
         self._markers.add_markers(markers)

@@ -7,6 +7,9 @@ marker. The counts are exact, because a step ends only where a threshold can des
 
 Those are the last 8 bytes. The first 3, the extension, are further bits of the hash. A pool of release 0.3.0
 or earlier stores no extension, and its history has arbitrary bytes there.
+
+n is the number of all segments, except in the first step after a trim. No earlier marker matches then, so
+that step's marker describes the old segments at the start, which are ahead of the others (journal/0977).
 """
 
 import hashlib
@@ -42,6 +45,8 @@ class PassMarkers:
     def __init__(self, schedule: SegmentSchedule, secret: bytes) -> None:
         """Without secret, the stored markers cannot confirm a guess of a note's text."""
         self._schedule = schedule
+        self._secret = secret
+        self._last_acked_marker = b""
         self._hash_key = hashlib.sha256(secret).digest()
         pass_bit_count = min(schedule.max_pass_count.bit_length(), _MAX_PASS_BIT_COUNT)
         self._priority_shift = PASS_COUNT_SHIFT + pass_bit_count - _THRESHOLD_BIT_COUNT
@@ -53,15 +58,25 @@ class PassMarkers:
     def reset_progress(self) -> None:
         """Call after the schedule's segments were cleared."""
         self._checked_count = self._checked_key_sum = 0
+        self._created_marker = b""
+        self._has_matching_marker = False  # True if the last acked marker is known to match a prefix.
         self._matches: dict[int, _Match] = {}  # By index in _markers.
 
     def create_marker(self, taken_count: int) -> bytes:
         """Return the marker that holds after a pass over the schedule's next taken_count segments."""
-        threshold = min(self._compute_threshold(taken_count), _THRESHOLD_MASK)
-        segment_hash = self._hash_segments(self._schedule.key_sum)
+        key_sum, priority = self._select_prefix(taken_count)
+        threshold = min(priority >> self._priority_shift, _THRESHOLD_MASK)
+        segment_hash = self._hash_segments(key_sum)
         marker = (segment_hash << _THRESHOLD_BIT_COUNT | threshold) & _MARKER_MASK
         extended_marker = marker << _EXTENSION_BIT_COUNT | segment_hash >> _EXTENSION_SHIFT
-        return extended_marker.to_bytes(MAX_PASS_MARKER_SIZE_BYTES, "little")
+        self._created_marker = extended_marker.to_bytes(MAX_PASS_MARKER_SIZE_BYTES, "little")
+        return self._created_marker
+
+    def record_acked_markers(self, markers: Iterable[bytes]) -> None:
+        for marker in markers:
+            self._last_acked_marker = marker
+        created_suffix = self._created_marker[-PASS_MARKER_SIZE_BYTES:]
+        self._has_matching_marker = self._last_acked_marker[-PASS_MARKER_SIZE_BYTES:] == created_suffix != b""
 
     def is_exact(self, taken_count: int) -> bool:
         """Return whether that marker implies the pass over each of the taken segments."""
@@ -87,6 +102,20 @@ class PassMarkers:
         thresholds = np.zeros(max(indexes) + 1, np.uint64)
         np.maximum.at(thresholds, list(indexes), np.array(values, np.uint64))
         return self._schedule.raise_priorities(np.maximum.accumulate(thresholds[::-1])[::-1])
+
+    def _select_prefix(self, taken_count: int) -> tuple[int, int]:
+        """Return the key sum and the lowest priority of the segments that the next marker describes."""
+        schedule = self._schedule
+        threshold = schedule.compute_threshold(taken_count)
+        if self._last_acked_marker and not self._has_matching_marker:
+            length, priority, implied_count = schedule.find_advanced_prefix(threshold)
+            if implied_count > taken_count:
+                replacement = PassMarkers(schedule, self._secret)
+                replacement.add_markers([self._last_acked_marker])
+                self._has_matching_marker = replacement._find_matches()
+                if not self._has_matching_marker:
+                    return sum(schedule.keys[:length]), priority
+        return schedule.key_sum, threshold
 
     def _find_matches(self) -> bool:
         """Compare the markers with each prefix that is not yet checked, and return whether any matches."""

@@ -78,6 +78,22 @@ class SegmentSchedule:
         raised_priority = compute_priorities(keys, (np.array(priorities) >> PASS_COUNT_SHIFT) + 1).min()
         return int(min(next_entry[0], int(raised_priority), self.max_pass_count << PASS_COUNT_SHIFT))
 
+    def find_advanced_prefix(self, threshold: int) -> tuple[int, int, int]:
+        """Return the length and the lowest priority of the prefix that is furthest ahead of threshold.
+
+        The third value counts the segments whose latest pass that priority implies, and threshold does not.
+        """
+        keys = np.array(self.keys, np.uint64)
+        pass_counts = np.minimum(self._pass_counts.get_counts(keys), self.max_pass_count)
+        priorities = np.minimum(
+            compute_priorities(keys, pass_counts), self.max_pass_count << PASS_COUNT_SHIFT
+        )
+        np.minimum.accumulate(priorities, out=priorities)
+        length = int(((priorities - float(threshold)) * np.arange(1, len(keys) + 1)).argmax()) + 1
+        priority, is_used = int(priorities[length - 1]), pass_counts[:length] > 0
+        previous = compute_priorities(keys[:length][is_used], pass_counts[:length][is_used] - 1)
+        return length, priority, int(((threshold <= previous) & (previous < priority)).sum())
+
     def raise_priorities(self, thresholds: Keys) -> Keys:
         """Count passes over the first segments, until each has a priority of at least its threshold.
 

@@ -197,13 +197,19 @@ def _split_weights(weights: dict[str, Float32Array]) -> Iterator[WeightBlock]:
         yield from (WeightBlock(name, rows, weight[rows]) for rows in _split_rows(weight.shape))
 
 
+def read_header(file: CheckedFile) -> memoryview:
+    """Return the JSON header of a safetensors file."""
+    size_bytes = int.from_bytes(file.read_range(0, _HEADER_OFFSET), "little")
+    return file.read_range(_HEADER_OFFSET, _HEADER_OFFSET + size_bytes)
+
+
 def _read_blocks(manifest: BundleManifest, file: CheckedFile) -> Iterator[WeightBlock]:
     """Yield writable copies of the blocks of a safetensors file, in manifest order.
 
     The safetensors library maps the whole file, which takes its size of address space and verifies nothing.
     """
-    data_offset = _HEADER_OFFSET + int.from_bytes(file.read_range(0, _HEADER_OFFSET), "little")
-    header = file.read_range(_HEADER_OFFSET, data_offset)
+    header = read_header(file)
+    data_offset = _HEADER_OFFSET + len(header)
     for name, shape in ((tensor.name, tensor.shape) for tensor in manifest.tensors):
         try:
             entries = msgspec.json.decode(header, type=dict[str, msgspec.Raw])

@@ -1,0 +1,41 @@
+"""Other calls and processes of an application that has a `Device`."""
+
+import multiprocessing
+
+import pytest
+
+from splittune.device import Device
+from splittune.device.files import DirectoryLockedError
+from splittune.protocol.messages import RefusalCause
+from tests.device.fake_pool import refuse_request
+
+FORK_CONTEXT = multiprocessing.get_context("fork")
+
+
+def test_close_releases_the_directory_while_a_forked_child_runs(open_device):
+    is_finished = FORK_CONTEXT.Event()
+    child = FORK_CONTEXT.Process(target=is_finished.wait)
+    with open_device():
+        child.start()
+    try:
+        with open_device() as device:
+            assert device.train(1) == 1
+    finally:
+        is_finished.set()
+        child.join()
+
+
+def test_forked_child_does_not_release_the_directory(open_device):
+    with open_device() as device:
+        child = FORK_CONTEXT.Process(target=device.close)
+        child.start()
+        child.join()
+        with pytest.raises(DirectoryLockedError):
+            open_device()
+
+
+def test_step_counts_if_another_call_receives_its_ack(pool, open_device, monkeypatch):
+    monkeypatch.setattr(Device, "_sleep_until", lambda device, deadline: device.synchronize())
+    pool.faults["submit"].append(lambda execute: refuse_request(RefusalCause.UNAVAILABLE)(execute()))
+    with open_device() as device:
+        assert device.train(2) == len(pool.acks) == 2
