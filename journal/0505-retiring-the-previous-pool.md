@@ -9,10 +9,14 @@ step records to the recovered pool.
 testing a backup cannot stop production. A recovery changes the `history_id`, which peers compare. `backup` and `check-removal` refuse URLs
 of two histories, and they and commands name the history in their requests.
 
-**Rejected.** Peers could tell a server with another etcd that it is superseded. But a test restore at a reused address would then end every
-production server. So an old server that has its own etcd still answers reads.
+A server with another store probes its members' addresses while most are silent. Once most have answered for another history, it refuses reads.
+It does not exit, and a test restore at one reused address is no majority.
 
-**Test.** `tests/operations/recovery/test_documented_procedures.py`, and `test_running_server_does_not_follow_a_recovered_record` in
-`tests/simulation/test_histories.py`.
+**Still open.** If the new pool is at other addresses or unreachable, the old server reads the same bytes and gets the same silence as the last
+survivor of its pool. That one must answer, since `backup` depends on it. No rule can treat the two differently. The probe also does not reach a
+successor job, whose handshake refuses it, and two old servers with their store can form an epoch before they are told.
+
+**Test.** `tests/operations/recovery/test_documented_procedures.py`, and `test_running_server_does_not_follow_a_recovered_record` and
+`test_server_whose_store_no_recovery_has_reached_answers_no_read` in `tests/simulation/test_histories.py`. Its unreachable case is expected to fail.
 
 **Cost.** About 3 s for the probe of a previous pool. A recovery under a new prefix that drops commits needs `--allow-possible-loss`.

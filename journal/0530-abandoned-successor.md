@@ -9,4 +9,4 @@ two leftover servers of its successor ended every live server.
 
 **Test.** `test_successor_retires_its_predecessor_once_access_is_confirmed` in `tests/operations/recovery/test_documented_procedures.py`.
 
-**Cost.** None. The restore does not retire the successor, so its leftover servers must be stopped by hand.
+**Cost.** None. Since [0850](0850-return-from-a-successor.md), the restore also retires the successor.

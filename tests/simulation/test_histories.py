@@ -16,6 +16,7 @@ from splittune.operations.recovery.commit_record import (
 )
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import RecordRollback, SetAccessConfirmed, SetPaused, SetRevoked
+from splittune.replication.formats.peer_messages import FetchManifest
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from splittune.replication.recovery.startup import check_member_id_unused
@@ -207,7 +208,6 @@ def test_server_of_an_abandoned_history_exits_alone_and_no_recovery_selects_it(e
         await return_abandoned_server(simulation)
 
 
-@pytest.mark.xfail(reason="release 0.3.0 wrote no ancestry (journal/0526)", strict=True)
 def test_server_that_was_abandoned_before_the_upgrade_exits_alone(monkeypatch):
     simulation = Simulation(89)
     monkeypatch.setattr(PoolRecord, "build_next_branches", lambda *_, **__: b"")
@@ -261,6 +261,21 @@ def test_server_that_cannot_confirm_its_peers_commits_completes_a_planned_stop()
         await asyncio.sleep(10)
         simulation.processes["s3"].member.leave()
         await simulation.wait_until(lambda: not simulation.processes["s3"].is_alive, 60)
+
+
+def test_server_without_the_store_gets_a_manifest_from_a_later_peer():
+    simulation = Simulation(94, server_count=4, snapshot_interval_versions=1000)
+
+    @run_after_warm_up(simulation)
+    async def fetch_manifest():
+        simulation.cut_links["s3", "metadata"] += 1
+        await asyncio.sleep(10)
+        process, peer = simulation.processes["s3"], simulation.processes["s0"].info
+        context = process.member._context
+        query = FetchManifest(context.view.record.commit_epoch, context.view.record.version)
+        assert query.version < simulation.record.version
+        assert await process.create_task(context.peers.send_request(peer, query))
+        simulation.cut_links.clear()
 
 
 def test_running_server_does_not_follow_a_recovered_record():
@@ -479,10 +494,17 @@ def test_pool_without_evidence_of_its_lost_commits_reuses_no_step_number(lose_co
     simulation.run(serve_other_devices)
 
 
-@pytest.mark.xfail(
-    reason="nothing on its disk or in its store shows the recovery (journal/0505)", strict=True
+@pytest.mark.parametrize(
+    "unreachable_names",
+    [
+        [],
+        pytest.param(
+            ["s0", "s1"],
+            marks=pytest.mark.xfail(reason="it equals the pool's last survivor (journal/0505)", strict=True),
+        ),
+    ],
 )
-def test_server_whose_store_no_recovery_has_reached_answers_no_read():
+def test_server_whose_store_no_recovery_has_reached_answers_no_read(unreachable_names):
     simulation = Simulation(90)
 
     async def start_with_the_old_store():
@@ -495,6 +517,7 @@ def test_server_whose_store_no_recovery_has_reached_answers_no_read():
         simulation.start_server("s2")
         member = simulation.processes["s2"].member
         member._metadata.values = old_store
+        simulation.cut_links.update((name, "s2") for name in unreachable_names)
         await asyncio.sleep(10)
         with pytest.raises(PoolUnavailableError):
             await member.wait_until_current()

@@ -58,7 +58,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     async def store_record() -> PoolRecord:
         async with (
             open_metadata_store(metadata_settings) as metadata,
-            open_previous_pools(metadata_settings, settings.job_id) as previous_pools,
+            open_previous_pools(
+                metadata_settings, settings.job_id, includes_successors=True
+            ) as previous_pools,
         ):
             stored = decode_intact_record(await metadata.get(POOL_KEY))
             return await recover_record(

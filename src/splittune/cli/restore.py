@@ -33,7 +33,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
 
     async def restore_pool() -> BackupManifest:
-        async with open_metadata_store(settings) as metadata, open_previous_pools(settings, job_id) as pools:
+        async with (
+            open_metadata_store(settings) as metadata,
+            open_previous_pools(settings, job_id, includes_successors=True) as pools,
+        ):
             return await restore_backup(
                 arguments.backup_directory, arguments.data_directory, arguments.member_id, metadata, pools
             )

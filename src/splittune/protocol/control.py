@@ -121,7 +121,7 @@ def apply_command(control: JobControl, command: Command, version: int) -> JobCon
         pairs = zip(command.device_ids, get_value_keys(command), strict=True)
         command = replace(command, device_ids=[device_id for device_id, key in pairs if key in keys])
     control = _set_values(normalize_control(control), command)
-    return replace(control, command_versions=command_versions | dict.fromkeys(keys, version))
+    return replace(control, command_versions=command_versions | dict.fromkeys(sorted(keys), version))
 
 
 def is_command_in_effect(control: JobControl, command: Command) -> bool:
@@ -142,6 +142,12 @@ def _record_rollback(control: JobControl, command: RecordRollback, version: int)
         is_access_unconfirmed=command.suspends_access or control.is_access_unconfirmed,
         command_versions=control.command_versions | {access_key: version},
     )
+
+
+def get_access_version(control: JobControl) -> int:
+    """Return the version of the last `SetAccessConfirmed` or `RecordRollback`, or 0."""
+    [access_key] = get_value_keys(SetAccessConfirmed())
+    return control.command_versions.get(access_key, 0)
 
 
 def get_value_keys(command: Command) -> list[str]:

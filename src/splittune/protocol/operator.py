@@ -56,6 +56,8 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
     history_id: str = ""  # Changes with each restore and each recovery. Absent before release 0.3.1.
+    # Only in the reply to `GET /version`, if the pool has yet to commit a `RecordRollback`.
+    has_pending_rollback: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):

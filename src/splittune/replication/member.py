@@ -267,6 +267,11 @@ class Member:
             await context.signal.wait_until(can_trust_store, context.settings.lag_timeout_seconds)
         if not (self._lifecycle.state.is_caught_up and can_trust_store()):
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
+        if context.peers.is_pool_replaced:
+            raise PoolUnavailableError(
+                f"most members of history_id={self.history_id} now run another history, as after a restore "
+                "or a recovery; stop this server"
+            )
         try:
             version = (await context.view.read_record()).version
         except (MetadataUnavailableError, PoolMismatchError) as error:

@@ -5,8 +5,14 @@ import logging
 from pathlib import Path
 
 from splittune.common.errors import InvalidInputError
+from splittune.protocol.control import JobControl, get_access_version
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
-from splittune.replication.adapters.metadata.previous_pools import open_previous_pools, retire_pools
+from splittune.replication.adapters.metadata.previous_pools import (
+    PreviousPool,
+    check_pools_stopped,
+    open_previous_pools,
+    retire_pools,
+)
 from splittune.replication.adapters.metadata.stores import open_metadata_store
 from splittune.replication.formats.pool_record import POOL_KEY, decode_intact_record
 from splittune.replication.member import Member
@@ -14,20 +20,22 @@ from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
 _POLL_INTERVAL_SECONDS = 0.2
 _DONE_KEY = "predecessor/retired"  # An operator may restore that job afterwards.
+_UPGRADE_KEY = "predecessor/upgrade-version"  # The last version that an earlier release committed.
 _FIRST_FORMAT_VERSION_WITH_DONE_KEY = 4
 _logger = logging.getLogger(__name__)
 
 
 async def mark_upgraded_pool(metadata: MetadataStore) -> None:
-    """Make a pool that an earlier release ran retire nothing. Call it before the member changes the record.
+    """Make a pool that an earlier release ran retire nothing until access is confirmed again.
 
-    The operator may since have returned to the predecessor, and that release stored no _DONE_KEY.
+    The operator may since have returned to the predecessor, and that release stored no _DONE_KEY. Call this
+    before the member changes the record.
     """
     while True:
         try:
             record = decode_intact_record(await metadata.get(POOL_KEY))
             if record and record.version and record.format_version < _FIRST_FORMAT_VERSION_WITH_DONE_KEY:
-                await metadata.put(_DONE_KEY, b"upgraded")
+                await metadata.put(_UPGRADE_KEY, str(record.version).encode())
             return
         except MetadataUnavailableError:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
@@ -35,16 +43,35 @@ async def mark_upgraded_pool(metadata: MetadataStore) -> None:
 
 async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdSettings | Path) -> None:
     """Run until cancelled. Until the operator confirms access, the servers can still return to job_id."""
+    upgrade_version: int | None = None
     while job_id and isinstance(settings, EtcdSettings):
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        if member.is_serving and not member.ledger.control.is_access_unconfirmed:
+        if member.is_serving and _is_confirmed_after(member.ledger.control, upgrade_version):
             try:
                 async with open_metadata_store(settings) as metadata:
                     if await metadata.get(_DONE_KEY) is None:
+                        if value := await metadata.get(_UPGRADE_KEY):
+                            upgrade_version = int(value)
+                        if not _is_confirmed_after(member.ledger.control, upgrade_version):
+                            continue
                         async with open_previous_pools(settings, job_id) as pools:
-                            await retire_pools(pools, member.history_id)
+                            if upgrade_version is None or await _are_pools_stopped(pools):
+                                await retire_pools(pools, member.history_id)
                         await metadata.put(_DONE_KEY, job_id.encode())
                 break
             except (InvalidInputError, MetadataUnavailableError) as error:
                 _logger.info("cannot retire job_id=%s yet: %s", job_id, error)
     await asyncio.Future()
+
+
+def _is_confirmed_after(control: JobControl, version: int | None) -> bool:
+    return not control.is_access_unconfirmed and (version is None or get_access_version(control) > version)
+
+
+async def _are_pools_stopped(pools: list[PreviousPool]) -> bool:
+    try:
+        await check_pools_stopped(pools)
+    except InvalidInputError as error:
+        _logger.warning("not retiring the previous job: %s", error)
+        return False
+    return True

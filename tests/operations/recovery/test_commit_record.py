@@ -147,6 +147,21 @@ def test_pool_from_before_a_restore_does_not_prevent_the_recovery(
     asyncio.run(recover_pool())
 
 
+def test_pool_from_before_a_restore_is_not_recovered_beside_the_restored_one(tmp_path):
+    restored = PoolRecord(pool_id="later", job_id="job", base_digest=b"", version=4, step_count=4, timeline=5)
+    own = PoolRecord(pool_id="pool", job_id="job", base_digest=b"").commit_round(PARENT)
+
+    async def recover_pool():
+        async with SqliteMetadataStore(tmp_path / "new") as store:  # Release 0.3.0 did not retire it.
+            await store.put(POOL_KEY, encode_record(own))
+        with pytest.raises(InsufficientEvidenceError, match="/old/"):
+            await recover_into_new_store(tmp_path, restored)
+        record = await recover_into_new_store(tmp_path, restored, allows_loss=True)
+        assert record.pending_rollback.suspends_access
+
+    asyncio.run(recover_pool())
+
+
 async def recover_into_new_store(directory, previous, ticket_version=0, *, allows_loss=False):
     async with (
         SqliteMetadataStore(directory / "old") as old_store,

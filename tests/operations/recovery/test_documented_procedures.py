@@ -13,16 +13,18 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.cli.main import main
+from splittune.common.errors import SplittuneError
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.job.bundle import INT8_GRAPH_FILE_NAME
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.preparation.settings_files import write_settings
 from splittune.operations.client import OperatorClient
 from splittune.protocol.access import AccessRules, write_access_rules
-from splittune.protocol.control import SetAccessConfirmed
+from splittune.protocol.control import SetAccessConfirmed, SetPaused
 from splittune.protocol.messages import Grant
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
+from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.formats.ticket_evidence import read_ticket_position
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
@@ -70,6 +72,10 @@ class Machines:
             text = server.data_directory.with_name("server.env").read_text()
             server.extra_arguments = [f"--etcd-prefix={p}" for p in re.findall(r"--etcd-prefix (\S+)", text)]
 
+    def recover_from_last_reports(self, *arguments):
+        command = ["recover-metadata", *map(str, self.directory.glob("reports/*.json")), *arguments]
+        return main([*command, f"--job-directory={self.pool.job.path}", *self.etcd.build_serve_arguments()])
+
     def create_backup(self):
         shutil.rmtree(self.directory / "backup", ignore_errors=True)
         options = f"--job-directory={self.pool.job.path}", f"--output-directory={self.directory / 'backup'}"
@@ -91,6 +97,15 @@ class Machines:
         settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix="/unused/")
         async with open_previous_pools(settings, self.pool.job.load_settings().job_id) as [pool]:
             return await read_ticket_position(pool.metadata)
+
+    async def wait_until_retired(self):
+        settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix="/unused/")
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while True:
+                async with open_previous_pools(settings, self.pool.job.load_settings().job_id) as pools:
+                    if not pools:
+                        return
+                await asyncio.sleep(0.2)
 
     def run_edited_server(self):
         job = JobDirectory(shutil.copytree(self.pool.job.path, self.directory / "edited", dirs_exist_ok=True))
@@ -140,8 +155,7 @@ def test_servers_refuse_a_recovery_from_outdated_reports(machines):
     machines.device.take_step()
     machines.stop_servers()
     machines.erase_etcd()
-    command = ["recover-metadata", *map(str, machines.directory.glob("reports/*.json"))]
-    assert main([*command, f"--job-directory={pool.job.path}", *machines.etcd.build_serve_arguments()]) == 0
+    assert machines.recover_from_last_reports() == 0
 
     assert "is behind" in machines.run_refused_server()
 
@@ -149,6 +163,27 @@ def test_servers_refuse_a_recovery_from_outdated_reports(machines):
     machines.run_procedure("Recover etcd's data")
     pool.start_servers()
     assert machines.client.read_device_acks("handheld") == machines.device.acks
+
+
+def test_confirmation_waits_for_the_rollback_that_a_recovery_requests(machines):
+    pool = machines.pool
+    machines.device.take_step()
+    machines.stop_servers()
+
+    async def request_rollback():
+        settings = EtcdSettings(endpoints=tuple(machines.etcd.endpoints), prefix="/unused/")
+        async with open_previous_pools(settings, pool.job.load_settings().job_id) as [(_, metadata, record)]:
+            await metadata.put(POOL_KEY, encode_record(record.request_rollback("a disk")))
+
+    asyncio.run(request_rollback())
+    pool.start_server(0)
+    machines.client.get_version()
+    options = f"--url={pool.urls[0]}", f"--credential={pool.secrets.operator_credential_path}"
+    pool.start_server(1)
+
+    assert main(["confirm-access", *options, "--timeout-seconds=120"]) == 0
+
+    machines.device.take_step()
 
 
 def test_restore_works_twice_and_retires_the_previous_pool(machines, capsys):
@@ -268,7 +303,8 @@ def test_backup_refuses_a_damaged_job_and_servers_of_two_histories(machines, cap
     assert "another server history_id" in capsys.readouterr().err
 
 
-def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tmp_path):
+@pytest.mark.parametrize("procedure", ["Restore a backup", "Recover etcd's data"])
+def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tmp_path, procedure):
     assert machines.create_backup() == 0
     machines.stop_servers()
     job = copy_tiny_job(tmp_path / "job-2", job_id="successor")
@@ -282,25 +318,44 @@ def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tm
         assert "has replaced this pool" in machines.run_refused_server()
         pool.stop_servers()
 
-        machines.run_procedure("Restore a backup")
-        pool.start_servers()
+        if procedure == "Recover etcd's data":
+            with pytest.raises(subprocess.CalledProcessError):
+                machines.run_procedure(procedure)
+            assert machines.recover_from_last_reports("--allow-possible-loss") == 0
+        else:
+            machines.run_procedure(procedure)
+        with pytest.raises(SplittuneError, match="has replaced this pool"):
+            pool.start_servers()
+        pool.servers[0].process = None
         machines.pool.start_servers()
+        assert retry_refusals(machines.device.begin_step, "paused").cause == "paused"
         machines.client.execute_command(SetAccessConfirmed())
         machines.device.take_step()
 
 
-def test_successor_that_was_abandoned_before_the_upgrade_retires_nothing(machines, tmp_path):
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_upgraded_successor_retires_its_predecessor_only_at_a_confirmation(machines, tmp_path, is_confirmed):
     from tests.support.models import build_model, save_model
 
     job, model = JobDirectory(tmp_path / "job-2"), save_model(build_model(), tmp_path / "model")
     run_command(get_released_launcher("0.3.0"), "prepare", f"--model={model}", f"--job-directory={job.path}")
-    write_access_rules(job.path, AccessRules(source_job_id=machines.pool.job.load_settings().job_id))
+    write_access_rules(
+        job.path,
+        AccessRules(source_job_id=machines.pool.job.load_settings().job_id, is_confirmed=is_confirmed),
+    )
     options = {"server_count": 1, "etcd_endpoints": machines.etcd.endpoints}
     with ReleasedPool(job, tmp_path / "pool-2", "0.3.0", **options) as pool:
         pool.start_servers()
+        with pool.create_client() as client:  # A pool without a commit counts as new.
+            client.execute_command(SetPaused(False))
 
         pool.upgrade_servers(signal.SIGKILL)
 
         machines.stop_servers()
-        machines.pool.start_servers()
-        machines.device.take_step()
+        if is_confirmed:
+            machines.pool.start_servers()
+            machines.device.take_step()
+        else:
+            with pool.create_client() as client:
+                client.execute_command(SetAccessConfirmed())
+            asyncio.run(machines.wait_until_retired())

@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 
+from splittune.cli.main import main
 from splittune.common.durability import hash_file
 from splittune.protocol.control import SetPaused
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
@@ -55,6 +56,9 @@ def test_lost_history_gives_a_warning_and_a_backup_that_states_the_gap(deploymen
         deployment.wait_until(lambda: "missing_history" in list_warning_kinds(client), "the warning")
         assert run_backup(deployment, tmp_path / "backup").missing_step_ranges == [(2, 3)]
         assert "The history lacks 2 steps between 2 and 3" in capsys.readouterr().out
+        (tmp_path / "run" / "history").mkdir(parents=True)
+        options = f"--job-directory={deployment.job.path}", f"--url={deployment.pool.urls[0]}"
+        assert main(["verify", str(tmp_path / "run"), *options]) == 3
 
         destroy_pool(deployment)
         assert run_restore(deployment, tmp_path / "backup") == 0

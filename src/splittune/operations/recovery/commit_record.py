@@ -21,6 +21,7 @@ from splittune.protocol.control import RecordRollback
 from splittune.replication.adapters.metadata.previous_pools import (
     PreviousPool,
     check_pools_stopped,
+    get_replacing_pool_id,
     retire_pools,
 )
 from splittune.replication.formats.ancestry import Ancestry
@@ -68,7 +69,11 @@ async def recover_record(
     stored = decode_intact_record(value := await metadata.get(POOL_KEY))
     if stored and stored.pool_id == reports[0].pool_id and not stored.replaced_by:
         # A restore with an earlier release has left the previous pool's record, which this does not concern.
-        previous_pools = [pool for pool in previous_pools if pool.record.pool_id == stored.pool_id]
+        previous_pools = [
+            pool
+            for pool in previous_pools
+            if pool.record.pool_id == stored.pool_id or (pool.record.timeline or 0) > (manifest.timeline or 0)
+        ]
     old_records = [*filter(None, [stored]), *(pool.record for pool in previous_pools)]
     epochs = [item.entry.epoch for report in reports for item in report.entries]
     epoch = max(epochs + [old.epoch for old in old_records]) + _EPOCH_MARGIN
@@ -92,6 +97,13 @@ async def recover_record(
     for old in abandoned:
         prefix = next((pool.prefix for pool in previous_pools if pool.record is old), None)
         _check_replacement(old, prefix, record, allows_loss=allows_loss)
+    if stored and get_replacing_pool_id(stored) not in (None, record.pool_id):
+        if not allows_loss:
+            raise InsufficientEvidenceError(
+                f"history_id={stored.replaced_by} has replaced this pool; pass --allow-possible-loss to give "
+                "up that history"
+            )
+        abandoned.append(stored)  # It stands for that history, whose record may be gone.
     rollback = _build_rollback(record, old_records, abandoned)
     if rollback:
         for old in (old for old in abandoned if old.has_unconfirmed_rollback):
@@ -173,7 +185,7 @@ def _has_lost_commits(
     """Return whether old may have acked a round that record lacks."""
     if old.pool_id != record.pool_id:
         # A pool that was created after the store's data was lost may be replaced until it has acked a step.
-        return old.step_count > 0
+        return old.step_count > 0 or (old.job_id != record.job_id and old.version > 0)
     if _is_behind_fence(record, old):
         return True
     if old.unchecked_reports and old.commit_epoch < record.commit_epoch and old.version <= record.version:
@@ -191,7 +203,7 @@ def _has_lost_commits(
 
 def _precedes_restore(old: PoolRecord, record: PoolRecord) -> bool:
     """Return whether the restore that created record's pool has already given up old's."""
-    is_earlier = (old.timeline or 0) < (record.timeline or 0)
+    is_earlier = old.job_id == record.job_id and (old.timeline or 0) < (record.timeline or 0)
     return old.pool_id != record.pool_id and record.ancestry.is_restored and is_earlier
 
 
@@ -257,7 +269,11 @@ def _build_rollback(
     timeline = max(time.time_ns(), *((old.timeline or 0) + 1 for old in (record, *abandoned)))
     # Only a higher version tells the tickets of still later disks from those of the abandoned records.
     suspends_access = not all(
-        old.has_unconfirmed_rollback and old.version <= record.version for old in abandoned
+        old.has_unconfirmed_rollback
+        and old.version <= record.version
+        and old.job_id == record.job_id
+        and not old.replaced_by
+        for old in abandoned
     )
     return RecordRollback(previous_timeline=None, timeline=timeline, suspends_access=suspends_access)
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from splittune.common.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.job.checksums import verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
@@ -16,6 +16,7 @@ from splittune.operations.verification.fronts import check_fronts
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence, load_pool_evidence
 from splittune.operations.verification.read_recorder import RecordingReader, load_reads
 from splittune.operations.verification.report import PROMISE_TITLES, Findings, Report
+from splittune.protocol.status import WarningKind
 
 
 def verify_run(
@@ -43,13 +44,21 @@ def verify_run(
     reads = load_reads(run_directory, settings.job_id)
     if client:
         reads.append(RecordingReader(client, run_directory).read_pool(is_checkpoint=True))
-    pool = fetch_pool_evidence(client) if client else load_pool_evidence(run_directory)
+    findings = {name: Findings() for name in PROMISE_TITLES}
+    try:
+        pool = fetch_pool_evidence(client) if client else load_pool_evidence(run_directory)
+    except SplittuneError:
+        warnings = client.get_status().warnings if client else []
+        if not (messages := [w.message for w in warnings if w.kind == WarningKind.MISSING_HISTORY]):
+            raise
+        for entry in findings.values():  # Every check needs the whole step history.
+            entry.mark_incomplete(messages[0])
+        return _build_report(findings, is_deep)
     if pool.summary.job_id != settings.job_id:
         raise InvalidInputError(
             f"the pool has job_id={pool.summary.job_id}, but {job_directory} has job_id={settings.job_id}"
         )
 
-    findings = {name: Findings() for name in PROMISE_TITLES}
     checker = RecordChecker(pool, devices)
     checker.check_exactly_once(findings["P1"])
     checker.check_scalars(findings["P2"])
@@ -64,4 +73,8 @@ def verify_run(
         RoundChecker(job, history_directory, pool, devices, reads, findings).check_rounds()
     else:
         findings["P2"].add_note("scalars and weights are recomputed only with --deep")
+    return _build_report(findings, is_deep)
+
+
+def _build_report(findings: dict[str, Findings], is_deep: bool) -> Report:
     return Report(is_deep=is_deep, promises={name: entry.build_report() for name, entry in findings.items()})

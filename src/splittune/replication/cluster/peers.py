@@ -18,7 +18,9 @@ from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.peer_messages import (
     Envelope,
     FetchHistoryInventory,
+    FetchManifest,
     Heartbeat,
+    HistoryProbe,
     LinkProbe,
     PeerMessage,
     Query,
@@ -93,8 +95,15 @@ class Peers:
         self._replies: dict[str, asyncio.Future[tuple[Buffer, CommitId] | None]] = {}
         self._request_count = 0
         self._pending_requests: dict[str, _PendingRequest] = {}
+        self._other_history_addresses: set[str] = set()
         network.set_receiver(self._receive_message)
         network.set_failure_handler(self._expire_heartbeats)
+
+    @property
+    def is_pool_replaced(self) -> bool:
+        """Whether the last answers from most members' addresses were of another history (journal/0505)."""
+        addresses = {member.peer_address for member in self._view.record.members}
+        return 2 * len(addresses & self._other_history_addresses) > len(addresses)
 
     def get_heartbeats(self, timeout_fraction: float = 1.0) -> dict[str, Heartbeat]:
         """Return the last heartbeat of each peer heard within timeout_fraction of the peer timeout."""
@@ -120,10 +129,15 @@ class Peers:
                 self._network.send(address, header, body, priority)
 
     def probe_links(self, interval_seconds: float) -> None:
-        """See `LinkMonitor.start_probes`."""
+        """See `LinkMonitor.start_probes`. If most members are silent, also probe their addresses."""
         peers = [heartbeat.info for heartbeat in self.get_heartbeats().values()]
         for peer in self.links.start_probes(peers, get_time(), interval_seconds):
             self._send_probe(peer, is_reply=False)
+        members = self._view.record.members
+        silent_addresses = {m.peer_address for m in members} - {p.peer_address for p in (self._info, *peers)}
+        if 2 * len(silent_addresses) > len(members):
+            for address in sorted(silent_addresses - self._other_history_addresses):
+                self.send_message([address], HistoryProbe(address, self._info.peer_address))
 
     def get_mailbox(self, epoch: int, version: int) -> Mailbox:
         """Return the mailbox of one round attempt. A message of another attempt never reaches it."""
@@ -151,7 +165,8 @@ class Peers:
                     break
                 await asyncio.wait([reply], timeout=self._settings.peer_timeout_seconds / 4)
             answer: tuple[Buffer, CommitId] | None = reply.result() if reply.done() else None
-            if answer and isinstance(query, FetchHistoryInventory) and not self._view.is_connected:
+            has_data = not isinstance(query, FetchHistoryInventory | FetchManifest)
+            if answer and not has_data and not self._view.is_connected:
                 return answer[0]  # It holds no data, and a planned stop must not need the metadata store.
             return answer[0] if answer and await self._view.confirm_commit(answer[1]) else None
         finally:
@@ -185,7 +200,14 @@ class Peers:
     def _send_probe(self, peer: MemberInfo, *, is_reply: bool) -> None:
         self.send_message([peer.peer_address], LinkProbe(self._info, is_reply), _PROBE_BODY, _PROBE_PRIORITY)
 
+    def _handle_history_probe(self, probe: HistoryProbe) -> None:
+        if probe.reply_address:
+            self.send_message([probe.reply_address], HistoryProbe(probe.probed_address, None))
+        else:
+            self._other_history_addresses.add(probe.probed_address)
+
     def _store_heartbeat(self, heartbeat: Heartbeat) -> None:
+        self._other_history_addresses.discard(heartbeat.info.peer_address)
         if successor := self._view.find_successor(heartbeat.info):
             self.send_message([heartbeat.info.peer_address], Replacement(successor))
         now = get_time()
@@ -221,6 +243,8 @@ class Peers:
             _logger.warning("ignoring a peer message from an incompatible release: %s", error)
             return
         if envelope.history_id != self._view.record.history_id:
+            if isinstance(envelope.message, HistoryProbe) and self._view.record.history_id:
+                self._handle_history_probe(envelope.message)
             return
         match message := envelope.message:
             case Heartbeat() if self._view.is_of_other_history(message.info, envelope.last_commit):

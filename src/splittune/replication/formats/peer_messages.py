@@ -170,7 +170,14 @@ class Replacement(msgspec.Struct, frozen=True, array_like=True, tag=5):
     successor: MemberInfo
 
 
-PeerMessage = Heartbeat | RoundMessage | Request | Reply | LinkProbe | Replacement
+class HistoryProbe(msgspec.Struct, frozen=True, array_like=True, tag=6):
+    """The only message that a server of another history answers, and that no other server answers."""
+
+    probed_address: str
+    reply_address: str | None  # None in the reply.
+
+
+PeerMessage = Heartbeat | RoundMessage | Request | Reply | LinkProbe | Replacement | HistoryProbe
 
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True):

@@ -12,7 +12,7 @@ import msgspec
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import get_time, run_all
-from splittune.protocol.control import LOST_OPTIMIZER_STATE, SetAccessConfirmed, get_value_keys
+from splittune.protocol.control import LOST_OPTIMIZER_STATE, get_access_version
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.peer_messages import (
     FetchDeviceHistory,
@@ -108,8 +108,7 @@ class StateTransfer:
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         # A restore with release 0.2.0 started no timeline, so earlier tickets would stop the pool.
         # The version of its confirmation is equal in a repeated upgrade, and greater after a further restore.
-        [access_key] = get_value_keys(SetAccessConfirmed())
-        timeline = context.replica.ledger.control.command_versions.get(access_key, 0)
+        timeline = get_access_version(context.replica.ledger.control)
         if not record.pending_rollback and (timeline or not states.is_complete):
             evidence = "" if states.is_complete else LOST_OPTIMIZER_STATE
             await context.view.swap_record(record, record.request_rollback(evidence, timeline))

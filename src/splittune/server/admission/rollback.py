@@ -13,7 +13,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from splittune.common.signing import Ticket
-from splittune.protocol.control import RecordRollback, SetAccessConfirmed, get_value_keys
+from splittune.protocol.control import RecordRollback, get_access_version
 from splittune.protocol.messages import Rejection, RejectionCause
 from splittune.replication.formats.ticket_evidence import store_ticket_position
 from splittune.replication.interface import PoolUnavailableError
@@ -96,8 +96,7 @@ class RollbackDetector:
                 return f"at version={ticket.version}, but the pool was recovered at {version=}"
             if not control.rollback_evidence:  # An operator has chosen this history.
                 return ""
-            [access_key] = get_value_keys(SetAccessConfirmed())
-            last_version = control.command_versions[access_key] - 1  # The last one before the stop.
+            last_version = get_access_version(control) - 1  # The last one before the stop.
         if ticket.timeline > control.timeline:
             return "after a rollback or a restore of which it has no record"
         if ticket.version > last_version:

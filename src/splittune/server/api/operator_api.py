@@ -201,7 +201,10 @@ class OperatorApi:
         return encode_response(self._services.status.reporter.build_report())
 
     async def _get_version(self, request: web.Request) -> web.Response:
-        return encode_response(await self._services.reader.read_version(), is_json=True)
+        version = await self._services.reader.read_version()
+        if self._services.member.get_pending_rollback():
+            version = msgspec.structs.replace(version, has_pending_rollback=True)
+        return encode_response(version, is_json=True)
 
     async def _check_no_rollback(self) -> None:
         """After a rollback, the latest checkpoint is older than some acked steps."""

@@ -134,11 +134,6 @@ def test_paused_writer_blocks_no_other(tmp_path):
             process.kill()
 
 
-@pytest.mark.xfail(
-    reason="nothing takes a lock from a stopped process (journal/0512)",
-    raises=MetadataUnavailableError,
-    strict=False,
-)
 def test_paused_worker_blocks_no_other(tmp_path):
     """Freezing a server's cgroup also stops its worker."""
 

@@ -30,21 +30,37 @@ class PreviousPool(NamedTuple):
 
 @contextlib.asynccontextmanager
 async def open_previous_pools(
-    settings: EtcdSettings | Path, job_id: str
+    settings: EtcdSettings | Path, job_id: str, *, includes_successors: bool = False
 ) -> AsyncIterator[list[PreviousPool]]:
-    """Yield the job's records in the same etcd that are not retired, except the one of settings."""
-    pools = []
+    """Yield the job's records in the same etcd that are not retired, except the one of settings.
+
+    includes_successors adds those of each job that has retired one of them, also through further jobs.
+    """
+    pools, job_ids = [], {job_id}
     async with contextlib.AsyncExitStack() as stack:
         if isinstance(settings, EtcdSettings):
             async with EtcdMetadataStore(settings) as metadata:
-                prefixes = set(await metadata.list_prefixes(POOL_KEY)) - {settings.prefix}
+                prefixes = await metadata.list_prefixes(POOL_KEY)
             for prefix in sorted(prefixes):
                 store = EtcdMetadataStore(dataclasses.replace(settings, prefix=prefix))
                 stack.push_async_callback(store.close)
-                record = decode_intact_record(await store.get(POOL_KEY))
-                if record and record.job_id == job_id and not record.replaced_by:
+                if record := decode_intact_record(await store.get(POOL_KEY)):
                     pools.append(PreviousPool(prefix, store, record))
-        yield pools
+            if includes_successors:
+                job_ids = _add_successor_ids(job_ids, [pool.record for pool in pools])
+            pools = [pool for pool in pools if pool.prefix != settings.prefix]
+        yield [pool for pool in pools if pool.record.job_id in job_ids and not pool.record.replaced_by]
+
+
+def _add_successor_ids(job_ids: set[str], records: Sequence[PoolRecord]) -> set[str]:
+    pool_ids = {get_replacing_pool_id(record) for record in records if record.job_id in job_ids}
+    new_ids = {record.job_id for record in records if record.pool_id in pool_ids} - job_ids
+    return _add_successor_ids(job_ids | new_ids, records) if new_ids else job_ids
+
+
+def get_replacing_pool_id(record: PoolRecord) -> str | None:
+    """Return the pool_id in record.replaced_by. Unlike that history_id, no recovery changes it."""
+    return record.replaced_by.partition("-")[0] if record.replaced_by else None
 
 
 async def check_pools_stopped(pools: Sequence[PreviousPool]) -> None:

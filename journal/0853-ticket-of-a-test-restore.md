@@ -1,0 +1,9 @@
+# A ticket of a test restore stops the original pool
+
+**Found.** An independent, model-labelled test of the operator's tools. A device trained on a backup that was restored and confirmed
+with `--metadata-file`, and then showed its ticket to the original pool.
+
+**Cause.** The ticket has a later timeline. The pool receives exactly the same request if the restore was real, and its own servers were started again by
+mistake. It must stop then, since it lacks steps that the job has acked.
+
+**Decision.** The code stays. The manual now says to give such a test its own devices.
