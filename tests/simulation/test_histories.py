@@ -272,8 +272,8 @@ def test_server_without_the_store_gets_a_manifest_from_a_later_peer():
         await asyncio.sleep(10)
         process, peer = simulation.processes["s3"], simulation.processes["s0"].info
         context = process.member._context
-        query = FetchManifest(context.view.record.commit_epoch, context.view.record.version)
-        assert query.version < simulation.record.version
+        query = FetchManifest(simulation.record.commit_epoch, simulation.record.version)
+        assert query.version > context.view.record.version
         assert await process.create_task(context.peers.send_request(peer, query))
         simulation.cut_links.clear()
 

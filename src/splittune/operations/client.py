@@ -20,7 +20,7 @@ from splittune.protocol.connection import (
     PoolConnection,
     UntrustedServerError,
 )
-from splittune.protocol.control import Command, PinnedCheckpoint
+from splittune.protocol.control import Command, PinnedCheckpoint, SetAccessConfirmed
 from splittune.protocol.messages import Ack, HistoryPage, Refusal, Rejection, WeightKind
 from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
@@ -36,6 +36,7 @@ from splittune.protocol.operator import (
 from splittune.protocol.status import JobState, PoolStatus
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 
+_ROLLBACK_POLL_SECONDS = 0.2
 _Reply = TypeVar("_Reply")
 _BodyConsumer = Callable[[Iterator[bytes]], None]
 _RETRY_SECONDS = 0.2
@@ -187,9 +188,19 @@ class OperatorClient:
         path = "/commands"
         if command.after_version is None:
             version = self.get_version()
+            if isinstance(command, SetAccessConfirmed):
+                version = self._wait_for_pending_rollback(version)
             command = msgspec.structs.replace(command, after_version=version.version)
             path = restrict_to_history(path, version.history_id)
         return self._request_json("POST", path, PoolVersion, msgspec.json.encode(command))
+
+    def _wait_for_pending_rollback(self, version: PoolVersion) -> PoolVersion:
+        """That command sets the same value as a confirmation, and would conflict with an earlier one."""
+        deadline = time.monotonic() + self._timeout_seconds
+        while version.has_pending_rollback and time.monotonic() < deadline:
+            time.sleep(_ROLLBACK_POLL_SECONDS)
+            version = self.get_version()
+        return version
 
     def get_history_holders(self) -> HistoryHolders:
         return self._request_json("GET", "/history-holders", HistoryHolders)

@@ -12,6 +12,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
+from splittune.common.concurrency import ChangeSignal
 from splittune.common.signing import Ticket
 from splittune.protocol.control import RecordRollback, get_access_version
 from splittune.protocol.messages import Rejection, RejectionCause
@@ -21,6 +22,7 @@ from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
 _RETRY_SECONDS = 0.2
+_STORE_TIMEOUT_SECONDS = 5.0
 _logger = logging.getLogger(__name__)
 
 
@@ -31,6 +33,8 @@ class RollbackDetector:
         self._commands: asyncio.Queue[RecordRollback | None] = asyncio.Queue()  # None: no new stop.
         self._reported_timeline: int | None = None
         self._ticket_position = (0, 0)  # The latest (timeline, version) that was evidence.
+        self._stored_position = (0, 0)
+        self._store_signal = ChangeSignal()
 
     @property
     def is_pool_stopped(self) -> bool:
@@ -54,7 +58,7 @@ class RollbackDetector:
         """
         position = ticket.timeline, ticket.version
         if not self._find_evidence(ticket, is_diverged) or (
-            self.is_pool_stopped and position <= self._ticket_position
+            self.is_pool_stopped and position <= self._stored_position
         ):
             return
         await self._wait_until_current()  # This server may only lag behind the one that signed the ticket.
@@ -64,6 +68,10 @@ class RollbackDetector:
             if position > self._ticket_position:
                 self._ticket_position = position
                 self._commands.put_nowait(None)
+            # An operator may stop the servers right after the refusal.
+            await self._store_signal.wait_until(
+                lambda: position <= self._stored_position, _STORE_TIMEOUT_SECONDS
+            )
         elif not self.has_uncommitted_evidence:
             self._ticket_position = max(self._ticket_position, position)
             self._reported_timeline = self._member.ledger.control.timeline
@@ -80,7 +88,9 @@ class RollbackDetector:
                 _logger.error("stopping the pool, which has lost acked steps: %s", command.evidence)
             while True:
                 with contextlib.suppress(PoolUnavailableError, MetadataUnavailableError):
-                    await store_ticket_position(metadata, self._ticket_position)
+                    await store_ticket_position(metadata, position := self._ticket_position)
+                    self._stored_position = position
+                    self._store_signal.notify()
                     if not command or command.previous_timeline != self._member.ledger.control.timeline:
                         break
                     await self._member.execute_command(command)

@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import psutil
 import pytest
@@ -31,6 +31,19 @@ async def increment_counter():
                 print(count, flush=True)
 
 asyncio.run(increment_counter())
+"""
+RETRYING_WRITER_SCRIPT = """
+import asyncio, contextlib, pathlib, sys
+from splittune.replication.adapters.metadata.sqlite import MetadataUnavailableError, SqliteMetadataStore
+
+async def write_forever():
+    async with SqliteMetadataStore(pathlib.Path(sys.argv[1]), timeout_seconds=120) as store:
+        while True:
+            with contextlib.suppress(MetadataUnavailableError):
+                await store.put("counter", b"%d" % (int(await store.get("counter") or 0) + 1))
+                print(flush=True)
+
+asyncio.run(write_forever())
 """
 
 
@@ -134,25 +147,39 @@ def test_paused_writer_blocks_no_other(tmp_path):
             process.kill()
 
 
+async def find_running_worker(process):
+    while True:
+        assert process.poll() is None
+        for worker in psutil.Process(process.pid).children():
+            with suppress(psutil.NoSuchProcess):
+                if worker.status() != psutil.STATUS_ZOMBIE and any(
+                    file.path.endswith("-shm") for file in worker.open_files()
+                ):
+                    return worker
+        await asyncio.sleep(0.005)
+
+
 def test_paused_worker_blocks_no_other(tmp_path):
     """Freezing a server's cgroup also stops its worker."""
 
-    async def write_during_pauses(process, worker):
+    async def write_during_pauses(process):
         async with SqliteMetadataStore(tmp_path / "metadata.db", timeout_seconds=2) as store:
             for _ in range(200):
                 process.stdout.readline()
                 await asyncio.sleep(0.005)
+                worker = await find_running_worker(process)
                 worker.suspend()
                 try:
                     await store.put("key", b"1")
                 finally:
-                    worker.resume()
+                    with suppress(psutil.NoSuchProcess):
+                        worker.resume()
 
-    command = [sys.executable, "-c", INCREMENT_SCRIPT, tmp_path / "metadata.db"]
+    command = [sys.executable, "-c", RETRYING_WRITER_SCRIPT, tmp_path / "metadata.db"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             process.stdout.readline()
-            asyncio.run(write_during_pauses(process, *psutil.Process(process.pid).children()))
+            asyncio.run(write_during_pauses(process))
         finally:
             process.kill()
 
