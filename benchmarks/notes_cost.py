@@ -66,7 +66,7 @@ def measure_device(bundle_directory: Path, path: Path, step_count: int) -> None:
         step = state.packer.pack_step(0)
         assert step is not None
         result["start_seconds"] = round(time.perf_counter() - start_time, 2)
-        runtime.compute_payload(state.front, step, 0, Encoding.INT8)
+        runtime.compute_payload(state.front, step, 0, Encoding.FLOAT16)
         append_seconds = []
         for index in range(_APPEND_COUNT):
             with path.open("a") as file:
