@@ -8,4 +8,7 @@
 
 **Test.** Every 0.2.0 case in `tests/upgrade`. The case with SIGKILL still covers missing state.
 
-**Cost.** No upgrade test runs 0.2.0 with its default `target_round_seconds` and `lag_timeout_seconds`.
+`tests/upgrade/test_default_timeouts.py` keeps that release's defaults. Whichever way the race ends, the manual's procedure must give the
+optimizer state of the backup, bit for bit. A second case forces the loss.
+
+**Cost.** None.

@@ -12,6 +12,6 @@ loses. With rounds below an interval, the time constant is therefore between hal
 | At least 1/1,024 in every round | Rounds of one step would shorten the window to 33,000 tokens, and a site would be forgotten before its absence shows. |
 | Adding the pending share when the average is read | The checkpoint of a stored version would change with the release. |
 
-**Tests.** The last two in `tests/engine/test_average.py`. `test_average_window_stops_growing` required that no move is small; it now checks the large moves as before, and the size of each small one.
+**Tests.** The last two in `tests/engine/test_average.py`. `test_average_window_stops_growing` required that no move is small; it now checks the large moves as before, the size of each small one, and the time constant of all together.
 
 **Cost.** None in time: the kernel already ran with a weight of 0.

@@ -38,10 +38,16 @@ def server_count() -> int:
 
 
 @pytest.fixture
-def released_files(tmp_path_factory, worker_id, release) -> Path:
+def pool_settings(release) -> tuple[str, ...]:
+    return _POOL_SETTINGS.get(release, ())
+
+
+@pytest.fixture
+def released_files(tmp_path_factory, worker_id, release, pool_settings) -> Path:
     """A directory with the job and the credentials that the release wrote. All workers share it."""
     base_directory = tmp_path_factory.getbasetemp()
-    directory = (base_directory if worker_id == "master" else base_directory.parent) / f"released-{release}"
+    name = "-".join(("released", release, *pool_settings))
+    directory = (base_directory if worker_id == "master" else base_directory.parent) / name
     launcher = get_released_launcher(release)
     with directory.with_name(f"{directory.name}.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -52,7 +58,7 @@ def released_files(tmp_path_factory, worker_id, release) -> Path:
             model = save_model(build_model(), tmp_path_factory.mktemp("model"))
             job_option = f"--job-directory={staged / 'job'}"
             options = [f"--model={model}", job_option, f"--token-budget={TOKEN_BUDGET}"]
-            options += [f"--set=pool.{setting}" for setting in _POOL_SETTINGS.get(release, ())]
+            options += [f"--set=pool.{setting}" for setting in pool_settings]
             run_command(launcher, "prepare", *options)
             for device_id, site in DEVICE_SITES.items():
                 options = f"--device-id={device_id}", f"--site={site}", f"--output-directory={staged}"

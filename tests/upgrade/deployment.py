@@ -1,8 +1,10 @@
 """Runs the commands of either release on one deployment, and compares its backups."""
 
+import contextlib
 import random
 import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
+from splittune.job.settings import JobDirectory
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.state.ledger import Ledger
 from tests.support.backups import ExportedState, load_state, load_tiles
@@ -97,6 +100,24 @@ class Deployment:
     def create_backup(self, launcher: Launcher, name: str) -> Path:
         run_command(launcher, "backup", *self.job_options, f"--output-directory={self.directory / name}")
         return self.directory / name
+
+    @contextlib.contextmanager
+    def restore_backup(self, backup: Path) -> Iterator[None]:
+        """Replace the stopped pool with one of the current release that serves backup."""
+        directory = self.directory / "restored"
+        with ReleasedPool(JobDirectory(backup / "job"), directory, None) as self.pool:
+            server = self.pool.servers[0]
+            run_command(
+                CURRENT,
+                "restore",
+                f"--backup-directory={backup}",
+                f"--data-directory={server.data_directory}",
+                f"--member-id={server.member_id}",
+                f"--metadata-file={directory / 'metadata.sqlite'}",
+            )
+            self.pool.start_servers()
+            self.run_operator_command(CURRENT, "confirm-access")
+            yield
 
     def assert_device_is_revoked(self, launcher: Launcher) -> None:
         command = [*launcher, *self.build_device_arguments("lost", "--steps=1")]
