@@ -280,6 +280,25 @@ def test_anonymous_headers_share_one_memory_limit(tmp_path, monkeypatch):
     uvloop.run(run_test())
 
 
+def test_authenticated_headers_share_one_memory_limit(tmp_path, monkeypatch):
+    long_headers = "".join(f"X-{index}: {'a' * 16_000}\r\n" for index in range(60))
+
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            upload_reader = await server.send_bytes(format_upload(0))
+            assert await read_status(upload_reader) == 200
+            for device_key in range(1, 21):
+                assert await read_status(await server.send_bytes(format_upload(device_key))) == 200
+                server.writers[-1].write(f"GET /1 HTTP/1.1\r\n{long_headers}".encode())
+            while server.listener.count_connections() > 1 + 4:
+                await asyncio.sleep(0.01)
+            server.writers[0].write(format_upload(0))
+            assert await read_status(upload_reader) == 200
+
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_HEAD_BYTES", 4 << 20)
+    uvloop.run(run_test())
+
+
 @pytest.mark.parametrize("header_bytes", [9_000, 15_000])
 def test_anonymous_headers_do_not_displace_a_first_upload(tmp_path, monkeypatch, header_bytes):
     async def run_test():

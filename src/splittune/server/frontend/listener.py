@@ -11,12 +11,12 @@ import logging
 import resource
 import socket
 import ssl
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 import aiofastnet
-from aiohttp import web
+from aiohttp import EMPTY_PAYLOAD, StreamReader, web
 
 from splittune.common.linux import release_free_memory
 from splittune.server.replies import HTTP_SERVER_OPTIONS
@@ -28,6 +28,7 @@ _MAX_AUTHENTICATED_COUNT = 16_384
 _MAX_ANONYMOUS_COUNT = 4_096
 # What all anonymous connections may have sent. The parser keeps two copies, and objects for each line.
 _MAX_ANONYMOUS_BYTES = 32 << 20
+_MAX_HEAD_BYTES = 32 << 20  # Likewise, for the largest request head of each authenticated connection.
 _LINE_OVERHEAD_BYTES = 128
 _RESERVED_DESCRIPTOR_COUNT = 64
 # Per iteration of the event loop, so that requests on established connections wait for few handshakes.
@@ -41,11 +42,54 @@ RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 
 class _Connection(web.RequestHandler):
-    on_data: Callable[[web.RequestHandler, bytes], None]
+    on_data: Callable[["_Connection"], None]
+    received_bytes = 0
+    max_head_bytes = 0  # Without the read that completed the head, so usually 0.
+    _head_bytes = 0  # Of the request that is being received.
+    _body: StreamReader = EMPTY_PAYLOAD  # Until it is complete.
 
     def data_received(self, data: bytes) -> None:
+        size_bytes, message_count = len(data), len(self._messages)
+        is_head = self._body.is_eof()
         super().data_received(data)
-        self.on_data(self, data)
+        if is_head or self._body.is_eof():
+            size_bytes += _LINE_OVERHEAD_BYTES * data.count(b"\n")
+        self.received_bytes += size_bytes
+        if len(self._messages) > message_count:
+            self._head_bytes, self._body = 0, self._messages[-1][1]
+        elif is_head:
+            self._head_bytes += size_bytes
+            self.max_head_bytes = max(self.max_head_bytes, self._head_bytes)
+        if self._body.is_eof():
+            self._body = EMPTY_PAYLOAD
+        self.on_data(self)
+
+
+class _MemoryLimit:
+    """Beyond max_bytes, closes the connections that were charged first, except those with a small charge.
+
+    The newest may be a device's upload, whose token its handler has yet to check.
+    """
+
+    def __init__(
+        self, max_bytes: int, max_count: int, abort_connection: Callable[[web.RequestHandler], None]
+    ) -> None:
+        """abort_connection must set the connection's charge to 0."""
+        self._free_bytes = max_bytes
+        self._exempt_bytes = max_bytes // (2 * max_count)
+        self._abort_connection = abort_connection
+        self._charges: dict[web.RequestHandler, int] = {}
+
+    def set_charge(self, connection: web.RequestHandler, size_bytes: int) -> None:
+        self._free_bytes += self._charges.get(connection, 0) - size_bytes
+        if not size_bytes:
+            self._charges.pop(connection, None)
+            return
+        self._charges[connection] = size_bytes
+        while self._free_bytes < 0:
+            self._abort_connection(
+                next(other for other, size in self._charges.items() if size > self._exempt_bytes)
+            )
 
 
 class _Server(web.Server):
@@ -77,8 +121,10 @@ class HttpsListener:
         # Oldest first. Each connection has the task of its handshake, whose result is its transport.
         self._anonymous: dict[web.RequestHandler, asyncio.Task[asyncio.Transport | None]] = {}
         self._authenticated = OrderedDict(self._anonymous)  # Least recently used first.
-        self._received_bytes: Counter[web.RequestHandler] = Counter()  # By anonymous connection.
-        self._total_received_bytes = 0
+        self._anonymous_limit = _MemoryLimit(
+            _MAX_ANONYMOUS_BYTES, _MAX_ANONYMOUS_COUNT, self._abort_connection
+        )
+        self._head_limit = _MemoryLimit(_MAX_HEAD_BYTES, _MAX_AUTHENTICATED_COUNT, self._abort_connection)
         self._closed_count = 0  # Since the last collection.
         # A forwarded request takes a second descriptor.
         descriptor_count = (resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_DESCRIPTOR_COUNT) // 2
@@ -95,10 +141,12 @@ class HttpsListener:
         if connection in self._authenticated:
             self._authenticated.move_to_end(connection)
         elif (handshake := self._anonymous.pop(connection, None)) is not None:
-            self._total_received_bytes -= self._received_bytes.pop(connection, 0)
+            self._anonymous_limit.set_charge(connection, 0)
             self._authenticated[connection] = handshake
             if len(self._authenticated) > self._max_authenticated_count:
                 self._abort_connection(next(iter(self._authenticated)))  # Every request can be retried.
+            assert isinstance(connection, _Connection)
+            self._charge_connection(connection)
 
     async def serve_requests(self, handle_request: RequestHandler) -> None:
         """Serve until cancelled, then close every connection."""
@@ -142,22 +190,14 @@ class HttpsListener:
             if len(self._anonymous) >= self._max_anonymous_count:
                 self._abort_connection(next(iter(self._anonymous)))
             connection = server()
-            connection.on_data = self._count_anonymous_bytes
+            connection.on_data = self._charge_connection
             self._anonymous[connection] = asyncio.create_task(self._start_tls(accepted_socket, connection))
 
-    def _count_anonymous_bytes(self, connection: web.RequestHandler, data: bytes) -> None:
-        """Beyond the limit, close the connections that started sending first, except those that sent little.
-
-        The newest may be a device's upload, whose token its handler has yet to check.
-        """
+    def _charge_connection(self, connection: _Connection) -> None:
         if connection in self._anonymous:
-            size_bytes = len(data) + _LINE_OVERHEAD_BYTES * data.count(b"\n")
-            self._received_bytes[connection] += size_bytes
-            self._total_received_bytes += size_bytes
-            exempt_bytes = _MAX_ANONYMOUS_BYTES // (2 * _MAX_ANONYMOUS_COUNT)
-            while self._total_received_bytes > _MAX_ANONYMOUS_BYTES:
-                sizes = self._received_bytes.items()
-                self._abort_connection(next(other for other, size in sizes if size > exempt_bytes))
+            self._anonymous_limit.set_charge(connection, connection.received_bytes)
+        elif connection in self._authenticated:
+            self._head_limit.set_charge(connection, connection.max_head_bytes)
 
     async def _start_tls(
         self, accepted_socket: socket.socket, connection: web.RequestHandler
@@ -185,6 +225,7 @@ class HttpsListener:
         self._remove_connection(connection)
 
     def _remove_connection(self, connection: web.RequestHandler) -> None:
-        self._total_received_bytes -= self._received_bytes.pop(connection, 0)
+        self._anonymous_limit.set_charge(connection, 0)
+        self._head_limit.set_charge(connection, 0)
         if self._anonymous.pop(connection, None) or self._authenticated.pop(connection, None):
             self._closed_count += 1
