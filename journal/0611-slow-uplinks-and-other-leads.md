@@ -15,8 +15,7 @@ nothing in the simulation, whose devices ignore redirects, as they must behind a
 
 ## Other leads
 
-- **Open:** a pool of three waits for a slow member in every round. Omitting it would ack with two copies while a third disk works, so
-  that was not built. The test above fails for three members, as expected.
+- A pool of three waited for a slow member in every round; see [0913](0913-slow-member-of-three.md).
 - Not reproduced: a preempted computation could lose the message that makes its step count final. By reading, the repetition has new
   truncation state and sends it again, and `Computation` also sets the event when its task ends.
 - A non-finite step still aborts its round; see [0605](0605-no-verdict-from-unconfirmed-weights.md).

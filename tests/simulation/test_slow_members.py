@@ -11,6 +11,7 @@ from splittune.protocol.control import SetPaused
 from splittune.replication.rounds import stragglers
 from splittune.replication.rounds.plan import StepSelection
 from splittune.replication.rounds.stragglers import Demotion
+from tests.simulation.copy_checks import count_real_copies
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedTrainer
 from tests.simulation.test_scenarios import run_after_warm_up
@@ -195,7 +196,8 @@ def delay_tiles(patch, simulation, name, delay_seconds):
     "server_count",
     [
         5,
-        pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="a pool of three waits for all members")),
+        3,
+        pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/0913")),
     ],
 )
 def test_member_with_a_slow_uplink_is_rarely_tried_again(monkeypatch, server_count):
@@ -205,11 +207,12 @@ def test_member_with_a_slow_uplink_is_rarely_tried_again(monkeypatch, server_cou
     async def slow_down_uplink():
         normal_period = await measure_period(simulation, 20)
         with monkeypatch.context() as patch:
-            delay_tiles(patch, simulation, "s2", 1.5)
+            delay_tiles(patch, simulation, simulation.names[:3][-1], 1.5)
             await measure_period(simulation, 20)
             version = simulation.record.version
             await asyncio.sleep(25)
             assert simulation.record.version - version > 0.7 * 25 / normal_period
+            assert count_real_copies(simulation) >= min(3, server_count)
 
 
 def collect_demotions_of_a_uniformly_slow_pool(seed):

@@ -15,7 +15,7 @@ from statistics import median_low
 from splittune.replication.formats.peer_messages import Topic
 
 _MAX_DELAY_ROUNDS = 0.25  # As a multiple of target_round_seconds.
-_MEMBERS_PER_DEMOTION = 4  # A smaller pool demotes one member, and never takes its steps.
+_MEMBERS_PER_DEMOTION = 4  # A smaller pool demotes one member, and takes its steps only after long delays.
 _HOLD_ROUND_COUNT = 64  # Only its duties can show whether a member has recovered.
 # Long rounds get a shorter hold, since a demotion lengthens the exchange of the other members (journal/0362).
 _MAX_HOLD_SECONDS = 180.0
@@ -97,12 +97,16 @@ class DemotionPolicy:
     def add_round(self, late_ranks: Collection[int], hold_round_count: int | None = None) -> None:
         """hold_round_count is the coordinator's. A rolling restart can change target_round_seconds."""
         hold_round_count = hold_round_count or self._hold_round_count
+        has_long_delays = hold_round_count == EXTENDED_HOLD_ROUND_COUNT
         for rank, state in enumerate(self._states):
             if rank in late_ranks:
                 state.late_score, state.timely_round_count = state.late_score + 1, 0
                 if not state.demotion and state.late_score >= _MAX_LATE_SCORE:
                     self._promote_timely_member()
-                if self._can_demote(state) and state.late_score >= _DEMOTION_SCORES[state.demotion]:
+                if (
+                    self._can_demote(state, has_long_delays)
+                    and state.late_score >= _DEMOTION_SCORES[state.demotion]
+                ):
                     state.demotion, state.late_score = Demotion(state.demotion + 1), 0.0
                     _logger.warning("%s delays the rounds; demotion=%s", state.member_id, state.demotion.name)
                 state.late_score = min(state.late_score, _MAX_LATE_SCORE)
@@ -121,8 +125,8 @@ class DemotionPolicy:
             state.demotion = Demotion.NONE
             _logger.info("%s regains its duties, because another member is slower", state.member_id)
 
-    def _can_demote(self, state: _MemberTiming) -> bool:
+    def _can_demote(self, state: _MemberTiming, has_long_delays: bool) -> bool:
         max_count = len(self._states) // _MEMBERS_PER_DEMOTION
         if state.demotion is Demotion.NONE:
             return len(self.get_ranks_with(Demotion.NO_TILES)) < max(max_count, len(self._states) > 1)
-        return state.demotion is Demotion.NO_TILES and max_count > 0
+        return state.demotion is Demotion.NO_TILES and (max_count > 0 or has_long_delays)

@@ -1,0 +1,18 @@
+# One slow server of three delayed every round
+
+**Found by.** A model-labelled review of the journal (0611).
+
+**Symptom.** If the tiles of one of three members took 1.5 s to arrive, every round waited that long.
+
+**Cause.** So small a pool never took a member's steps away, so each round needed its gradients. We had assumed that the alternative was
+to ack with two copies.
+
+**Fix.** A member without steps still logs every round and votes, which are small messages. A small pool now demotes to `NO_STEPS` after delays of
+more than two target rounds. Such a delay costs far more than a third of the capacity.
+
+**Test.** `test_member_with_a_slow_uplink_is_rarely_tried_again`, which also counts the copies.
+
+**Cost.** That of 0611, now also for small pools.
+
+**Open.** Three copies on three servers need every server. So rounds must wait for one whose disk, downlink or votes are slow. A pool of two also
+waits for a slow uplink: only one member sees the delay, and its own downlink could be the cause. The test is expected to fail for two members.
