@@ -9,7 +9,7 @@ directory. A device exited if one server sent a file that lacked its checksum.
 positions or the back.
 
 **Fix.** `prepare` writes `checksums.json`. `serve`, `doctor` and `export` verify it and `base_digest`. A device tries every server before it gives up
-on a file. A job from an earlier release has no `checksums.json`, so nothing can tell that one of its graphs was damaged before a start.
+on a file. A job from an earlier release has no `checksums.json`; see [0857](0857-graph-of-an-earlier-job.md).
 
 **Test.** `tests/cli/test_damaged_job.py`, and `test_device_downloads_from_another_server_if_one_sends_a_damaged_file`.
 

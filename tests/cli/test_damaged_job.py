@@ -8,6 +8,7 @@ import pytest
 from splittune.cli.main import main
 from splittune.common.checked_file import DamagedFileError
 from splittune.job.checksums import verify_job_files, write_checksums
+from splittune.operations.preflight import check_job
 from tests.device.test_recovery import delete_file, flip_middle_bit, truncate_file
 from tests.support.commands import build_command
 from tests.support.jobs import copy_tiny_job
@@ -37,8 +38,11 @@ def test_doctor_refuses_a_damaged_job(tmp_path, capsys, name, damage_file, has_c
     assert name.rpartition("/")[2] in check["message"]
 
 
-def test_server_refuses_a_damaged_graph(tmp_path):
+@pytest.mark.parametrize("has_checksums", [True, False])
+def test_server_refuses_a_damaged_graph(tmp_path, has_checksums):
     job = copy_tiny_job(tmp_path / "job")
+    if not has_checksums:
+        (job.path / "checksums.json").unlink()
     flip_middle_bit(job.bundle_directory / "front.onnx")
 
     command = build_command("serve", *list_server_arguments(job))
@@ -68,14 +72,32 @@ def test_command_that_reports_on_a_job_refuses_a_damaged_one(tmp_path, capsys, m
     assert "is damaged" in capsys.readouterr().err
 
 
-@pytest.mark.xfail(strict=True, reason="a job from before release 0.3.1 has no checksum of its graphs")
-def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path):
+def replace_last_addition(path):
+    before, operator, after = path.read_bytes().rpartition(b'"\x03Add')
+    assert operator
+    path.write_bytes(before + b'"\x03Sub' + after)
+
+
+@pytest.mark.parametrize(
+    ("name", "damage_file"),
+    [
+        ("front.onnx", flip_middle_bit),
+        ("front.onnx", replace_last_addition),
+        pytest.param(
+            "front-int8.onnx",
+            flip_middle_bit,
+            marks=pytest.mark.xfail(strict=True, reason="only front.onnx is evaluated (journal/0857)"),
+        ),
+    ],
+)
+def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path, name, damage_file):
     job = copy_tiny_job(tmp_path / "job")
     (job.path / "checksums.json").unlink()
-    flip_middle_bit(job.bundle_directory / "front.onnx")
+    check_job(job)
+    damage_file(job.bundle_directory / name)
 
-    with pytest.raises(DamagedFileError):
-        verify_job_files(job)
+    with pytest.raises(DamagedFileError, match=name):
+        check_job(job)
 
 
 def test_only_the_int8_graph_may_be_missing(tmp_path):

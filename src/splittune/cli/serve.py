@@ -76,6 +76,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.secrets import validate_name
     from splittune.job.checksums import verify_job_files
     from splittune.job.settings import JobDirectory
+    from splittune.operations.graph_check import verify_front_graph
     from splittune.operations.preflight import require_server_resources
     from splittune.server.config import ServerConfig
 
@@ -84,6 +85,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     job = JobDirectory(arguments.job_directory)
     metadata = build_metadata_settings(arguments, job.load_settings().job_id)
     verify_job_files(job)
+    verify_front_graph(job)
     require_server_resources(
         arguments.data_directory, job, arguments.threads, is_single_server=arguments.single_server
     )

@@ -32,7 +32,7 @@ _MAX_RETAINED_TOKEN_COUNT = 64
 _MAX_NPY_HEADER_BYTES = 4096
 
 
-class _Graph:
+class Graph:
     """An ONNX Runtime session whose output is `activations`."""
 
     def __init__(self, file: CheckedFile, thread_count: int) -> None:
@@ -96,7 +96,7 @@ class FrontRuntime:
         self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.delimiters)
         self._embedding = _Embedding(self._files[bundle.EMBEDDING_FILE_NAME])
         self._sign_count = self.manifest.sign_count
-        self._float_graph = _Graph(self._files[bundle.GRAPH_FILE_NAME], thread_count)
+        self._float_graph = Graph(self._files[bundle.GRAPH_FILE_NAME], thread_count)
         self._uses_int8_graph = False  # In the latest step.
         self._int8_fronts = weakref.WeakKeyDictionary[Front, Int8Front]()
 
@@ -183,8 +183,8 @@ class FrontRuntime:
         return QuantizedWeights(Front(self.manifest, self.base_weights_file), self.thread_count)
 
     @functools.cached_property
-    def _int8_graph(self) -> _Graph:
-        return _Graph(self._files[bundle.INT8_GRAPH_FILE_NAME], self.thread_count)
+    def _int8_graph(self) -> Graph:
+        return Graph(self._files[bundle.INT8_GRAPH_FILE_NAME], self.thread_count)
 
     def _update_int8_front(self, front: Front) -> Int8Front:
         """Return the int8 copy of front, with all of its updates."""

@@ -27,6 +27,7 @@ from splittune.common.secrets import SecretsDirectory
 from splittune.job.checksums import verify_job_files
 from splittune.job.server_cost import LARGE_POOL_SERVER_COUNT, estimate_server_cost
 from splittune.job.settings import JobDirectory
+from splittune.operations.graph_check import verify_front_graph
 from splittune.protocol.access import read_access_rules
 from splittune.replication.adapters.metadata.etcd import EtcdSettings, create_tls_context
 from splittune.replication.adapters.metadata.stores import open_metadata_store
@@ -69,6 +70,7 @@ def check_job(job: JobDirectory) -> Finding:
     secrets.create_peer_contexts()
     read_access_rules(job.path)
     verify_job_files(job)
+    verify_front_graph(job)
     if all(path.stat().st_mode & stat.S_IRWXO for path in (secrets.path, secrets.signing_key_path)):
         return (
             Severity.ERROR,
