@@ -1,6 +1,7 @@
 import dataclasses
 
 import numpy as np
+import pytest
 
 from benchmarks.scalar_fidelity import StepSample
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
@@ -35,13 +36,18 @@ def test_default_scalars_correlate_with_the_true_derivative_on_the_reference_mod
     assert np.median(errors) < 0.005
 
 
-def test_scalars_of_int8_passes_correlate_with_the_true_derivative_on_the_reference_model(tmp_path):
+@pytest.fixture(scope="module")
+def int8_job(tmp_path_factory):
     texts = PickNoteGenerator().sample_notes()
     overrides = {"pool": {"uses_int8_passes": True, "uses_sampled_gradients": True}}
     options = PrepareOptions(
         model="EleutherAI/pythia-70m", vocabulary_size=4096, texts=texts, overrides=overrides
     )
-    job = prepare_job(options, tmp_path / "job")
+    return prepare_job(options, tmp_path_factory.mktemp("int8") / "job")
+
+
+def test_scalars_of_int8_passes_correlate_with_the_true_derivative_on_the_reference_model(int8_job):
+    job, texts = int8_job, PickNoteGenerator().sample_notes()
     settings, weights = EngineSettings.from_job(job.load_settings(), thread_count=2), load_base_weights(job)
     sample = StepSample(job, texts[::2], step_count=400, encoding=Encoding.FLOAT16)
 
@@ -54,3 +60,21 @@ def test_scalars_of_int8_passes_correlate_with_the_true_derivative_on_the_refere
     # With int8 queries and keys in the plus pass, the median error is twice as large.
     expected = sample.compute_scalars(dataclasses.replace(settings, precision="float32"), weights)
     assert np.median(np.abs(np.subtract(scalars, expected))) < 0.055 * np.std(expected)
+
+
+# Not strict, because the errors depend on the CPU type.
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="Rounding changes ill-conditioned steps (journal/0943)."
+)
+def test_no_scalar_of_int8_passes_has_a_large_error(int8_job):
+    texts, weights = PickNoteGenerator().sample_notes()[::2], load_base_weights(int8_job)
+    settings = EngineSettings.from_job(int8_job.load_settings(), thread_count=2)
+
+    scalars, expected = (
+        StepSample(int8_job, texts, step_count=400, encoding=encoding).compute_scalars(
+            dataclasses.replace(settings, precision=precision), weights
+        )
+        for encoding, precision in ((Encoding.INT8, "auto"), (Encoding.FLOAT16, "float32"))
+    )
+
+    assert np.abs(np.subtract(scalars, expected)).max() / np.std(expected) < 0.25
