@@ -28,6 +28,8 @@ limit of `regression`. Devices' uploads would be better evidence, but the pool m
 
 An early pin generates text that a better model rejects. The comparison is therefore skipped for a candidate with over four times the pin's tokens, which also ends any false refusal.
 
+On a server process without rehearsal, MaintNorm followed Banking77 and raised no warning. The pin's accuracy on Banking77 fell from 41% to 24% before the fix, and now stays at 42%.
+
 **Still open.**
 
 - Damage passes if it stays below the limit in each interval, or lasts until the tokens have quadrupled. Healthy training raises the loss by up to 0.5, so the limit cannot be much lower.

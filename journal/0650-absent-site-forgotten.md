@@ -23,6 +23,17 @@ generated step, so a hung teacher cannot stop its server. Fetching a teacher fro
 
 The `compare` run that showed the bug now ends 2.1 points behind.
 
+**Three servers.** In the case `three-servers`, they share two cores, the job has a budget, and all are killed twice during the absence. Rounds stayed at about their
+token limits, and the servers refused devices as `overloaded`. Every server kept its teacher across both kills.
+
+| Run | Gap of the absent site | Of the other | Generated tokens | Peak anonymous memory of a server and its children |
+|---|---|---|---|---|
+| Seed 0 | 2.7 | 0.4 | 80,768 | 1,015 MiB |
+| Seed 1, with the reading of the spare memory replaced by 0 | 2.3 | 0.4 | 80,969 | 1,016 MiB |
+
+`serve` refuses less than 1,239 MiB for that job and one thread, so the peaks, sampled twice a second, fit in any limit that it accepts. No run had an enforced limit: no cgroup
+was used, and `RLIMIT_DATA` also counts 6.2 GiB that a server reserves without using it, so a server does not start under it.
+
 **Two defects of the first version.** A test found that a restarted server could drop its teacher: the statistics lacked the replayed rounds, whose tokens then counted as recent. An independent,
 model-labelled test found that one stalled disk stopped all acks for 4.5 s, because the file was written while the version was held. A server now writes from a copy in memory. Without
 memory for that, it releases the version once the write stalls (`test_stalled_disk_holds_no_version`); a disk that is only slow can then still delay commits.

@@ -1,6 +1,6 @@
 # `export --pinned` did not check its download
 
-**Found by** a model-labelled reading of the code.
+**Found by** a model-labelled reading of the code, and reproduced by overwriting a server's copy during an export.
 
 **Symptom.** If the server's copy was damaged while it was sent, the export succeeded with other weights. If the pin was replaced just before the download,
 the export had the new version with the old pin's kind of weights.
