@@ -9,8 +9,9 @@
 | `pinned.safetensors` | The pinned checkpoint, if there is one                      |
 """
 
+import contextlib
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
@@ -23,7 +24,12 @@ from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.job.checksums import has_checksums, verify_job_files
 from splittune.job.settings import JobDirectory
-from splittune.operations.client import OperatorClient, restrict_to_history, select_history
+from splittune.operations.client import (
+    OperatorClient,
+    OperatorUnavailableError,
+    restrict_to_history,
+    select_history,
+)
 from splittune.operations.downloads import download_file
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
 from splittune.protocol.status import HeldoutPoint, WarningKind
@@ -84,13 +90,15 @@ def create_backup(
             download_file(urls, credential, request_path, directory / STATE_NAME, timeout_seconds)
             with (directory / STATE_NAME).open("rb") as file:
                 header = verify_state(file)
-            pinned = header.pinned_checkpoint
-            if pinned and _has_warning(client, WarningKind.MISSING_CHECKPOINT):
-                pinned = None
-            if pinned:
+            pinned = None
+            if header.pinned_checkpoint and not _has_warning(client, WarningKind.MISSING_CHECKPOINT):
                 path = directory / PINNED_NAME
                 request_path = restrict_to_history("/checkpoint/pinned", client.history_id)
-                download_file(urls, credential, request_path, path, timeout_seconds)
+                with _accept_reported_loss(client, WarningKind.MISSING_CHECKPOINT):
+                    download_file(urls, credential, request_path, path, timeout_seconds)
+                    pinned = header.pinned_checkpoint
+                if not pinned:
+                    path.unlink()
             missing_step_ranges = _download_history(client, header.step_count, directory / HISTORY_NAME)
             heldout_curve = client.get_status().health.heldout_curve
             shutil.copytree(job.path, directory / JOB_NAME)
@@ -159,12 +167,25 @@ def _download_history(client: OperatorClient, step_count: int, path: Path) -> li
             records = client.read_available_steps(first_step_number, count)
             if len(records) < count and not _has_warning(client, WarningKind.MISSING_HISTORY):
                 # One request to a peer may have failed. This call retries, and raises on a gap.
-                records = client.read_steps(first_step_number, count)
-                if len(records) < count:
-                    raise SplittuneError(f"the pool did not send {count=} steps from {first_step_number=}")
+                with _accept_reported_loss(client, WarningKind.MISSING_HISTORY):
+                    records = client.read_steps(first_step_number, count)
+                    if len(records) < count:
+                        raise SplittuneError(
+                            f"the pool did not send {count=} steps from {first_step_number=}"
+                        )
             file.write(records.tobytes())
             gaps += find_gaps((first_step_number, first_step_number + count - 1), records["step_number"])
     return list(HistoryCoverage(step_count).add_gaps(gaps).gaps)
+
+
+@contextlib.contextmanager
+def _accept_reported_loss(client: OperatorClient, kind: WarningKind) -> Iterator[None]:
+    """Suppress a timeout if the pool has detected the loss of the requested data during the retries."""
+    try:
+        yield
+    except OperatorUnavailableError:
+        if not _has_warning(client, kind):
+            raise
 
 
 def _has_warning(client: OperatorClient, kind: WarningKind) -> bool:

@@ -64,9 +64,10 @@ class HistoryRepair:
     def gaps(self) -> tuple[StepRange, ...] | None:
         """The steps that no reachable server holds, or None until this server has copied its share.
 
-        It does not become None again while that share grows because another server has gone.
+        It does not become None again while that share grows because another server has gone,
+        but it does while the disk is unreadable.
         """
-        if not self._history.is_checked:
+        if not (self._history.is_checked and self._context.disk.is_readable):
             return None
         if self._store.holds_steps_after(0):
             return ()
@@ -75,6 +76,12 @@ class HistoryRepair:
     @property
     def missing_step_count(self) -> int | None:
         return None if (gaps := self.gaps) is None else sum(last + 1 - first for first, last in gaps)
+
+    @property
+    def has_starting_peer(self) -> bool:
+        """Whether a peer with a working disk is catching up, so that it may soon offer missing steps."""
+        version, peers = self._context.replica.ledger.version, self._context.peers.get_heartbeats().values()
+        return any(peer.has_intact_log and (peer.state_version or 0) < version for peer in peers)
 
     @property
     def copy_count(self) -> int | None:

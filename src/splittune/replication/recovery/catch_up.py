@@ -158,12 +158,15 @@ class StateTransfer:
                 or await context.history.compare_last_records(
                     accepts_absence=context.view.has_grace_period_elapsed
                 )
-                # If every disk has only a snapshot, no peer can confirm another. `open_pool` has compared
-                # the log's ancestry with the record.
+                # No peer can confirm another if every disk has only a snapshot, or if those of the
+                # caught-up peers have failed. `open_pool` has compared the log's ancestry with the record.
                 or (
                     context.view.has_grace_period_elapsed
                     and not context.history.list_current_peers()
-                    and context.committed_log.get_coverage(record).snapshot_version >= record.version
+                    and (
+                        context.committed_log.get_coverage(record).snapshot_version >= record.version
+                        or self._is_only_in_memory(record.version)
+                    )
                 )
             )
         except OSError as error:
@@ -172,6 +175,12 @@ class StateTransfer:
         if is_verified:
             context.history.is_verified.set()
         return is_verified
+
+    def _is_only_in_memory(self, version: int) -> bool:
+        """Return whether some peers have version in memory, and none of them has an intact log."""
+        heartbeats = self._context.peers.get_heartbeats().values()
+        peers = [peer for peer in heartbeats if (peer.state_version or 0) >= version]
+        return bool(peers) and not any(peer.has_intact_log or peer.is_eligible for peer in peers)
 
     async def _read_spilled_tile(self, part: int, held_version: int | None) -> PartDelta | None:
         record = self._context.view.record

@@ -51,13 +51,17 @@ class HeldState:
     ledger: Buffer
     tiles: HeldTiles
 
-    def write_file(self, path: Path) -> None:
-        """Write the stream without syncing it. Blocks, and holds one frame in memory at a time."""
+    def encode_stream(self) -> Iterator[Buffer]:
+        """Yield the parts of the stream. Blocks, and holds one frame in memory at a time."""
         tiles = self.tiles.consume_tiles()
+        for content in itertools.chain([msgspec.json.encode(self.header), self.ledger], tiles):
+            yield _FRAME_PREFIX.pack(len(content), compute_checksum(content))
+            yield content
+
+    def write_file(self, path: Path) -> None:
+        """Write the stream without syncing it."""
         with path.open("wb") as file:
-            for content in itertools.chain([msgspec.json.encode(self.header), self.ledger], tiles):
-                file.write(_FRAME_PREFIX.pack(len(content), compute_checksum(content)))
-                file.write(content)
+            file.writelines(self.encode_stream())
 
 
 @asynccontextmanager

@@ -7,7 +7,8 @@ from aiohttp import web
 from splittune.job.checksums import compute_job_checksums
 from splittune.protocol.access import AccessRules
 from splittune.protocol.operator import OPERATOR_PREFIX
-from splittune.server.api.downloads import ExportQueue, stream_file
+from splittune.replication.interface import PoolUnavailableError
+from splittune.server.api.downloads import ExportQueue, stream_file, stream_parts
 from splittune.server.api.operator_api import require_operator
 from splittune.server.replies import encode_response
 from splittune.server.services import Services
@@ -44,5 +45,15 @@ class BackupApi:
         return web.json_response(checksums)
 
     async def _get_state(self, request: web.Request) -> web.StreamResponse:
-        async with self._exports.enter_export(request, self._services.checkpoints.export_state()) as path:
-            return await stream_file(request, path)
+        member, checkpoints = self._services.member, self._services.checkpoints
+        await member.wait_until_current()  # So that an error below is one of the disk.
+        try:
+            async with self._exports.enter_export(request, checkpoints.export_state()) as path:
+                return await stream_file(request, path)
+        except (PoolUnavailableError, OSError):
+            if member.is_serving:
+                raise
+        # The memory may have the last copy. A held version would delay rounds, so a commit ends the hold.
+        async with self._exports.enter_export(request, member.hold_state()) as state:
+            version = state.header.version
+            return await stream_parts(request, state.encode_stream(), lambda: member.ledger.version > version)

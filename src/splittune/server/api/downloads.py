@@ -7,7 +7,7 @@ import os
 import selectors
 import socket
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
@@ -15,6 +15,8 @@ from typing import BinaryIO, TypeVar
 
 from aiohttp import web
 
+from splittune.common.buffers import Buffer
+from splittune.common.concurrency import run_until_first
 from splittune.protocol.messages import RefusalCause
 from splittune.server.interface import build_refusal
 
@@ -72,6 +74,28 @@ async def stream_bytes(request: web.Request, body: bytes, content_type: str) -> 
         await response.prepare(request)
         for offset in range(0, 0 if request.method == "HEAD" else len(body), _CHUNK_SIZE_BYTES):
             await response.write(body[offset : offset + _CHUNK_SIZE_BYTES])
+    return response
+
+
+async def stream_parts(
+    request: web.Request, parts: Iterator[Buffer], is_outdated: Callable[[], bool]
+) -> web.StreamResponse:
+    """Send the parts of a blocking iterator. Closes the connection as soon as is_outdated returns True."""
+    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+
+    async def send_parts() -> None:
+        await response.prepare(request)
+        loop = asyncio.get_running_loop()
+        while (part := await loop.run_in_executor(_EXECUTOR, lambda: next(parts, None))) is not None:
+            await response.write(memoryview(part))
+
+    async def abort_when_outdated() -> None:
+        while not is_outdated():
+            await asyncio.sleep(_PART_SECONDS)
+        raise ConnectionAbortedError("the content is outdated")
+
+    with _abort_on_error(request):
+        await run_until_first(send_parts(), abort_when_outdated())
     return response
 
 

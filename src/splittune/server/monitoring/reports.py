@@ -10,6 +10,7 @@ from splittune.engine.trainer import EngineTrainer
 from splittune.protocol.control import PinnedCheckpoint
 from splittune.protocol.status import JobState, ServerMetrics
 from splittune.replication.adapters.transport.network import TcpNetwork
+from splittune.replication.interface import MemberState
 from splittune.replication.member import Member
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.frontend_supervisor import FrontEndSupervisor
@@ -57,6 +58,9 @@ class ServerReporter:
         status, statistics = self.member.get_status(), self.statistics
         window, window_seconds = statistics.get_window()
         repair = self.member.history_repair
+        knows_missing_steps = self.member.is_serving or not (
+            status.state is MemberState.CATCHING_UP or repair.has_starting_peer
+        )
         engine_settings = self.trainer.engine.settings
         process = psutil.Process()
         figures = ServerMetrics(
@@ -65,7 +69,7 @@ class ServerReporter:
             snapshot_version=status.snapshot_version if status.pool_id else None,
             copy_count=status.copy_count if status.pool_id else None,
             has_full_history=status.has_full_history,
-            missing_step_count=repair.missing_step_count if self.member.is_serving else None,
+            missing_step_count=repair.missing_step_count if knows_missing_steps else None,
             history_copy_count=repair.copy_count if self.member.is_serving else None,
             has_pinned_checkpoint=self.has_pinned_checkpoint(),
             aborted_round_count=status.aborted_round_count,

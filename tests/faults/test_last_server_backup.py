@@ -1,0 +1,60 @@
+"""A backup from the only server that is left of a pool, which therefore waits."""
+
+import shutil
+
+import pytest
+
+from splittune.operations.downloads import download_file
+from splittune.operations.recovery.backup import create_backup
+
+
+@pytest.fixture
+def waiting_deployment(deployment):
+    deployment.wait_for_progress(step_count=10)
+    deployment.stop_devices(deployment.devices)
+    deployment.kill_servers([1, 2])
+    return deployment
+
+
+def back_up_survivor(deployment, output_directory):
+    pool = deployment.pool
+    return create_backup(deployment.job, pool.urls[:1], pool.operator_credential, output_directory)
+
+
+def test_server_that_cannot_write_a_temporary_file_sends_its_state(waiting_deployment, tmp_path):
+    checkpoint_directory = waiting_deployment.get_data_directory(0) / "checkpoints"
+    shutil.rmtree(checkpoint_directory)
+    checkpoint_directory.touch()
+
+    backup = back_up_survivor(waiting_deployment, tmp_path / "backup")
+
+    assert backup.step_count == waiting_deployment.read_record().step_count
+    assert not backup.missing_step_ranges
+
+
+def test_lost_history_is_reported_and_prevents_no_backup(waiting_deployment, tmp_path):
+    for path in waiting_deployment.get_data_directory(0).glob("history-0*"):
+        path.unlink()
+
+    backup = back_up_survivor(waiting_deployment, tmp_path / "backup")
+
+    assert backup.step_count == waiting_deployment.read_record().step_count
+    assert backup.missing_step_ranges[0][0] == 1
+
+
+def test_pin_that_is_lost_during_the_backup_is_reported(deployment, tmp_path, monkeypatch):
+    with deployment.create_client() as client:
+        client.pin_checkpoint()
+    deployment.kill_servers([1, 2])
+
+    def delete_pin_and_download(urls, credential, request_path, *arguments):
+        if request_path.startswith("/checkpoint"):
+            shutil.rmtree(deployment.get_data_directory(0) / "checkpoints")
+        download_file(urls, credential, request_path, *arguments)
+
+    monkeypatch.setattr("splittune.operations.recovery.backup.download_file", delete_pin_and_download)
+
+    backup = back_up_survivor(deployment, tmp_path / "backup")
+
+    assert backup.is_pinned_checkpoint_missing
+    assert "pinned.safetensors" not in backup.sha256_by_path

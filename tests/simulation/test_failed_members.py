@@ -1,0 +1,38 @@
+"""The disks of all members fail while their processes keep the model in memory."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.copy_checks import list_real_copies
+from tests.simulation.harness import Simulation
+from tests.simulation.test_disk_monitoring import become_idle, break_disk
+from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
+
+
+@pytest.mark.parametrize("server_count", [3, 4])
+def test_server_with_an_old_disk_writes_the_version_from_their_memory(server_count):
+    simulation = Simulation(1, server_count=server_count)
+    *member_names, survivor_name = simulation.names
+
+    @run_after_warm_up(simulation)
+    async def fail_all_member_disks():
+        simulation.kill_process(survivor_name)
+        await simulation.wait_for_acks(10)
+        await become_idle(simulation)
+        for name in member_names:
+            break_disk(simulation, name, "fail")
+        await asyncio.sleep(5)
+        simulation.start_server(survivor_name)
+
+        await simulation.wait_until(
+            lambda: all(survivor_name in names for names in list_real_copies(simulation)), 20
+        )
+
+        assert not any(
+            simulation.processes[name].member.get_status().has_full_history for name in member_names
+        )
+        for name in member_names:
+            simulation.disks[name].is_failed = False
+        restart_pool(simulation)
+        simulation.is_idle = False
