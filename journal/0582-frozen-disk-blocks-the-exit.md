@@ -6,6 +6,10 @@
 
 **Cause.** `DirectoryDisk.close` joins its threads without a timeout, and one is blocked in a write.
 
-**Status.** Open; no fix was tried.
+**Fix.** `close` waits 1.5 s, and keeps the directory's lock until the calls have ended. Other threads can hang too, and the interpreter joins them
+all, so the process also ends with code 1 if it still runs 30 s after its member has ended. Hangs are now detected during the whole life of the member.
 
-**Test.** A strict expected failure: `tests/simulation/test_disk_defects.py`, `test_disk_closes_while_a_write_hangs`. It blocks `pwritev` in-process and sends no signal. A fix must also avoid the join of executor threads when the interpreter exits.
+**Test.** `test_disk_closes_while_a_write_hangs` in `tests/simulation/test_disk_defects.py`, and `test_server_with_a_frozen_disk_exits_on_sigterm`
+in `tests/faults/test_disk_failures.py`.
+
+**Cost.** None. A thread in an uninterruptible wait, as under `fsfreeze`, keeps the kernel from removing the process, also after SIGKILL.

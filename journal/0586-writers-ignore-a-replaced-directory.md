@@ -6,6 +6,9 @@
 
 **Cause.** These writers use paths, and lack the check of [0579](0579-foreign-directory-loses-pin.md).
 
-**Status.** Open; no fix was tried.
+**Fix.** Each calls `Member.check_directory` before it changes a file, and so does the checkpoint store before an export or a requested copy.
+That check now reads the marker ([0585](0585-copied-files-are-overwritten.md)).
 
-**Test.** A strict expected failure: each of the three tests in `tests/server/test_replaced_directory.py`, with a fake member.
+**Test.** `tests/server/test_replaced_directory.py`.
+
+**Cost.** None.

@@ -6,6 +6,13 @@
 
 **Cause.** `Member._open_pool` retries no disk error except ENOSPC, and nothing handles an error of `load_coverage`. The disk monitor starts after both.
 
-**Status.** Open; no fix was tried.
+**Fix.** The start repeats all its disk work after any error but a denied permission, reopens the directory each time, and reports the error in the
+status. The simulation no longer restarts a server that has exited with a failed disk, which had hidden most cases.
 
-**Test.** A strict expected failure: `tests/simulation/test_disk_defects.py`, `test_server_survives_a_disk_fault_during_its_start`, which injects each fault at its call.
+The new test also showed that a directory which replaces a hung one was never opened, because the wait for the hung calls failed first. An independent,
+model-labelled test of the core found the same on a running server. That wait now accepts a replaced directory.
+
+**Test.** `test_server_survives_a_disk_fault_during_its_start` and `test_starting_server_reports_its_failed_disk_and_joins_with_a_new_one` in
+`tests/simulation/test_disk_defects.py`.
+
+**Cost.** None.

@@ -7,7 +7,7 @@ import pytest
 
 from splittune.operations.client import OperatorUnavailableError
 from splittune.replication.formats.round_log import EntryKind, LogEntry
-from tests.support.faults.deployment import Deployment
+from tests.support.faults.deployment import TIMEOUT_SECONDS, Deployment
 
 
 def flip_bit(path: Path, fraction: float) -> None:
@@ -43,6 +43,18 @@ def test_server_with_a_full_disk_is_evicted_until_it_has_space(deployment: Deplo
 
     deployment.clear_faults()
     deployment.wait_for_members(range(3))
+    deployment.assert_promises_hold()
+
+
+def test_server_with_a_frozen_disk_exits_on_sigterm(deployment: Deployment) -> None:
+    deployment.server_faults[0].set_faults(is_disk_frozen=True)
+    deployment.wait_for_occurrences(deployment.server_faults[0], "frozen_disk")
+
+    assert deployment.pool.stop_server(0, TIMEOUT_SECONDS) == 1
+
+    assert "a disk may be frozen" in deployment.pool.servers[0].log_path.read_text()
+    deployment.clear_faults()
+    deployment.start_servers()
     deployment.assert_promises_hold()
 
 

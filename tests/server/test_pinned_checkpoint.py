@@ -96,6 +96,7 @@ def test_only_a_new_pin_must_leave_the_log_the_space_to_reach_its_bound(
     response = SimpleNamespace(content_length=len(content), content=SimpleNamespace(iter_any=iterate_chunks))
     member = SimpleNamespace(
         set_checkpoint_probe=lambda _: None,
+        check_directory=lambda: asyncio.sleep(0),
         get_status=lambda: SimpleNamespace(member_id="a", members=servers[1:], registered_members=servers),
         ledger=SimpleNamespace(
             control=SimpleNamespace(pinned_checkpoint=PinnedCheckpoint(1, sha256) if is_committed else None)

@@ -144,6 +144,9 @@ class FakeServer:
         finally:
             self.is_held = False
 
+    async def check_directory(self):
+        pass
+
     async def read_weights(self):
         weights = {"head": np.full(4, self.ledger.version, np.float32)}
         return SimpleNamespace(pool_version=self.ledger, weights=weights)

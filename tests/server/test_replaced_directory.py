@@ -14,10 +14,6 @@ from splittune.server.monitoring import curves
 from splittune.server.teacher_store import TEACHER_DIRECTORY_NAME, TeacherStore
 from tests.server.test_automatic_pin import FakeServices
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="these writers do not check the directory (journal/0586)"
-)
-
 
 @pytest.fixture
 def disk(tmp_path):
@@ -46,7 +42,8 @@ def test_teacher_store_keeps_a_foreign_teacher(tmp_path, disk):
     assert path.exists()
 
 
-def test_automatic_pin_keeps_a_foreign_candidate(tmp_path, disk):
+def test_automatic_pin_keeps_a_foreign_candidate(tmp_path, disk, monkeypatch):
+    monkeypatch.setattr("splittune.server.automatic_pin.PinComparison", lambda _: None)
     services = FakeServices(tmp_path / "data" / "checkpoints")
     services.check_directory = disk.get_free_bytes
     automatic_pin = AutomaticPin(services)

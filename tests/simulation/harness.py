@@ -159,15 +159,7 @@ class Process:
             if self.is_alive and self.replica_version is not None:  # What a last read or snapshot would get.
                 self.simulation.checkpoints.append((self.replica_version, list(self.trainer.weights)))
         except Exception as error:
-            if (
-                isinstance(error, OSError)
-                and self.simulation.disks[self.name].is_failed
-                and not self.member.get_status().pool_id
-            ):
-                self.simulation.schedule_action(
-                    1, self.simulation.start_server, self.name
-                )  # As systemd does.
-            elif self.is_alive:
+            if self.is_alive:
                 self.simulation.errors.append(error)
         except asyncio.CancelledError as error:
             if self.is_alive:

@@ -1,4 +1,4 @@
-"""Expected failures for open bugs in the use of the data directory."""
+"""The scrub, rewrites, foreign files, and disk faults during the start and the exit."""
 
 import asyncio
 import os
@@ -12,14 +12,15 @@ from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.cluster.history_store import HistoryStore
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.state.log_scrub import IDLE_SECONDS, scrub_log_forever
+from splittune.replication.state.monitored_disk import MARKER_NAME
 from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
 from tests.simulation.harness import Simulation
-from tests.simulation.test_disk_monitoring import break_disk
+from tests.simulation.test_disk_monitoring import break_disk, change_pool_id
+from tests.simulation.test_scenarios import run_after_warm_up
 
 SNAPSHOT = LogEntry(EntryKind.SNAPSHOT, 1, 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="close joins a blocked thread (journal/0582)")
 def test_disk_closes_while_a_write_hangs(tmp_path, monkeypatch):
     disk, is_writing, is_thawed = DirectoryDisk(tmp_path), threading.Event(), threading.Event()
 
@@ -88,7 +89,6 @@ def test_rewrite_of_a_snapshot_keeps_the_content_of_its_hard_link(tmp_path):
         assert asyncio.run(read_link_after_rewrite(RoundLog(disk))) == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a probe reads the marker (journal/0585)")
 def test_files_copied_into_a_running_servers_directory_are_not_overwritten():
     other, simulation = Simulation(1), Simulation(2)
     other.run(other.wait_for_acks)
@@ -106,7 +106,41 @@ def test_files_copied_into_a_running_servers_directory_are_not_overwritten():
     simulation.run(write_after_copy)
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the start handles only ENOSPC (journal/0587)")
+def test_server_changes_no_file_during_a_slow_copy_that_has_no_marker():
+    other, simulation = Simulation(1), Simulation(2)
+    other.metadata_values = {key: change_pool_id(value) for key, value in other.metadata_values.items()}
+    other.run(other.wait_for_acks)
+    copied_files = {name: content for name, content in other.disks["s0"].files.items() if name != MARKER_NAME}
+
+    async def copy_files():
+        await simulation.wait_for_acks(12)
+        simulation.damaged_names.add("s0")
+        for name in sorted(copied_files, reverse=True):
+            simulation.disks["s0"].files[name] = copied_files[name]
+            await asyncio.sleep(0.5)
+        await simulation.wait_for_acks(8)
+        assert simulation.disks["s0"].files.items() >= copied_files.items()
+        assert "another pool" in simulation.processes["s0"].member.get_status().detail
+
+    simulation.run(copy_files)
+
+
+@pytest.mark.parametrize("fault", ["fail", "hang"])
+def test_starting_server_reports_its_failed_disk_and_joins_with_a_new_one(fault):
+    simulation = Simulation(3)
+
+    @run_after_warm_up(simulation)
+    async def start_with_failed_disk():
+        simulation.kill_process("s2")
+        break_disk(simulation, "s2", fault)
+        simulation.start_server("s2")
+        process = simulation.processes["s2"]
+        await simulation.wait_until(lambda: "the disk failed" in process.member.get_status().detail, 30)
+        break_disk(simulation, "s2", "empty")
+        simulation.disks["s2"].directory_id += 1
+        await simulation.wait_until(lambda: process.member.is_serving)
+
+
 @pytest.mark.parametrize(
     ("owner_class", "method_name", "fault"),
     [(HistoryStore, "load_coverage", "fail"), (RoundLog, "sync_pool_id", "empty")],

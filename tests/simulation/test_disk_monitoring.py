@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.replication.formats.pool_record import decode_record, encode_record
+from splittune.replication.state.replica import is_replay_cheaper
 from tests.simulation.copy_checks import count_real_copies
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
@@ -102,6 +103,8 @@ def test_new_servers_join_with_the_history_of_failed_disks_that_are_readable(is_
     async def replace_all_servers():
         await simulation.wait_for_full_pool()
         await simulation.wait_for_acks(4)
+        # Otherwise a new server replays the whole history from the memory of the others.
+        await simulation.wait_until(lambda: not is_replay_cheaper(0, simulation.record.version))
         await become_idle(simulation)
         for name in list(simulation.names):
             simulation.disks[name].is_read_only = True

@@ -1,6 +1,7 @@
 """A planned stop hands over the step history, unless the whole pool stops."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
@@ -8,6 +9,7 @@ from splittune.protocol.control import SetPaused
 from splittune.replication.cluster import history_handover
 from splittune.replication.cluster.history_repair import HistoryRepair
 from splittune.replication.cluster.peers import Peers
+from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import FetchHistory
 from tests.simulation.harness import Simulation
 from tests.simulation.test_history_shares import (
@@ -135,7 +137,9 @@ def test_erasing_most_of_the_stopped_pool_loses_no_history(monkeypatch, is_simul
 
 
 @pytest.mark.parametrize(("stopped_count", "has_last_copy"), [(2, False), (3, True)])
-def test_stop_waits_without_limit_only_with_the_last_copy(monkeypatch, stopped_count, has_last_copy):
+def test_holders_of_a_segment_exit_although_nobody_can_copy_it(
+    monkeypatch, caplog, stopped_count, has_last_copy
+):
     simulation = Simulation(87, server_count=6)
 
     @run_after_warm_up(simulation)
@@ -146,10 +150,12 @@ def test_stop_waits_without_limit_only_with_the_last_copy(monkeypatch, stopped_c
         processes = [simulation.processes[name] for name in list_holders(simulation, 0)[:stopped_count]]
         for process in processes:
             process.member.leave()
-        await asyncio.sleep(15)
-        assert [process.is_alive for process in processes] == [has_last_copy] * stopped_count
-        for process in processes:
-            process.kill()
+        await asyncio.sleep(4.5)
+        assert all(process.is_alive for process in processes)
+        await asyncio.sleep(10.5)
+        assert not any(process.is_alive for process in processes)
+        assert [process.member.has_last_copy for process in processes] == [has_last_copy] * stopped_count
+        assert all(f"`splittune check-removal {process.name}`" in caplog.text for process in processes)
         await resume_pool(simulation, monkeypatch)
 
 
@@ -248,9 +254,42 @@ def test_each_stop_in_turn_takes_at_most_the_time_to_copy_its_segments(monkeypat
         await resume_pool(simulation, monkeypatch)
 
 
-@pytest.mark.xfail(strict=True, reason="A server with the last copy of a step waits until another has it.")
-def test_holders_of_a_segment_exit_although_nobody_can_copy_it(monkeypatch):
-    test_stop_waits_without_limit_only_with_the_last_copy(monkeypatch, stopped_count=3, has_last_copy=False)
+def test_signal_to_the_remaining_servers_ends_a_stop_in_turn_without_moving_the_whole_history(monkeypatch):
+    simulation = Simulation(82, server_count=10, device_count=16)
+
+    @run_after_warm_up(simulation)
+    async def stop_in_turn():
+        await fill_segments(simulation, monkeypatch, 20)
+        monkeypatch.setattr(history_handover, "_POOL_STOP_TIMEOUT_SECONDS", 100.0)
+        for name in simulation.names[:5]:
+            await stop_servers(simulation, [name])
+        simulation.processes["s5"].member.leave()
+        await asyncio.sleep(2)
+        assert simulation.processes["s5"].is_alive
+        assert await stop_servers(simulation, simulation.names[5:]) < 2
+        segments = range(count_sealed_segments(simulation))
+        moved_count = sum(not {"s8", "s9"}.isdisjoint(list_holders(simulation, i)) for i in segments)
+        assert moved_count < len(segments)
+        await resume_pool(simulation, monkeypatch)
+
+
+def test_stop_in_turn_writes_no_step_twice_to_one_disk(monkeypatch):
+    simulation = Simulation(82, server_count=10, device_count=16)
+    write_counts, write_records = Counter(), HistoryFiles.write_records
+
+    async def count_and_write(files, records):
+        write_counts.update((files, int(number)) for number in records["step_number"])
+        await write_records(files, records)
+
+    @run_after_warm_up(simulation)
+    async def stop_in_turn():
+        await fill_segments(simulation, monkeypatch, 20)
+        monkeypatch.setattr(history_handover, "_POOL_STOP_TIMEOUT_SECONDS", 5.0)
+        monkeypatch.setattr(HistoryFiles, "write_records", count_and_write)
+        for name in simulation.names:
+            await stop_servers(simulation, [name])
+        assert set(write_counts.values()) == {1}
+        await resume_pool(simulation, monkeypatch)
 
 
 async def restart_servers(simulation, names, uptime_seconds):

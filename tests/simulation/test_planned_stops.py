@@ -57,6 +57,17 @@ def test_snapshot_of_a_stopped_server_outlasts_later_empty_rounds(server_count, 
         assert file_names and file_names.isdisjoint(simulation.disks[early_names[-1]].files)
 
 
+async def recover_without_disks(simulation, lost_names):
+    reports, base_digest = await build_reports(simulation, lost_names), simulation.record.base_digest
+    manifest = select_last_round(reports, TILE_SIZES, lost_names, allows_loss=True)
+    record = await recover_record(
+        build_store(None), reports, manifest, base_digest, TILE_SIZES, allows_loss=True
+    )
+    simulation.metadata_values.clear()
+    simulation.metadata_values[POOL_KEY] = encode_record(record)
+    restart_without_disks(simulation, lost_names)
+
+
 @pytest.mark.parametrize("server_count", [4, 8])
 def test_snapshot_of_a_stopped_server_suffices_to_recover_the_metadata(server_count):
     simulation, _, late_names = create_pool(server_count, has_zones=True)
@@ -66,14 +77,7 @@ def test_snapshot_of_a_stopped_server_suffices_to_recover_the_metadata(server_co
         await become_idle(simulation)
         for name in simulation.names:
             await stop_servers(simulation, [name])
-        reports, base_digest = await build_reports(simulation, late_names), simulation.record.base_digest
-        manifest = select_last_round(reports, TILE_SIZES, late_names, allows_loss=True)
-        record = await recover_record(
-            build_store(None), reports, manifest, base_digest, TILE_SIZES, allows_loss=True
-        )
-        simulation.metadata_values.clear()
-        simulation.metadata_values[POOL_KEY] = encode_record(record)
-        restart_without_disks(simulation, late_names)
+        await recover_without_disks(simulation, late_names)
 
 
 @pytest.mark.xfail(strict=True, reason="Steps that one zone acks alone outdate the stopped zone's snapshot.")

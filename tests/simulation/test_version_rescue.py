@@ -6,13 +6,15 @@ import msgspec
 import pytest
 
 from splittune.replication.formats.peer_messages import Envelope, RoundMessage, Topic
-from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.formats.round_log import EntryKind, LogEntry, parse_entry_names
 from splittune.replication.state import log_writer
 from tests.simulation.copy_checks import count_real_copies, list_real_copies
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import TILE_COUNT, SimulatedDisk
 from tests.simulation.test_copies import use_large_tiles
 from tests.simulation.test_disk_monitoring import become_idle, break_disk, restart_without_disks
+from tests.simulation.test_history_shares import add_server
+from tests.simulation.test_planned_stops import recover_without_disks
 from tests.simulation.test_scenarios import measure_commit_gap, restart_pool, run_after_warm_up
 
 
@@ -92,6 +94,39 @@ def test_snapshot_of_the_own_tiles_does_not_replace_the_whole_version():
         await asyncio.sleep(0.2)
         assert all(map(set.issubset, copies, list_real_copies(simulation)))
         simulation.is_idle = False
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_version_from_memory_suffices_to_recover_the_metadata(server_count):
+    simulation = Simulation(9, server_count=server_count)
+
+    @run_after_warm_up(simulation)
+    async def lose_logs_then_power_and_store():
+        await become_idle(simulation)
+        simulation.damaged_names.update(simulation.names)
+        for disk in simulation.disks.values():
+            disk.replace_files([item for item in disk.files.items() if not parse_entry_names(item[:1])])
+        await asyncio.sleep(4)
+        assert count_real_copies(simulation) == server_count
+        simulation.cut_power(simulation.names)
+        await recover_without_disks(simulation, simulation.names[1:])
+
+
+def test_version_from_the_memory_of_a_joining_server_suffices_to_recover_the_metadata():
+    simulation = Simulation(10)
+    lost_names = list(simulation.names)
+
+    @run_after_warm_up(simulation)
+    async def lose_members_then_power_and_store():
+        await become_idle(simulation)
+        simulation.max_swap_bytes |= dict.fromkeys([*lost_names, "t0"], 400)  # So no epoch starts.
+        simulation.kill_process("s2")
+        add_server(simulation, "t0", "zone0")
+        await simulation.wait_until(lambda: all("t0" in names for names in list_real_copies(simulation)))
+        await asyncio.sleep(3)
+        simulation.cut_power(simulation.names)
+        simulation.max_swap_bytes.clear()
+        await recover_without_disks(simulation, lost_names)
 
 
 def test_survivor_that_is_behind_writes_its_version_if_no_copy_is_left():

@@ -224,11 +224,17 @@ def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch
 
     monkeypatch.setattr(Front, "apply_steps", record_steps)
 
-    for _ in range(2):
+    def count_replayed_steps():
+        replayed_steps.clear()
         with Device([arguments[0]], *arguments[1:]) as device:
             assert (device.step_count, device.compute_digest()) == (10, expected_digest.strip())
+        return len(replayed_steps)
+
+    with monkeypatch.context() as patch:  # Only its format version keeps the released snapshot from use.
+        patch.setattr("splittune.device.state.SNAPSHOT_FORMAT_VERSION", 1)
+        assert count_replayed_steps() == 2  # Those after the snapshot.
     # The first start replays the log and replaces the snapshot, and the second replays nothing.
-    assert len(replayed_steps) == 10
+    assert [count_replayed_steps(), count_replayed_steps()] == [10, 0]
 
 
 def test_released_job_exports_completes_and_has_a_successor(deployment):

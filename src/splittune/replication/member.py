@@ -1,7 +1,6 @@
 """One server's part in the replicated state machine."""
 
 import asyncio
-import errno
 import logging
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
@@ -10,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
+from splittune.common.concurrency import ChangeSignal, cancel_tasks, get_time, run_until_first
 from splittune.engine.interface import Trainer
 from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.protocol.control import Command, RecordRollback
@@ -118,6 +117,7 @@ class Member:
             spilled_tiles=SpilledTiles(disk),
             history=self.history,
         )
+        self.has_last_copy = False  # The result of `hand_over_history`.
         self._metadata = metadata
         self._shared_settings = b""
         self._is_start_recorded = False
@@ -163,6 +163,7 @@ class Member:
 
         check_settings runs once the pool is found. It returns the settings that disks and backups keep.
         """
+        hang_detection = asyncio.create_task(self._context.disk.detect_hangs())
         try:
             await run_until_first(self._run_tasks(check_settings), self._hand_over_copies())
             await self._secure_version()
@@ -178,10 +179,11 @@ class Member:
             self._lifecycle.stop()
             self._supervisor.unavailable_reason = "stopped"
             self._runner.refuse_pending_work()
+            await cancel_tasks([hang_detection])
 
     async def check_directory(self) -> None:
         """Raise OSError unless the data directory is one that this member has accepted."""
-        await self._context.disk.get_free_bytes()  # Every call on the disk checks that.
+        await self._context.disk.check_marker()
 
     def set_checkpoint_probe(self, has_pinned_checkpoint: Callable[[], bool]) -> None:
         """Register a fast test for a durable copy of the pinned checkpoint, on which joining can depend."""
@@ -361,10 +363,7 @@ class Member:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _run_tasks(self, check_settings: Callable[[], Awaitable[bytes]] | None) -> None:
-        await self._open_pool()
-        self._shared_settings = await check_settings() if check_settings else b""
-        await self._record_start()
-        await self.history.store.load_coverage()
+        await self._open_pool(check_settings)
         await run_until_first(
             self._context.view.poll_forever(self._supervisor.get_connectivity),
             self._context.peers.serve_requests(self._transfer.handle_query),
@@ -387,11 +386,7 @@ class Member:
     async def _secure_version(self) -> None:
         """Heartbeats continue meanwhile, so that servers which stop together confirm each other's copies."""
         self._lifecycle.stop()
-        await run_until_first(
-            self._rescue.secure_version(),
-            self._supervisor.send_heartbeats_forever(),
-            self._context.disk.detect_hangs(),
-        )
+        await run_until_first(self._rescue.secure_version(), self._supervisor.send_heartbeats_forever())
 
     async def _monitor_disk(self) -> None:
         context = self._context
@@ -411,37 +406,43 @@ class Member:
 
         await context.disk.monitor_forever(check_directory, update_files)
 
-    async def _open_pool(self) -> None:
+    async def _open_pool(self, check_settings: Callable[[], Awaitable[bytes]] | None) -> None:
         context = self._context
         base_digest = await context.replica.trainer.compute_digest()
+        while True:
+            try:
+                context.view.predecessor = await check_member_id_unused(context.info, self._metadata)
+                await repair_record(self._metadata)
+                async with context.disk.open_directory():
+                    await self._load_directory(base_digest, check_settings)
+                return
+            except PermissionError:  # A wrong owner or mode is no failure of the disk.
+                raise
+            except (MetadataUnavailableError, OSError) as error:
+                _logger.warning("cannot start yet: %s", error)
+                self._supervisor.update_availability()
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _load_directory(
+        self, base_digest: bytes, check_settings: Callable[[], Awaitable[bytes]] | None
+    ) -> None:
+        context, member_id = self._context, self._context.info.member_id
         stores = self._metadata, context.log, self._history_files
         read_checked_record = partial(open_pool, context.settings.job_id, base_digest, *stores)
 
         def report_wait(reason: str) -> None:
             self._supervisor.unavailable_reason = reason
 
-        while True:
-            try:
-                context.view.predecessor = await check_member_id_unused(context.info, self._metadata)
-                await repair_record(self._metadata)
-                await wait_until_reports_checked(
-                    context.info.member_id, *stores, read_checked_record, report_wait
-                )
-                await roll_record_forward(
-                    context.info.member_id,
-                    self._metadata,
-                    context.log,
-                    self._history_files,
-                    context.replica.trainer.tile_sizes,
-                )
-                context.view.record = await read_checked_record()
-                return
-            except (MetadataUnavailableError, OSError) as error:
-                if isinstance(error, OSError) and error.errno != errno.ENOSPC:
-                    raise
-                _logger.warning("cannot start yet: %s", error)
-                self._supervisor.update_availability()
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await wait_until_reports_checked(member_id, *stores, read_checked_record, report_wait)
+        await roll_record_forward(member_id, *stores, context.replica.trainer.tile_sizes)
+        record = await read_checked_record()
+        await context.disk.accept_directory()
+        if not await context.log.has_pool_id():  # The directory was emptied after its check.
+            record = await read_checked_record()
+        context.view.record = record
+        self._shared_settings = await check_settings() if check_settings else b""
+        await self._record_start()
+        await self.history.store.load_coverage()
 
     async def _flush_history_forever(self) -> None:
         """Write each round's records without waiting for the next round, which an idle pool never starts."""
@@ -487,7 +488,7 @@ class Member:
         await context.signal.wait_until(lambda: self._lifecycle.state.is_leaving)
         await wait_until_history_checked(context, timeout_seconds)
         await self._wait_until_released(timeout_seconds + STOP_SIGNAL_SKEW_SECONDS)
-        await hand_over_history(
+        self.has_last_copy = await hand_over_history(
             context,
             self.history_repair.settled_server_count,
             lambda: context.disk.is_readable and self._supervisor.has_pinned_checkpoint(),

@@ -57,7 +57,7 @@ class Disk(Protocol):
     async def reopen_directory(self) -> bool:
         """Return whether another directory has taken the place of this one, and if so start to use it.
 
-        Until then, other calls fail.
+        Until then, other calls fail with ESTALE.
         """
 
     async def get_free_bytes(self) -> int:

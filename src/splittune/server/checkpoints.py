@@ -61,13 +61,15 @@ class CheckpointStore:
         self._export_lock = asyncio.Lock()
         self._fetch_lock = asyncio.Lock()
         self._pending_sha256s: list[str] = []  # Of this server's pins in progress; their files never expire.
-        directory.mkdir(exist_ok=True)
-        for path in directory.glob(".tmp*"):
-            path.unlink()
-        sync_path(directory)
-        sync_path(directory.parent)
-        # Content is synced before its rename, but a file can exist although the sync of that rename failed.
-        self._durable_sha256s = {path.stem for path in directory.glob("*.safetensors")}
+        self._durable_sha256s: set[str] = set()
+        with contextlib.suppress(OSError):  # The member reports a failed disk, and `_fetch_file` syncs later.
+            directory.mkdir(exist_ok=True)
+            for path in directory.glob(".tmp*"):
+                path.unlink()
+            # Content is synced before its rename, but a file can exist although that rename's sync failed.
+            sync_path(directory)
+            sync_path(directory.parent)
+            self._durable_sha256s = {path.stem for path in directory.glob("*.safetensors")}
         member.set_checkpoint_probe(self._is_pinned_file_durable)
 
     def get_path(self, sha256: str) -> Path:
@@ -148,6 +150,7 @@ class CheckpointStore:
         The file's lifetime as an unpinned checkpoint starts again.
         """
         async with self._fetch_lock:
+            await self._member.check_directory()
             await self._discard_corrupt_file(sha256)
             path = await self._fetch_file(sha256)
             await asyncio.to_thread(os.utime, path)
@@ -274,6 +277,7 @@ class CheckpointStore:
 
     async def _create_directory(self) -> None:
         """It may have been deleted. The call would block the event loop if the file system is frozen."""
+        await self._member.check_directory()
         await asyncio.to_thread(self.directory.mkdir, exist_ok=True)
 
     def _publish_file(self, path: Path, sha256: str) -> None:

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
 import resource
 import signal
 import sys
+import threading
 import uuid
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
 from typing import Any
 
@@ -16,7 +18,7 @@ import uvloop
 from aiohttp import web
 
 from splittune.common.concurrency import run_until_first
-from splittune.common.errors import InvalidInputError
+from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.common.isolation import run_isolated
 from splittune.common.linux import reserve_heap, retain_free_memory
 from splittune.common.secrets import SecretsDirectory
@@ -51,6 +53,7 @@ _SWITCH_INTERVAL_SECONDS = 0.0005
 _GC_THRESHOLDS = (30_000, 1, 1)
 _GC_OBJECTS_PER_TILE = 100  # Raises the first threshold for a model with thousands of tiles.
 _GC_CHECK_INTERVAL_SECONDS = 10.0
+_EXIT_TIMEOUT_SECONDS = 30.0
 _API_BACKLOG = 4_096
 _API_SHUTDOWN_TIMEOUT_SECONDS = 0.5
 
@@ -62,8 +65,10 @@ def run_server_process(config: ServerConfig) -> None:
         stop = asyncio.Event()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
-        await run_server(config, stop)
+        await run_server(config, stop, exit_timer.start)
 
+    exit_timer = threading.Timer(_EXIT_TIMEOUT_SECONDS, _abort_process)
+    exit_timer.daemon = True
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     with contextlib.suppress(ValueError):  # macOS rejects an unlimited soft limit.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
@@ -76,8 +81,17 @@ def run_server_process(config: ServerConfig) -> None:
     uvloop.run(run_until_signal())
 
 
-async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
-    """Serve until stop is set, then finish the queued steps and leave the pool at a round boundary."""
+def _abort_process() -> None:
+    """An ordinary exit joins every thread, including one that a file system blocks."""
+    _logger.error("the exit has taken timeout_seconds=%g; a disk may be frozen", _EXIT_TIMEOUT_SECONDS)
+    os._exit(1)
+
+
+async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer: Callable[[], None]) -> None:
+    """Serve until stop is set, then finish the queued steps and leave the pool at a round boundary.
+
+    Calls start_exit_timer once the member has ended, and so has nothing left to write.
+    """
     settings = config.job.load_settings()
     secrets = SecretsDirectory(config.job.secrets_directory)
     async with contextlib.AsyncExitStack() as stack:
@@ -93,7 +107,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event) -> None:
             watch_certificate(
                 secrets.server_certificate_path, certificate, services.network.reload_certificate
             ),
-            _run_member(services),
+            _run_member(services, start_exit_timer),
             services.steps.poll_member(),
             services.steps.rollback_detector.commit_evidence_forever(services.metadata),
             services.checkpoints.maintain_files(),
@@ -176,12 +190,21 @@ def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:
     return HeldoutEvaluator(config.job, texts)
 
 
-async def _run_member(services: Services) -> None:
+async def _run_member(services: Services, start_exit_timer: Callable[[], None]) -> None:
     async def prepare_store() -> bytes:
         await mark_upgraded_pool(services.metadata)
         return await check_shared_settings(services.settings, services.metadata)
 
-    await services.member.run(prepare_store)
+    try:
+        await services.member.run(prepare_store)
+    finally:
+        start_exit_timer()
+    if services.member.has_last_copy:
+        raise SplittuneError(
+            "no other server could take the last copy of some step history or of the pinned checkpoint; keep "
+            f"the data directory of member_id={services.info.member_id}, free disk space on the other "
+            "servers, and start this one again"
+        )
 
 
 async def _collect_garbage_after_aborts(member: Member) -> None:

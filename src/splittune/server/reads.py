@@ -34,6 +34,10 @@ class PoolReader:
         self._trainer = trainer
         self.weight_bytes = FLOAT32_BYTES * sum(trainer.tile_sizes)
 
+    async def check_directory(self) -> None:
+        """See `Member.check_directory`."""
+        await self._member.check_directory()
+
     async def read_version(self) -> PoolVersion:
         await self._member.wait_until_current()
         return self._get_local_version()

@@ -88,6 +88,7 @@ class TeacherStore:
         return (await self._reader.read_steps(step_number, 1, skip_missing=True)).tobytes()
 
     async def _add_stored_teacher(self, member_count: int) -> None:
+        await self._reader.check_directory()
         log_bytes = estimate_server_cost(self._settings).get_log_bytes(member_count)
         required_bytes = self._reader.weight_bytes + log_bytes
         free_bytes = (await asyncio.to_thread(shutil.disk_usage, self._directory.parent)).free
@@ -159,6 +160,7 @@ class TeacherStore:
         if index != self._index:
             self._index, self._teachers = index, {teacher.version: teacher for teacher in index}
             try:
+                await self._reader.check_directory()
                 await asyncio.to_thread(teacher_files.write_teacher_index, self._directory, index)
             except OSError as error:
                 _logger.warning("cannot update %s: %s", self._directory, error)

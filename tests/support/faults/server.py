@@ -6,6 +6,7 @@ import os
 import shutil
 import socket
 import sys
+import threading
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
@@ -80,6 +81,13 @@ def inject_disk_faults(injector: Injector) -> None:
         await original(disk, name, offset, [content[: len(content) // 2]])
         injector.record_occurrence("full_disk")
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    @wrap_function(os, "pwritev")
+    def write_buffers(original, *arguments):
+        if injector.faults.is_disk_frozen:
+            injector.record_occurrence("frozen_disk")
+            threading.Event().wait()
+        return original(*arguments)
 
     written_version = 0
 

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import shutil
+import threading
 import zlib
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -20,6 +21,7 @@ from splittune.common.errors import InvalidInputError
 
 _Result = TypeVar("_Result")
 _THREAD_COUNT = 4
+_CLOSE_TIMEOUT_SECONDS = 1.5
 _MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
 
 
@@ -58,10 +60,16 @@ class DirectoryDisk:
         self._executors: dict[tuple[str, int], ThreadPoolExecutor] = {}
 
     def close(self) -> None:
-        """Finish pending calls and release the directory."""
-        for executor in self._executors.values():
-            executor.shutdown()
-        os.close(self._descriptor)
+        """Release the directory once pending calls have ended. Returns before that if one hangs."""
+
+        def release_directory() -> None:
+            for executor in self._executors.values():
+                executor.shutdown()
+            os.close(self._descriptor)
+
+        thread = threading.Thread(target=release_directory, name="disk-close", daemon=True)
+        thread.start()
+        thread.join(_CLOSE_TIMEOUT_SECONDS)
 
     async def write(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
         def write_file() -> None:
@@ -84,7 +92,8 @@ class DirectoryDisk:
         return await self._run_ordered(name, lambda: self._read_file(name, offset, size_bytes))
 
     async def read_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
-        thread_key = f"ranges-{ranges[:1]}"  # Spreads concurrent calls over the threads.
+        name = ranges[0][0] if ranges else ""
+        thread_key = f"ranges/{name}-{ranges[:1]}"  # Spreads concurrent calls over the threads.
         return await self._run_ordered(thread_key, lambda: list(starmap(self._read_file, ranges)))
 
     async def read_linked(

@@ -35,7 +35,8 @@ class HistoryStore:
         self._saved_member_step_count = 0
 
     async def load_coverage(self) -> None:
-        """Call once, before any other coroutine."""
+        """Call it before any other coroutine. It may be repeated after an OSError."""
+        self._saved_coverage = None
         coverage = (await self._read_saved_coverage()).truncate_steps(await self.files.get_last_step_number())
         self.kept_segments = await self.files.list_segments()
         self._segment_count = max(self.kept_segments, default=-1) + 1

@@ -136,6 +136,9 @@ class RoundLog:
         pool_id = await (await BlobFile.open(self._disk, _IDENTITY_NAME)).read_blob("pool_id")
         return None if pool_id is None else pool_id.decode()
 
+    async def has_pool_id(self) -> bool:
+        return _IDENTITY_NAME in await self._disk.list_sizes()
+
     async def read_job(self) -> tuple[str, bytes] | None:
         """Return the job_id and base_digest of this disk's pool. Releases before 0.3.1 wrote neither."""
         file = await BlobFile.open(self._disk, _IDENTITY_NAME)

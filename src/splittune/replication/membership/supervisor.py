@@ -280,6 +280,8 @@ class Supervisor:
         context = self._context
         members = context.view.record.members
         if not context.view.has_polled:
+            if context.disk.error:
+                return f"the disk failed: {context.disk.error}"
             return "waiting for the first answer of the metadata store"
         if not context.view.is_connected:
             cause = "is unreachable" + (", or loses large writes" if context.view.has_failed_swap else "")

@@ -11,6 +11,7 @@ from contextlib import suppress
 
 import msgspec
 
+from splittune.common.buffers import Buffer
 from splittune.common.concurrency import get_time
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.peer_messages import FetchManifest, Heartbeat
@@ -77,23 +78,26 @@ class VersionRescue:
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             copy_count = self._count_copies(heartbeats)
             if copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
-                record = context.view.record
-                await self._write_version(record, copy_count, await self._fetch_manifest(record, heartbeats))
+                await self._write_version(context.view.record, copy_count)
 
-    async def _fetch_manifest(self, record: PoolRecord, heartbeats: Mapping[str, Heartbeat]) -> bytes:
-        """Return record's manifest if a peer sends it soon. `recover-metadata` needs it."""
-        context, query = self._context, FetchManifest(record.commit_epoch, record.version)
-        if record.has_holder(context.info.member_id):
+    async def _fetch_manifest(self, record: PoolRecord) -> bytes:
+        """Return record's manifest from memory, or if a peer sends it soon. `recover-metadata` needs it."""
+        context, entry = self._context, record.get_round_entry(record.version)
+
+        def is_committed(manifest: Buffer) -> bool:
+            return msgspec.msgpack.decode(manifest, type=Manifest).compute_hash() == record.manifest_hash
+
+        if (manifest := context.committed_log.get_cached_manifest(entry)) and is_committed(manifest):
+            return manifest
+        if context.committed_log.is_intact(entry):
             return b""
         with suppress(TimeoutError):
             async with asyncio.timeout(context.settings.peer_timeout_seconds):
-                for peer in (peer for peer in heartbeats.values() if not peer.is_leaving):
-                    answer = await context.peers.send_request(peer.info, query)
-                    if (
-                        answer
-                        and msgspec.msgpack.decode(answer, type=Manifest).compute_hash()
-                        == record.manifest_hash
-                    ):
+                for peer in sorted(context.peers.get_heartbeats().values(), key=lambda peer: peer.is_leaving):
+                    answer = await context.peers.send_request(
+                        peer.info, FetchManifest(entry.epoch, entry.version)
+                    )
+                    if answer and is_committed(answer):
                         return bytes(answer)
         return b""
 
@@ -134,7 +138,7 @@ class VersionRescue:
         has_copy = coverage.has_all_pieces(record.snapshot_version, version, is_holder=holds_all_tiles)
         return None if has_copy else entry
 
-    async def _write_version(self, record: PoolRecord, copy_count: int, manifest: bytes = b"") -> bool:
+    async def _write_version(self, record: PoolRecord, copy_count: int) -> bool:
         """Return False if the disk failed."""
         context = self._context
         parts = list(context.replica.part_versions)
@@ -143,6 +147,7 @@ class VersionRescue:
                 return True
             version = entry.version - 1
             content_id = record.get_content_id() if context.replica.version == record.version else b""
+            manifest = await self._fetch_manifest(record) if content_id else b""
             try:
                 if await context.log_writer.write_snapshot(
                     entry, parts, lambda: context.view.record.version == record.version, content_id, manifest

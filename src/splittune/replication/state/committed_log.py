@@ -69,6 +69,7 @@ class CommittedLog:
         self._items: dict[LogEntry, _Item] = {}  # The durable entries, including uncommitted ones.
         self._unread_entries: set[LogEntry] | None = None  # Of earlier processes.
         self._suspect_entries: set[LogEntry] = set()  # See `report_damage`.
+        self._recent_manifests: dict[LogEntry, bytes] = {}  # They outlast a loss of the disk.
         self._selection: tuple[PoolRecord, dict[LogEntry, _Item]] | None = None
 
     def __contains__(self, entry: LogEntry) -> bool:
@@ -176,10 +177,23 @@ class CommittedLog:
             item.content_id == content_id for item in items.values() if item.content_id
         )
 
+    def cache_manifest(self, entry: LogEntry, manifest: bytes) -> None:
+        """Keep the encoded manifests of entry's round and of its parent in memory."""
+        self._recent_manifests = {
+            parent: value
+            for parent, value in self._recent_manifests.items()
+            if parent.version == entry.version - 1
+        } | {entry: manifest}
+
+    def get_cached_manifest(self, entry: LogEntry) -> bytes | None:
+        return self._recent_manifests.get(entry)
+
     async def read_manifest(self, epoch: int, version: int) -> bytes | None:
         """Return a logged round's encoded manifest, which may be uncommitted."""
-        file = await self._log.open_entry(LogEntry(EntryKind.ROUND, epoch, version))
-        return await file.read_blob(MANIFEST_BLOB)
+        entry = LogEntry(EntryKind.ROUND, epoch, version)
+        return self.get_cached_manifest(entry) or await (await self._log.open_entry(entry)).read_blob(
+            MANIFEST_BLOB
+        )
 
     async def read_delta(self, record: PoolRecord, part: int, held_version: int | None) -> PartDelta | None:
         """Return intact committed data that advances part from held_version, if this disk has any."""

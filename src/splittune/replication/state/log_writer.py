@@ -81,6 +81,7 @@ class LogWriter:
         It follows the history of its parent, and with follows_snapshot the snapshot of the same name. So an
         intact entry shows that its disk has all that a vote requires.
         """
+        self._committed_log.cache_manifest(entry, bytes(blobs[MANIFEST_BLOB]))
         self._next_round = _Round(entry, manifest_hash, blobs, follows_snapshot)
         self._signal.notify()
 

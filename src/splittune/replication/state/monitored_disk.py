@@ -7,13 +7,14 @@ import asyncio
 import errno
 import logging
 import math
-from collections.abc import Awaitable, Callable, Collection, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Sequence
+from contextlib import asynccontextmanager, suppress
 from typing import TypeVar
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
+from splittune.common.concurrency import ChangeSignal, get_time
 from splittune.common.errors import SplittuneError
+from splittune.replication.formats.round_log import parse_entry_names
 from splittune.replication.ports import Disk, is_damage_error
 
 _Result = TypeVar("_Result")
@@ -40,7 +41,10 @@ class MonitoredDisk:
         self._pending_calls: dict[asyncio.Timeout, tuple[float, str]] = {}  # Start and file name, in order.
         self._hung_names: set[str] = set()
         self._is_replaced = False  # The directory has other contents, which have not been accepted yet.
+        self._replacement_sizes: dict[str, int] | None = None  # The last listing of such contents.
         self._min_sizes: dict[str, int] = {}  # Of the files that must exist. No file is ever truncated.
+        self._known_names: set[str] | None = None  # Of accepted and created files. None during the start.
+        self._deleted_names: set[str] = set()  # They stay known until a later listing starts.
         self._probe_count = 0
         self._synced_marker = b""
 
@@ -60,6 +64,41 @@ class MonitoredDisk:
         """The age of the oldest unfinished call, or 0."""
         return next((self._running_seconds - start for start, _ in self._pending_calls.values()), 0.0)
 
+    @asynccontextmanager
+    async def open_directory(self) -> AsyncIterator[None]:
+        """Make one attempt to start. The block checks the files, and calls `accept_directory`."""
+        try:
+            await self._wait_for_hung_calls()
+            await self.reopen_directory()
+            self._is_replaced, self._hung_names = False, set()
+            self._known_names, self._synced_marker = None, b""
+            yield
+        except OSError as error:
+            self._set_error(str(error))
+            raise
+        if not (self._is_replaced or self._hung_names):
+            self._record_passed_probe()
+
+    async def accept_directory(self) -> None:
+        """From now on, detect any replacement of the current files."""
+        await self._write_marker(is_durable=False)  # The first probe syncs it.
+        await self._compare_files(accepts_files=True)
+
+    async def check_marker(self) -> None:
+        """Raise OSError if other contents have replaced the accepted ones. It precedes every change."""
+        prefix = self._synced_marker[: len(self._incarnation)]  # A concurrent probe writes the same bytes.
+        try:
+            [content] = await self._track_call(
+                MARKER_NAME, self._get_disk().read_ranges([(MARKER_NAME, 0, len(prefix))])
+            )
+        except OSError as error:
+            if is_damage_error(error):  # The probe reports it.
+                return
+            raise
+        if content != prefix:
+            self._report_replacement()
+        self._get_disk()
+
     async def monitor_forever(
         self,
         check_directory: Callable[[Disk], Awaitable[None]],
@@ -69,10 +108,23 @@ class MonitoredDisk:
 
         update_files receives the names of files that have lost content, and after a failure those that exist.
         """
-        await run_until_first(self.detect_hangs(), self._probe_forever(check_directory, update_files))
+        while True:
+            read_seconds = -math.inf
+            try:
+                await self._check_continuity()
+                read_seconds = self._running_seconds
+                if is_replaced := self._is_replaced:
+                    await check_directory(self._disk)
+                await self._write_marker()
+                update_files(*await self._compare_files(accepts_files=is_replaced))
+                self._record_passed_probe()
+            except (OSError, SplittuneError) as error:
+                self._set_error(str(error))
+            self._read_seconds = read_seconds
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     async def write(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
-        await self._track_call(name, self._get_disk().write(name, offset, buffers))
+        await self._change_file(name, lambda: self._disk.write(name, offset, buffers))
 
     async def sync(self, name: str) -> None:
         await self._track_call(name, self._get_disk().sync(name))
@@ -93,12 +145,12 @@ class MonitoredDisk:
         await self._track_call(name, self._get_disk().evict_cached_pages(name))
 
     async def link_file(self, name: str, new_name: str) -> None:
-        await self._track_call(new_name, self._get_disk().link_file(name, new_name))
+        await self._change_file(new_name, lambda: self._disk.link_file(name, new_name))
 
     async def rename_file(self, name: str, new_name: str) -> None:
         self._min_sizes.pop(name, None)
         self._min_sizes.pop(new_name, None)
-        await self._track_call(new_name, self._get_disk().rename_file(name, new_name))
+        await self._change_file(new_name, lambda: self._disk.rename_file(name, new_name))
 
     async def get_free_bytes(self) -> int:
         return await self._track_call(MARKER_NAME, self._get_disk().get_free_bytes())
@@ -107,8 +159,13 @@ class MonitoredDisk:
         return await self._track_call(MARKER_NAME, self._get_disk().list_sizes())
 
     async def delete(self, name: str) -> None:
+        if self._has_foreign_entry([name]) and name in await self.list_sizes():
+            self._report_replacement()
+        await self.check_marker()
         self._min_sizes.pop(name, None)
         await self._track_call(name, self._get_disk().delete(name))
+        if all(name != pending_name for _, pending_name in self._pending_calls.values()):
+            self._deleted_names.add(name)
 
     async def reopen_directory(self) -> bool:
         if is_replaced := await self._track_call(MARKER_NAME, self._disk.reopen_directory()):
@@ -119,6 +176,26 @@ class MonitoredDisk:
         if self._hung_names or self._is_replaced:
             raise OSError(self.error)
         return self._disk
+
+    async def _change_file(self, name: str, call: Callable[[], Awaitable[None]]) -> None:
+        await self.check_marker()
+        if self._known_names is not None:
+            self._known_names.add(name)
+        self._deleted_names.discard(name)
+        await self._track_call(name, call())
+
+    def _has_foreign_entry(self, names: Iterable[str]) -> bool:
+        """A copy of another directory may bring its log entries before its marker, or have no marker."""
+        return self._known_names is not None and bool(parse_entry_names(set(names) - self._known_names))
+
+    def _report_replacement(self) -> None:
+        self._is_replaced, self._synced_marker, self._replacement_sizes = True, b"", None
+        self._fail_pending_calls("the contents of the data directory were replaced")
+
+    def _record_passed_probe(self) -> None:
+        self._is_replaced, self._hung_names = False, set()
+        self._passed_seconds = self._running_seconds
+        self._set_error("")
 
     async def _track_call(self, name: str, call: Awaitable[_Result]) -> _Result:
         try:
@@ -142,7 +219,7 @@ class MonitoredDisk:
             self._signal.notify()
 
     async def detect_hangs(self) -> None:
-        """Run forever. `monitor_forever` includes it."""
+        """Run forever. Without it, no call has a timeout."""
         while True:
             await asyncio.sleep(_TICK_SECONDS)
             self._running_seconds += _TICK_SECONDS
@@ -150,45 +227,34 @@ class MonitoredDisk:
                 self._hung_names.update(name for _, name in self._pending_calls.values())
                 self._fail_pending_calls(f"a read or write has taken more than {self._timeout_seconds:g} s")
 
-    async def _probe_forever(
-        self,
-        check_directory: Callable[[Disk], Awaitable[None]],
-        update_files: Callable[[Collection[str], Collection[str]], None],
-    ) -> None:
-        while True:
-            read_seconds = -math.inf
+    async def _wait_for_hung_calls(self) -> None:
+        for name in sorted(self._hung_names):  # Each waits for the earlier calls on its file.
             try:
-                await self._check_continuity()
-                read_seconds = self._running_seconds
-                if self._is_replaced:
-                    await check_directory(self._disk)
-                await self._write_marker()
-                update_files(*await self._compare_files())
-                self._is_replaced, self._hung_names = False, set()
-                self._passed_seconds = self._running_seconds
-                self._set_error("")
-            except (OSError, SplittuneError) as error:
-                self._set_error(str(error))
-            self._read_seconds = read_seconds
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+                await self._track_call(name, self._disk.read(name, 0, 0))
+            except OSError as error:
+                if error.errno != errno.ESTALE:  # A directory that has replaced the hung one is opened next.
+                    raise
 
     async def _check_continuity(self) -> None:
-        """Raise OSError while a file hangs, and once after the contents of the directory were replaced."""
-        for name in sorted(self._hung_names):  # Each waits for the earlier calls on its file.
-            await self._track_call(name, self._disk.read(name, 0, 0))
+        """Raise OSError while a file hangs, and until replaced contents are equal in two probes."""
+        await self._wait_for_hung_calls()
         if await self.reopen_directory() or (self._synced_marker and not await self._verify_marker()):
-            self._is_replaced, self._synced_marker = True, b""
-            self._fail_pending_calls("the contents of the data directory were replaced")
-            raise OSError(self.error)
+            self._report_replacement()
+        if self._is_replaced:
+            previous_sizes = self._replacement_sizes
+            self._replacement_sizes = await self._track_call(MARKER_NAME, self._disk.list_sizes())
+            if self._replacement_sizes != previous_sizes:  # A copy may be in progress.
+                raise OSError(self.error)
 
     def _build_marker(self) -> bytes:
         return f"{self._incarnation} {self._probe_count:012d}\n".encode()
 
-    async def _write_marker(self) -> None:
+    async def _write_marker(self, *, is_durable: bool = True) -> None:
         self._probe_count += 1
         try:
             await self._track_call(MARKER_NAME, self._disk.write(MARKER_NAME, 0, [self._build_marker()]))
-            await self._track_call(MARKER_NAME, self._disk.sync(MARKER_NAME))
+            if is_durable:
+                await self._track_call(MARKER_NAME, self._disk.sync(MARKER_NAME))
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT):  # A full disk still has its files.
                 return
@@ -213,10 +279,17 @@ class MonitoredDisk:
             with suppress(OSError):
                 await self._track_call(MARKER_NAME, self._disk.delete(MARKER_NAME))
 
-    async def _compare_files(self) -> tuple[Collection[str], Collection[str]]:
-        """Return the arguments of update_files."""
+    async def _compare_files(self, *, accepts_files: bool) -> tuple[Collection[str], Collection[str]]:
+        """Return the arguments of update_files. Unless accepts_files, raises OSError for a foreign file."""
         min_sizes = dict(self._min_sizes)
+        if self._known_names is not None:
+            self._known_names -= self._deleted_names
+        self._deleted_names.clear()
         sizes = await self._track_call(MARKER_NAME, self._disk.list_sizes())
+        if not accepts_files and (self._is_replaced or self._has_foreign_entry(sizes)):
+            self._report_replacement()
+            raise OSError(self.error)
+        self._known_names = {*(self._known_names or ()), *sizes}
         lost_names = [
             name for name, size in min_sizes.items() if self._is_replaced or sizes.get(name, -1) < size
         ]

@@ -131,6 +131,7 @@ class HeldoutCurve:
                 if value := (await self._metadata.get_prefix(_HELDOUT_KEY)).get(_HELDOUT_KEY):
                     points = msgspec.msgpack.decode(value, type=_HeldoutState).points
                     if points != saved_points:
+                        await member.check_directory()
                         await asyncio.to_thread(save_heldout_points, data_directory, points)
                         saved_points = points
             await asyncio.sleep(_MIRROR_INTERVAL_SECONDS)
