@@ -102,18 +102,7 @@ def test_released_backup_restores_and_takes_the_same_next_step(deployment):
     shutil.rmtree(directory / "kept")
     (directory / "kept-at-backup").rename(directory / "kept")
 
-    with ReleasedPool(JobDirectory(backup / "job"), directory / "restored", None) as deployment.pool:
-        server = deployment.pool.servers[0]
-        run_command(
-            CURRENT,
-            "restore",
-            f"--backup-directory={backup}",
-            f"--data-directory={server.data_directory}",
-            f"--member-id={server.member_id}",
-            f"--metadata-file={directory / 'restored' / 'metadata.sqlite'}",
-        )
-        deployment.pool.start_servers()
-        deployment.run_operator_command(CURRENT, "confirm-access")
+    with deployment.restore_backup(backup):
         assert_same_state(backup, deployment.create_backup(CURRENT, "after"))
         deployment.assert_device_is_revoked(CURRENT)
         deployment.run_device(released, "kept", 1)
