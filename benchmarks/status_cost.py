@@ -93,7 +93,12 @@ def build_reporter(server: Server) -> ServerReporter:
     return ServerReporter(
         release="",
         member=SimpleNamespace(
-            ledger=ledger, history=history, history_repair=repair, is_serving=True, get_status=lambda: status
+            ledger=ledger,
+            history=history,
+            history_repair=repair,
+            is_serving=True,
+            stopped_zone_warning="",
+            get_status=lambda: status,
         ),
         scheduler=SimpleNamespace(queue=[], capacity=capacity, is_draining=False),
         statistics=server.statistics,

@@ -10,7 +10,7 @@ The same cause could lose the last copy without any link. A server rewrites an i
 and a power loss at that moment left no copy. A round's snapshot of the server's own tiles could also overwrite a whole version of that name.
 
 **Fix.** An existing entry is replaced through `partial-NAME` and a rename, and the log's truncation deletes what an interruption leaves.
-Without space for both files, the old one is deleted first only if a read shows damage. A whole version serves as the round's snapshot.
+If the estimate or the write finds no space for both files, the old one is deleted first only if a read shows damage. A whole version serves as the round's snapshot.
 
 **Test.** `test_rewrite_of_a_snapshot_keeps_the_content_of_its_hard_link` in `tests/simulation/test_disk_defects.py`;
 `test_power_loss_during_the_rewrite_of_a_suspect_snapshot_keeps_the_last_copy` and

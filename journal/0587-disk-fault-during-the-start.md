@@ -10,7 +10,7 @@
 status. The simulation no longer restarts a server that has exited with a failed disk, which had hidden most cases.
 
 The new test also showed that a directory which replaces a hung one was never opened, because the wait for the hung calls failed first. An independent,
-model-labelled test of the core found the same on a running server. That wait now accepts a replaced directory.
+model-labelled test of the core found the same on a running server. A replaced directory is now opened first, and gets new threads.
 
 **Test.** `test_server_survives_a_disk_fault_during_its_start` and `test_starting_server_reports_its_failed_disk_and_joins_with_a_new_one` in
 `tests/simulation/test_disk_defects.py`.

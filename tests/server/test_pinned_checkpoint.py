@@ -137,3 +137,15 @@ def test_files_expire_only_in_the_own_data_directory(tmp_path, is_replaced):
             asyncio.run(store._delete_expired_file())
 
     assert path.exists() == is_replaced
+
+
+def test_pin_is_no_copy_after_the_replacement_of_its_directory(tmp_path):
+    probes, control = [], SimpleNamespace(pinned_checkpoint=PinnedCheckpoint(1, "0" * 64))
+    member = SimpleNamespace(set_checkpoint_probe=probes.append, ledger=SimpleNamespace(control=control))
+    (tmp_path / f"{control.pinned_checkpoint.sha256}.safetensors").touch()
+    store = CheckpointStore(tmp_path, member, None, None, 1.0, None)
+    assert probes[0]()
+
+    store.forget_files()
+
+    assert not probes[0]()

@@ -13,6 +13,7 @@ from tests.simulation.ports import SimulatedDisk
 from tests.simulation.test_copies import get_copy_counts
 from tests.simulation.test_damaged_log import corrupt_log
 from tests.simulation.test_durability import HISTORY_NAME
+from tests.simulation.test_history_handover import prevent_copies
 from tests.simulation.test_history_shares import (
     SEGMENT_RECORD_COUNT,
     add_server,
@@ -145,6 +146,41 @@ def test_emptied_disk_of_a_running_server_gets_all_its_data_again():
         await simulation.wait_for_full_pool()
         assert "identity" in simulation.disks["s1"].synced_files
         restart_without_disks(simulation, ["s0"])
+
+
+@pytest.mark.parametrize("blocked_copy", ["history", "checkpoint"])
+def test_member_that_cannot_be_evicted_copies_to_its_new_disk_before_it_serves(monkeypatch, blocked_copy):
+    simulation, holder_names = Simulation(13, server_count=2), {"s0", "s1"}
+
+    @run_after_warm_up(simulation)
+    async def empty_disk():
+        for name, process in simulation.processes.items():
+            process.member.set_checkpoint_probe(lambda name=name: name in holder_names)
+        if blocked_copy == "history":
+            prevent_copies(monkeypatch)
+        else:
+            holder_names.remove("s1")
+        break_disk(simulation, "s1", "empty")
+        await asyncio.sleep(15)
+        member = simulation.processes["s1"].member
+        assert member.get_status().state == "copying_history" and not member.is_serving
+        monkeypatch.undo()
+        holder_names.add("s1")
+
+
+def test_running_server_accepts_the_replacement_of_its_hung_disk():
+    simulation = Simulation(14)
+
+    @run_after_warm_up(simulation)
+    async def replace_hung_disk():
+        member, replacements = simulation.processes["s1"].member, []
+        member.replacement_observers.append(lambda: replacements.append(simulation.loop.time()))
+        break_disk(simulation, "s1", "hang")
+        await simulation.wait_until(lambda: not member.holds_copies)
+        break_disk(simulation, "s1", "empty")
+        simulation.disks["s1"].directory_id += 1
+        await simulation.wait_until(lambda: member.holds_copies, 10)
+        assert len(replacements) == 1
 
 
 def test_running_server_does_not_touch_a_directory_of_another_pool():

@@ -28,3 +28,7 @@ def test_replay_does_not_open_an_entry_for_each_concurrent_part(monkeypatch):
     # Two checks read the last manifest, and `roll_record_forward` opens the next round up to twice.
     assert sum(startup_counts) <= 4
     assert len(replay_counts) > 1 and max(replay_counts) <= 2  # For its manifest and for its parts.
+    *other_counts, max_count = sorted(
+        open_counts[entry, False] + open_counts[entry, True] for entry in {entry for entry, _ in open_counts}
+    )
+    assert max(other_counts) <= 3 and max_count <= 4  # Only the last round is read by both checks.

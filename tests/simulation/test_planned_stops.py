@@ -5,12 +5,15 @@ import asyncio
 import pytest
 
 from splittune.operations.recovery.commit_record import recover_record, select_last_round
+from splittune.protocol.control import SetPaused
+from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.formats.pool_record import POOL_KEY, encode_record
+from splittune.replication.interface import PoolUnavailableError
 from tests.operations.recovery.test_simulated_recovery import TILE_SIZES, build_reports, build_store
-from tests.simulation.copy_checks import list_real_copies
 from tests.simulation.harness import Simulation
 from tests.simulation.test_disk_monitoring import become_idle, restart_without_disks
 from tests.simulation.test_history_handover import stop_servers
+from tests.simulation.test_history_shares import add_server
 from tests.simulation.test_scenarios import run_after_warm_up
 
 
@@ -80,13 +83,48 @@ def test_snapshot_of_a_stopped_server_suffices_to_recover_the_metadata(server_co
         await recover_without_disks(simulation, late_names)
 
 
-@pytest.mark.xfail(strict=True, reason="Steps that one zone acks alone outdate the stopped zone's snapshot.")
-def test_stopped_zone_keeps_a_copy_while_the_other_one_trains():
-    simulation, early_names, _ = create_pool(6, has_zones=True)
+@pytest.mark.parametrize("server_count", [4, 6, 10])
+def test_stopped_zone_keeps_a_copy_while_devices_send_steps_to_the_other_one(server_count):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
 
     @run_after_warm_up(simulation)
     async def stop_zone():
         await stop_servers(simulation, early_names)
-        await simulation.wait_for_acks()
+        await asyncio.sleep(10)
         await stop_servers(simulation, simulation.names)
-        assert all(names.intersection(early_names) for names in list_real_copies(simulation))
+        restart_without_disks(simulation, late_names)
+
+
+@pytest.mark.parametrize("remedy", ["restart", "new server", "same zone", "shrink"])
+def test_pool_acks_nothing_after_the_stop_of_its_second_zone_until_a_remedy(remedy):
+    simulation, early_names, late_names = create_pool(6, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_zone():
+        await stop_servers(simulation, early_names)
+        step_count, member = simulation.record.step_count, simulation.processes[late_names[0]].member
+        simulation.kill_process(late_names[-1])
+        simulation.start_server(late_names[-1])
+        await asyncio.sleep(8)
+        assert await member.wait_until_current() and simulation.record.step_count == step_count
+        with pytest.raises(PoolUnavailableError, match=r"stop of s.* zone='late'.*shrink --server-count 3"):
+            await member.execute_command(SetPaused(True))
+        if remedy == "shrink":
+            await member.shrink_pool(ShrinkRequest(server_count=3, epoch=simulation.record.epoch))
+        elif remedy == "new server":
+            add_server(simulation, "t0", "new")
+        else:
+            name = simulation.record.stopped_zone_member_ids[0]
+            simulation.zones[name] = "late" if remedy == "same zone" else simulation.zones[name]
+            simulation.start_server(name)
+
+
+@pytest.mark.parametrize(("zone_count", "is_planned"), [(2, False), (3, True)])
+def test_pool_continues_after_the_failure_of_a_zone_or_the_stop_of_a_third_one(zone_count, is_planned):
+    simulation = Simulation(1, server_count=6, device_count=2, zone_count=zone_count)
+
+    @run_after_warm_up(simulation)
+    async def end_zone():
+        if is_planned:
+            await stop_servers(simulation, simulation.names[::zone_count])
+        simulation.cut_power(simulation.names[::zone_count])

@@ -1,6 +1,7 @@
 """The write of a version from memory, and the deletions that make space for snapshots."""
 
 import asyncio
+import errno
 
 import msgspec
 import pytest
@@ -75,6 +76,27 @@ def test_power_loss_during_the_rewrite_of_a_suspect_snapshot_keeps_the_last_copy
         restart_without_disks(simulation, [])
         await simulation.wait_for_acks()
         assert not any(name.startswith("partial") for name in disk.files)
+
+
+def test_damaged_last_copy_is_replaced_although_a_second_file_does_not_fit(monkeypatch):
+    simulation, write_file = Simulation(7, server_count=1), SimulatedDisk.write
+
+    async def write_within_quota(disk, name, offset, buffers):
+        if name.startswith("partial"):
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+        await write_file(disk, name, offset, buffers)
+
+    @run_after_warm_up(simulation)
+    async def damage_last_copy():
+        await become_idle(simulation)
+        break_disk(simulation, "s0", "delete snapshots")
+        await asyncio.sleep(3)
+        monkeypatch.setattr(SimulatedDisk, "write", write_within_quota)
+        files = simulation.disks["s0"].files
+        [name] = [name for name in files if name.startswith("snapshot")]
+        files[name] = simulation.disks["s0"].synced_files[name] = files[name][:64] + b"bad" + files[name][67:]
+        await asyncio.sleep(25)
+        restart_without_disks(simulation, [])
 
 
 def test_snapshot_of_the_own_tiles_does_not_replace_the_whole_version():

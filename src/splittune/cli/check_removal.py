@@ -1,6 +1,7 @@
 """Check that the rest of the pool holds all data of stopped servers, before their disks are discarded."""
 
 import argparse
+import sys
 
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.protocol.status import JobState
@@ -14,7 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.credentials import read_credential
     from splittune.operations.client import select_history
-    from splittune.operations.removal import list_removal_blockers
+    from splittune.operations.removal import list_removal_blockers, list_removal_warnings
     from splittune.protocol.operator import HistoryHolders
 
     with open_client(arguments) as client:
@@ -32,5 +33,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         else f"The data of {names} may be deleted. Keep that of {', '.join(running_ids)}."
     )
     result = {"is_removable": not blockers, "blockers": blockers, "running_member_ids": running_ids}
+    for warning in list_removal_warnings(status, arguments.member_ids):
+        print(f"splittune: warning: {warning}", file=sys.stderr)
     print_result(arguments, result, text)
     return int(bool(blockers))

@@ -3,9 +3,10 @@
 from collections.abc import Collection
 
 from splittune.protocol.operator import HistoryHolders
-from splittune.protocol.status import JobState, PoolStatus
+from splittune.protocol.status import JobState, PoolStatus, WarningKind
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
+from splittune.replication.membership.copies import describe_zone_remedy
 
 
 def list_removal_blockers(
@@ -53,3 +54,12 @@ def list_removal_blockers(
             if member_id not in status.gap_confirming_member_ids
         ]
     return blockers
+
+
+def list_removal_warnings(status: PoolStatus, member_ids: Collection[str]) -> list[str]:
+    """Return a warning if the stop of member_ids will suspend training, or else those about copies."""
+    servers = [server for server in status.servers if server.figures]
+    zones = [server.zone for server in servers if server.member_id not in member_ids]
+    if zones and not can_lose_any_zone(zones, (server.zone for server in servers)):
+        return [f"their stop leaves only zone={zones[0]!r}, so {describe_zone_remedy(len(zones))}"]
+    return [warning.message for warning in status.warnings if warning.kind is WarningKind.LOW_COPY_COUNT]

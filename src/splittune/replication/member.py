@@ -36,7 +36,7 @@ from splittune.replication.interface import (
     PoolUnavailableError,
     StepSource,
 )
-from splittune.replication.membership.copies import count_copies, shrink_pool
+from splittune.replication.membership.copies import count_copies, describe_stopped_zone, shrink_pool
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
@@ -56,7 +56,7 @@ from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.ledger import Ledger
 from splittune.replication.state.log_scrub import scrub_log_forever
 from splittune.replication.state.log_writer import LogWriter
-from splittune.replication.state.monitored_disk import MonitoredDisk
+from splittune.replication.state.monitored_disk import MARKER_NAME, MonitoredDisk
 from splittune.replication.state.replica import Replica
 
 _WRITE_TIMEOUT_FACTOR = 4  # Of the lag timeout. Commits do not wait for a slow disk, but its reads hang too.
@@ -118,6 +118,7 @@ class Member:
             history=self.history,
         )
         self.has_last_copy = False  # The result of `hand_over_history`.
+        self.replacement_observers: list[Callable[[], None]] = []  # Called for each new data directory.
         self._metadata = metadata
         self._shared_settings = b""
         self._is_start_recorded = False
@@ -137,6 +138,11 @@ class Member:
     def holds_copies(self) -> bool:
         """See `MonitoredDisk.holds_copies`."""
         return self._context.disk.holds_copies
+
+    @property
+    def stopped_zone_warning(self) -> str:
+        """See `copies.describe_stopped_zone`."""
+        return describe_stopped_zone(self._context.view.record)
 
     @property
     def history_id(self) -> str:
@@ -314,6 +320,8 @@ class Member:
 
     async def execute_command(self, command: Command) -> int:
         """Commit command and return the version that contains it."""
+        if warning := self.stopped_zone_warning:
+            raise PoolUnavailableError(warning)
         version = await self._runner.execute_command(command) if self.is_serving else None
         if version is None:
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
@@ -400,11 +408,18 @@ class Member:
         def update_files(lost_names: Collection[str], found_names: Collection[str]) -> None:
             context.committed_log.update_files(lost_names, found_names)
             self.history_repair.update_files(lost_names, found_names)
+            if MARKER_NAME in lost_names:
+                self.history_repair.start_replacement()
+                self._notify_replacement_observers()
             if not START_FILE_NAMES.isdisjoint(lost_names):
                 self._is_start_recorded = False
                 context.signal.notify()
 
         await context.disk.monitor_forever(check_directory, update_files)
+
+    def _notify_replacement_observers(self) -> None:
+        for observer in self.replacement_observers:
+            observer()
 
     async def _open_pool(self, check_settings: Callable[[], Awaitable[bytes]] | None) -> None:
         context = self._context
@@ -420,6 +435,8 @@ class Member:
                 raise
             except (MetadataUnavailableError, OSError) as error:
                 _logger.warning("cannot start yet: %s", error)
+                if isinstance(error, OSError):
+                    self._notify_replacement_observers()
                 self._supervisor.update_availability()
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
@@ -496,7 +513,9 @@ class Member:
         if self.ledger.version:  # `VersionRescue` needs the version that was committed without this member.
             await context.signal.wait_until(
                 lambda: context.replica.version == context.view.record.version,
-                context.settings.peer_timeout_seconds,
+                timeout_seconds
+                if self.stopped_zone_warning and not self._is_holder()
+                else context.settings.peer_timeout_seconds,
             )
 
     async def _wait_until_released(self, timeout_seconds: float) -> None:

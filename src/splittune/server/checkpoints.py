@@ -19,6 +19,7 @@ import uuid
 from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 
+from splittune.common.concurrency import ChangeSignal
 from splittune.common.durability import commit_file, evict_cached_pages, hash_file, sync_path
 from splittune.job.server_cost import ServerCost
 from splittune.model.checkpoint_files import write_checkpoint
@@ -58,6 +59,7 @@ class CheckpointStore:
         self._peers = peers
         self._timeout_seconds = timeout_seconds
         self._cost = cost
+        self._signal = ChangeSignal()
         self._export_lock = asyncio.Lock()
         self._fetch_lock = asyncio.Lock()
         self._pending_sha256s: list[str] = []  # Of this server's pins in progress; their files never expire.
@@ -71,6 +73,11 @@ class CheckpointStore:
             sync_path(directory.parent)
             self._durable_sha256s = {path.stem for path in directory.glob("*.safetensors")}
         member.set_checkpoint_probe(self._is_pinned_file_durable)
+
+    def forget_files(self) -> None:
+        """Count no file as a copy until `maintain_files` has found it in the replaced data directory."""
+        self._durable_sha256s.clear()
+        self._signal.notify()
 
     def get_path(self, sha256: str) -> Path:
         return self.directory / f"{sha256}.safetensors"
@@ -160,7 +167,7 @@ class CheckpointStore:
         """Forever: keep an intact copy of the pinned checkpoint and delete the others."""
         next_scrub_time, delay_seconds = -math.inf, _POLL_SECONDS
         while True:
-            await asyncio.sleep(delay_seconds)
+            await self._signal.wait(delay_seconds)
             previous_delay_seconds, delay_seconds = delay_seconds, _POLL_SECONDS
             if self._member.get_status().state is MemberState.CATCHING_UP:
                 continue

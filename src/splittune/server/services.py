@@ -131,6 +131,7 @@ async def open_services(
             pool.get_request_timeout_seconds(),
             estimate_server_cost(settings),
         )
+        member.replacement_observers.append(checkpoints.forget_files)
         registry = ServerRegistry(metadata)
         reporter = ServerReporter(
             release=registry.release,

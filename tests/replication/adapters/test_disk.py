@@ -1,4 +1,5 @@
 import asyncio
+import os
 from contextlib import closing
 
 import pytest
@@ -36,3 +37,24 @@ def test_exchanged_directories_do_not_wait_for_each_others_lock(tmp_path):
             asyncio.run(first.reopen_directory())
 
         assert asyncio.run(second.reopen_directory()) and asyncio.run(first.reopen_directory())
+
+
+def test_calls_on_a_hung_directory_neither_block_nor_change_its_replacement(tmp_path):
+    async def replace_hung_directory(disk):
+        os.mkfifo(tmp_path / "data" / "file")  # Opening it blocks until it has a reader.
+        writes = [asyncio.create_task(disk.write("file", 0, [b"old"])) for _ in range(2)]
+        await asyncio.sleep(0.2)
+        (tmp_path / "data").rename(tmp_path / "hung")
+        (tmp_path / "data").mkdir()
+        try:
+            assert await disk.reopen_directory()
+            await asyncio.wait_for(disk.write("file", 0, [b"new"]), 20)
+        finally:
+            descriptor = os.open(tmp_path / "hung" / "file", os.O_RDWR)
+            await asyncio.gather(*writes, return_exceptions=True)
+            os.close(descriptor)
+
+    with closing(DirectoryDisk(tmp_path / "data")) as disk:
+        asyncio.run(replace_hung_directory(disk))
+
+    assert (tmp_path / "data" / "file").read_bytes() == b"new"

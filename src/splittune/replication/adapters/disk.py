@@ -139,7 +139,9 @@ class DirectoryDisk:
                 os.close(old_descriptor)
             return True
 
-        return await self._run_on_thread("", replace_descriptor)
+        if is_replaced := await self._run_on_thread("reopen", replace_descriptor):
+            self._executors = {}  # The old directory may block their threads, which otherwise end.
+        return is_replaced
 
     async def get_free_bytes(self) -> int:
         return await self._run_ordered("", lambda: shutil.disk_usage(self._path).free)
@@ -173,8 +175,10 @@ class DirectoryDisk:
         )
 
     async def _run_ordered(self, name: str, call: Callable[[], _Result]) -> _Result:
+        directory_stat = self._directory_stat
+
         def call_in_directory() -> _Result:
-            if not self._has_same_directory():
+            if directory_stat is not self._directory_stat or not self._has_same_directory():
                 raise OSError(errno.ESTALE, f"data directory {self._path} was replaced")
             return call()
 

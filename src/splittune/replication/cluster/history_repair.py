@@ -51,6 +51,7 @@ class HistoryRepair:
     def __init__(self, context: MemberContext, can_survey: Callable[[], bool]) -> None:
         """can_survey returns whether this server is caught up and has a working disk, even a full one."""
         self.settled_server_count = 0  # Of the last survey that found all copies on staying servers.
+        self.is_replacement = False  # This disk is new, so even a member copies what a joining server would.
         self._context = context
         self._history = context.history
         self._store = context.history.store
@@ -104,6 +105,9 @@ class HistoryRepair:
         """See `MonitoredDisk.monitor_forever`."""
         if self._store.update_files(lost_names, found_names):
             self._assessment, self._has_copied_share = None, False
+
+    def start_replacement(self) -> None:
+        self.is_replacement, self._assessment = True, None
 
     async def repair_forever(self) -> None:
         await self._history.is_verified.wait()
@@ -167,7 +171,7 @@ class HistoryRepair:
         """Survey the servers, and delete the segments that the previous survey found redundant."""
         context, history, store = self._context, self._history, self._store
         epoch, is_checked, peers = context.view.record.epoch, history.is_checked, history.list_current_peers()
-        if context.info in context.view.record.members:
+        if is_member := context.info in context.view.record.members and not self.is_replacement:
             store.member_step_count = store.coverage.checked_count
         staying_peers = history.list_staying_peers()
         can_delete = (
@@ -184,7 +188,7 @@ class HistoryRepair:
         # A peer that has not answered may hold the steps that seem to be missing.
         is_incomplete = not survey.inventories.keys() >= set(peers)
         is_endangered = survey.find_endangered_ranges(store.member_step_count, includes_missing=is_incomplete)
-        is_endangered &= context.info not in context.view.record.members
+        is_endangered &= not is_member
         if is_checked and not is_incomplete and not survey.lacks_any(context.info, is_in_share):
             self._has_copied_share = True
         redundant_segments = survey.list_redundant_segments(

@@ -1,7 +1,7 @@
 """The pool's commit record in the metadata store, and the manifest that identifies a round."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
@@ -171,6 +171,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     recovery: Recovery | msgspec.UnsetType = msgspec.UNSET
     # The history_id of a record in another store. No server uses this record any longer.
     replaced_by: str | msgspec.UnsetType = msgspec.UNSET
+    # The servers whose planned stop has left the members in one zone. Those commit no step and no command.
+    stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # The last (epoch, version) in each holder's report, or None for a lost member. See `report_checks`.
     unchecked_reports: dict[str, tuple[int, int] | None] | msgspec.UnsetType = msgspec.UNSET
 
@@ -312,7 +314,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Record that a quorum of the holders has a snapshot of version or a later one."""
         return msgspec.structs.replace(self, durable_snapshot_version=max(self.get_next_watermark(), version))
 
-    def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":
+    def raise_epoch(self, members: tuple[MemberInfo, ...], leaving_ids: Collection[str] = ()) -> "PoolRecord":
+        """leaving_ids are those of the servers that are stopping as planned."""
         peak_count = max(self.get_peak_member_count(), len(members))
         return msgspec.structs.replace(
             self,
@@ -321,8 +324,20 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             members=members,
             unchecked_reports=msgspec.UNSET if members else self.unchecked_reports,
             peak_member_count=peak_count,
+            stopped_zone_member_ids=self._list_stopped_zone_members(members, leaving_ids) or msgspec.UNSET,
             durable_snapshot_version=self.get_next_watermark(),
         )
+
+    def _list_stopped_zone_members(
+        self, members: Sequence[MemberInfo], leaving_ids: Collection[str]
+    ) -> tuple[str, ...]:
+        """Return the stopped_zone_member_ids of the next epoch, which has members."""
+        zones, stopped_ids = {member.zone for member in members}, self.stopped_zone_member_ids or ()
+        if len(zones) != 1:
+            return ()
+        if zones == {member.zone for member in self.members}:  # A stopped server may return with that zone.
+            return () if any(member.member_id in stopped_ids for member in members) else stopped_ids
+        return tuple(m.member_id for m in self.members if m.zone not in zones and m.member_id in leaving_ids)
 
     def request_rollback(self, evidence: str, timeline: int = 0) -> "PoolRecord":
         """End the epoch, and make the members start a later timeline. With evidence, they also stop."""
@@ -336,7 +351,9 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def shrink_pool(self, member_count: int) -> "PoolRecord":
         """Raise the epoch too, so that members of one epoch agree on peak_member_count."""
-        return msgspec.structs.replace(self, epoch=self.epoch + 1, peak_member_count=member_count)
+        return msgspec.structs.replace(
+            self, epoch=self.epoch + 1, peak_member_count=member_count, stopped_zone_member_ids=msgspec.UNSET
+        )
 
     def is_entry_needed(self, entry: LogEntry) -> bool:
         """Return whether entry holds committed data at or above the watermark."""

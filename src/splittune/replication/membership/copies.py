@@ -63,6 +63,23 @@ def reduces_copies(record: PoolRecord, members: Sequence[MemberInfo]) -> bool:
     )
 
 
+def describe_stopped_zone(record: PoolRecord) -> str:
+    """Return why record's members commit no step and no command, or an empty string (journal/0881)."""
+    if not record.stopped_zone_member_ids:
+        return ""
+    return (
+        f"the planned stop of {', '.join(record.stopped_zone_member_ids)} has left only "
+        f"zone={record.members[0].zone!r}, so {describe_zone_remedy(len(record.members))}"
+    )
+
+
+def describe_zone_remedy(server_count: int) -> str:
+    return (
+        "the pool refuses steps and commands until a server of another zone joins, or "
+        f"`splittune shrink --server-count {server_count}` accepts copies in one zone"
+    )
+
+
 async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSize:
     """Lower peak_member_count to request.server_count. Needs no round, since the pool may be too small.
 
@@ -70,7 +87,9 @@ async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSiz
     """
     if not context.view.has_grace_period_elapsed:  # Running peers may not have sent a heartbeat yet.
         raise PoolUnavailableError("this server has only just reached the metadata store")
-    while (record := await context.view.read_record()).get_peak_member_count() > request.server_count:
+    while (record := await context.view.read_record()).get_peak_member_count() > request.server_count or (
+        record.stopped_zone_member_ids and record.get_peak_member_count() == request.server_count
+    ):
         if record.epoch != request.epoch:
             raise InvalidInputError(
                 f"the pool went from epoch={request.epoch} to epoch={record.epoch} during the request; "

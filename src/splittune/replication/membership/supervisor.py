@@ -48,6 +48,8 @@ class Supervisor:
 
     def update_availability(self) -> None:
         self.is_copying_history = self._must_copy_history()
+        if self._is_ready() and not self.is_copying_history:
+            self.history_repair.is_replacement = False
         self.unavailable_reason = self._find_unavailable_reason()
         if self.unavailable_reason:
             self._runner.refuse_pending_work()
@@ -144,8 +146,12 @@ class Supervisor:
                     failure_epoch, failure_time = record.epoch, get_time()
                 is_due = get_time() - failure_time >= self._get_delay_seconds(change)
             if change is not None and is_due:
+                heartbeats = self.build_heartbeat(), *context.peers.get_heartbeats().values()
+                leaving_ids = {peer.info.member_id for peer in heartbeats if peer.is_leaving}
                 with suppress(MetadataUnavailableError):
-                    if await context.view.swap_record(record, record.raise_epoch(change.members)):
+                    if await context.view.swap_record(
+                        record, record.raise_epoch(change.members, leaving_ids)
+                    ):
                         _logger.info("raised the epoch to %d (%s)", record.epoch + 1, change.reason)
                         runner.set_suspended(False)
                         context.activity.record_progress()  # The last epoch's wait is no stall of this one.
@@ -209,6 +215,11 @@ class Supervisor:
         return self._lifecycle.state.is_caught_up and context.disk.holds_copies and context.view.is_connected
 
     def _is_eligible(self) -> bool:
+        """`Observation.must_copy_history` holds back only servers that are not members."""
+        is_member = self._context.info in self._context.view.record.members
+        return self._is_ready() and not (is_member and self.history_repair.is_replacement)
+
+    def _is_ready(self) -> bool:
         state = self._lifecycle.state
         return state.is_caught_up and not state.disk_error and self._context.view.is_connected
 
@@ -241,7 +252,7 @@ class Supervisor:
 
     def _must_copy_history(self) -> bool:
         context, members = self._context, self._context.view.record.members
-        if context.info in members or not self._is_eligible():
+        if (context.info in members and not self.history_repair.is_replacement) or not self._is_ready():
             return False
         observation = self._build_observation()
         member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]
@@ -298,7 +309,7 @@ class Supervisor:
         remedy = ""
         if min_count > context.settings.min_member_count:
             remedy = f"; this pool acks only with {min_count} copies: add servers, or run `splittune shrink`"
-        if context.info not in members:
+        if context.info not in members or self.is_copying_history:
             return self._describe_pending_join(min_count, remedy)
         heartbeats = context.peers.get_heartbeats()
         peers = [

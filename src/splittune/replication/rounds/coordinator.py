@@ -25,7 +25,9 @@ class RoundCoordinator:
         self._state = state
         self._channel = channel
         self._parent = parent
-        self._selection = StepSelection(channel.version, state.ledger, state.settings)
+        self._selection = StepSelection(
+            channel.version, state.ledger, state.settings, is_paused=state.has_stopped_zone
+        )
         self._expected_ranks = set(channel.ranks) - state.policy.get_ranks_with(Demotion.NO_STEPS)
         self._proposals: dict[int, Proposal] = {}
         self._step_counts: dict[int, int] = {}  # Of the members whose count is final.

@@ -175,16 +175,23 @@ class LogWriter:
             async with self._open_entry(entry):
                 if is_rewrite and not await self.has_snapshot_space():
                     await self._delete_if_damaged(entry)
-                await self._log.stream_entry(entry, export_parts())
+                try:
+                    await self._log.stream_entry(entry, export_parts())
+                except OSError as error:
+                    is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)  # Despite the estimate.
+                    if not (is_full and await self._delete_if_damaged(entry)):
+                        raise
+                    await self._log.stream_entry(entry, export_parts())
             self._committed_log.add_entry(
                 entry, part_count=len(parts), last_part_version=max(versions), content_id=content_id
             )
             return True
         return False
 
-    async def _delete_if_damaged(self, entry: LogEntry) -> None:
-        if not await (await self._log.open_uncached_entry(entry)).verify_blobs():
+    async def _delete_if_damaged(self, entry: LogEntry) -> bool:
+        if is_damaged := not await (await self._log.open_uncached_entry(entry)).verify_blobs():
             await self._log.delete_entry(entry)
+        return is_damaged
 
     async def _write_snapshots(self) -> None:
         while True:

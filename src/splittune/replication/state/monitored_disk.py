@@ -68,8 +68,8 @@ class MonitoredDisk:
     async def open_directory(self) -> AsyncIterator[None]:
         """Make one attempt to start. The block checks the files, and calls `accept_directory`."""
         try:
-            await self._wait_for_hung_calls()
             await self.reopen_directory()
+            await self._wait_for_hung_calls()
             self._is_replaced, self._hung_names = False, set()
             self._known_names, self._synced_marker = None, b""
             yield
@@ -169,7 +169,7 @@ class MonitoredDisk:
 
     async def reopen_directory(self) -> bool:
         if is_replaced := await self._track_call(MARKER_NAME, self._disk.reopen_directory()):
-            self._is_replaced = True
+            self._is_replaced, self._hung_names = True, set()
         return is_replaced
 
     def _get_disk(self) -> Disk:
@@ -229,16 +229,14 @@ class MonitoredDisk:
 
     async def _wait_for_hung_calls(self) -> None:
         for name in sorted(self._hung_names):  # Each waits for the earlier calls on its file.
-            try:
-                await self._track_call(name, self._disk.read(name, 0, 0))
-            except OSError as error:
-                if error.errno != errno.ESTALE:  # A directory that has replaced the hung one is opened next.
-                    raise
+            await self._track_call(name, self._disk.read(name, 0, 0))
 
     async def _check_continuity(self) -> None:
         """Raise OSError while a file hangs, and until replaced contents are equal in two probes."""
+        if await self.reopen_directory():
+            self._report_replacement()
         await self._wait_for_hung_calls()
-        if await self.reopen_directory() or (self._synced_marker and not await self._verify_marker()):
+        if self._synced_marker and not await self._verify_marker():
             self._report_replacement()
         if self._is_replaced:
             previous_sizes = self._replacement_sizes

@@ -266,7 +266,7 @@ class StepService:
         if ledger.is_finished:
             return RefusalCause.FINISHED
         is_paused = ledger.control.is_paused or ledger.control.site_steps_per_second.get(site) == 0
-        return RefusalCause.PAUSED if is_paused else None
+        return RefusalCause.PAUSED if is_paused or self._member.stopped_zone_warning else None
 
     def _enqueue_step(self, device: DeviceAdmission, upload: Upload) -> QueuedStep:
         now, ticket, ledger = self._loop.time(), upload.ticket, self._member.ledger

@@ -28,6 +28,7 @@ def find_warnings(
     is_access_confirmed: bool = True,
     rollback_evidence: str = "",
     is_pin_changing: bool = False,
+    stopped_zone_warning: str = "",
     is_isolated: bool = False,
 ) -> Iterator[PoolWarning]:
     if rollback_evidence:
@@ -38,6 +39,8 @@ def find_warnings(
             "this job was prepared, then run `splittune confirm-access`"
         )
         yield PoolWarning(WarningKind.ACCESS_UNCONFIRMED, message)
+    if stopped_zone_warning:
+        yield PoolWarning(WarningKind.LOW_COPY_COUNT, stopped_zone_warning)
     if stalled_seconds > stall_timeout_seconds and status.state in (JobState.TRAINING, JobState.UNAVAILABLE):
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
         if is_isolated:

@@ -51,7 +51,8 @@ class ServerReporter:
         if self.member.ledger.is_finished:
             return JobState.FINISHED
         control = self.member.ledger.control
-        return JobState.PAUSED if control.is_paused or control.is_access_unconfirmed else JobState.TRAINING
+        is_paused = control.is_paused or control.is_access_unconfirmed or self.member.stopped_zone_warning
+        return JobState.PAUSED if is_paused else JobState.TRAINING
 
     def build_report(self) -> ServerReport:
         """Return a report that shares no mutable object with the server."""

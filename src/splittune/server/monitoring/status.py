@@ -200,6 +200,7 @@ class StatusCollector:
                 count_consecutive_repeats(report.repeated_sequences for report in reports),
             ),
             recent_refusal_counts=window.refusal_counts,
+            stopped_zone_warning=self._member.stopped_zone_warning,
             is_access_confirmed=not ledger.control.is_access_unconfirmed,
             rollback_evidence=ledger.control.rollback_evidence,
         )
@@ -211,7 +212,7 @@ class StatusCollector:
 
     def _compute_stalled_seconds(self, reports: Sequence[ServerReport]) -> float:
         ledger = self._member.ledger
-        if ledger.control.is_paused or ledger.is_finished:
+        if ledger.control.is_paused or ledger.is_finished or self._member.stopped_zone_warning:
             return 0.0
         # A device that reaches only a server which is not serving does not show that the pool is stalled.
         reports = [report for report in reports if report.state == MemberState.SERVING] or reports

@@ -1,0 +1,34 @@
+"""The planned stop of one of two zones, under load."""
+
+from splittune.cli.main import main
+
+
+def test_removal_of_the_second_zone_suspends_training_until_a_shrink(create_deployment, capsys):
+    deployment = create_deployment()
+    pool = deployment.pool
+    for server, zone in zip(pool.servers, "abb", strict=True):
+        server.zone = zone
+    deployment.start_training()
+    options = [f"--url={pool.urls[1]}", f"--credential={pool.secrets.operator_credential_path}"]
+
+    def check_removal(expected_code, expected_warning):
+        exit_code = main(["check-removal", "server-0", *options])
+        return expected_warning in capsys.readouterr().err and exit_code == expected_code
+
+    deployment.wait_until(lambda: check_removal(1, "their stop leaves only zone='b'"), "the warning")
+
+    def stop_member():
+        """On a busy machine it may be evicted first, which counts as a failure of its zone."""
+        deployment.start_servers()
+        assert pool.stop_server(0) == 0
+        return deployment.read_record().stopped_zone_member_ids
+
+    deployment.wait_until(stop_member, "a planned stop")
+    step_count = deployment.read_record().step_count
+    deployment.wait_until(lambda: check_removal(0, "`splittune shrink --server-count 2`"), "the removal")
+
+    with deployment.create_client([1]) as client:
+        deployment.wait_until(lambda: client.get_status().state == "paused", "the paused state")
+    assert deployment.read_record().step_count == step_count
+    deployment.wait_until(lambda: main(["shrink", "--server-count=2", *options]) == 0, "the shrink")
+    deployment.assert_promises_hold()
