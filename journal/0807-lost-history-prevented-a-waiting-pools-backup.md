@@ -10,6 +10,8 @@ warnings only before its retries.
 
 **Fix.** Each caught-up server with a readable disk reports them, unless a peer is still catching up. `backup` checks the warning again after a
 timeout.
+A test of that fix showed that the backup still failed if no server had a readable disk. Reads now continue with the peers' records after a disk
+error, and such servers report every step as missing.
 
 **Test.** `tests/faults/test_last_server_backup.py` and `tests/simulation/test_failed_members.py`.
 

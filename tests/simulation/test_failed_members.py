@@ -36,3 +36,27 @@ def test_server_with_an_old_disk_writes_the_version_from_their_memory(server_cou
             simulation.disks[name].is_failed = False
         restart_pool(simulation)
         simulation.is_idle = False
+
+
+@pytest.mark.parametrize("failed_count", [1, 3])
+def test_failed_disk_neither_refuses_available_steps_nor_hides_missing_ones(failed_count):
+    simulation = Simulation(2)
+    names = simulation.names[:failed_count]
+
+    @run_after_warm_up(simulation)
+    async def fail_disks():
+        await simulation.wait_for_acks(10)
+        await become_idle(simulation)
+        for name in names:
+            break_disk(simulation, name, "fail")
+        await asyncio.sleep(8)
+        member, step_count = simulation.processes["s0"].member, simulation.record.step_count
+
+        records = await member.history.read_available_steps(1, step_count)
+
+        assert (len(records) < step_count) == (failed_count == 3)
+        assert (member.history_repair.missing_step_count or 0) == step_count - len(records)
+        for name in names:
+            simulation.disks[name].is_failed = False
+        restart_pool(simulation)
+        simulation.is_idle = False

@@ -166,13 +166,13 @@ class StepHistory:
             raise InvalidInputError(f"first_step_number={first_step_number} must be at least 1")
         step_range = first_step_number, min(first_step_number + count - 1, self._ledger.step_count)
         chunks = []
-        try:
-            for first, last in split_range(step_range, history_store.CHUNK_RECORD_COUNT):
+        for first, last in split_range(step_range, history_store.CHUNK_RECORD_COUNT):
+            try:
                 if len(records := await self._read_local_steps((first, last))) <= last - first:
                     records = await self.fetch_range((first, last))
-                chunks.append(records.tobytes())
-        except OSError as error:
-            raise PoolUnavailableError(f"cannot access the step history: {error}") from error
+            except OSError:
+                records = await self._collect_range((first, last))
+            chunks.append(records.tobytes())
         return np.frombuffer(b"".join(chunks), STEP_RECORD_DTYPE)
 
     async def read_device_steps(
@@ -203,6 +203,13 @@ class StepHistory:
 
         If this server keeps that segment, they are durable on its disk afterwards.
         """
+        records = await self._collect_range(step_range)
+        if self.store.is_kept(step_range[0]):
+            await self.store.repair_range(step_range, records)
+        return records
+
+    async def _collect_range(self, step_range: StepRange) -> StepRecords:
+        """Like fetch_range, but it writes nothing, so it also works with a failed disk."""
         records, count = np.zeros(0, STEP_RECORD_DTYPE), step_range[1] + 1 - step_range[0]
         try:
             records = await self._read_local_steps(step_range)
@@ -214,8 +221,6 @@ class StepHistory:
                 async for _, answer in answers:
                     if len(records := _merge_records(records, answer)) == count:
                         break
-        if self.store.is_kept(step_range[0]):
-            await self.store.repair_range(step_range, records)
         return records
 
     async def survey_copies(self, segments_by_id: dict[str, list[int]] | None = None) -> HistorySurvey:

@@ -76,6 +76,12 @@ class HistoryRepair:
 
     @property
     def missing_step_count(self) -> int | None:
+        """The size of gaps, or all steps before the last round's if all running servers' disks failed."""
+        disk, peers = self._context.disk, self._context.peers.get_heartbeats().values()
+        if disk.error and not (
+            disk.is_readable or any(peer.has_intact_log or peer.is_eligible for peer in peers)
+        ):
+            return self._history.earlier_step_count
         return None if (gaps := self.gaps) is None else sum(last + 1 - first for first, last in gaps)
 
     @property
