@@ -225,18 +225,9 @@ def test_log_keeps_its_entries_until_the_digest_of_the_next_snapshot_is_confirme
         restart_without_disks(simulation, ["s0", "s1"])
 
 
-@pytest.mark.parametrize(
-    "server_count",
-    [
-        4,
-        pytest.param(
-            6, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="tiles move (journal/0563)")
-        ),
-    ],
-)
-def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch, server_count):
-    simulation = Simulation(6, server_count=server_count, lag_timeout_seconds=60)
-    sync_file = SimulatedDisk.sync
+@pytest.mark.xfail(strict=True, reason="The first commit with new holders waits for their snapshots.")
+def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch):
+    simulation, sync_file = Simulation(6, server_count=4, lag_timeout_seconds=60), SimulatedDisk.sync
 
     async def sync_slowly(disk, name):
         await asyncio.sleep(5 * name.startswith("snapshot"))

@@ -71,10 +71,13 @@ class RoundCommit:
         self._record = parent_record
         self._entry = LogEntry(EntryKind.ROUND, parent_record.epoch, channel.version)
         self._holders = tuple(Holder(member.member_id, member.zone) for member in parent_record.members)
+        self._has_same_holders = (parent_record.holders, parent_record.holder_count) == (
+            self._holders,
+            HOLDER_COUNT,
+        )
         zones = tuple(member.zone for member in parent_record.members)
         self._placement = build_placement(tuple(context.replica.trainer.tile_sizes), zones, HOLDER_COUNT)
         self._parts = (LEDGER_PART, *self._placement.held_tiles[channel.rank])
-        self._continues_log = self._can_continue_log()
 
     async def run(self, result: Awaitable[RoundResult]) -> PoolRecord:
         """Return the record that commits the round, once this member has the result too.
@@ -106,15 +109,6 @@ class RoundCommit:
         context.view.observe_record(record)
         return record
 
-    def _can_continue_log(self) -> bool:
-        """Return whether a quorum remains of the earlier holders, and each of them keeps its tiles."""
-        record, holders = self._record, self._holders
-        kept_ranks = [rank for rank, holder in enumerate(holders) if holder in record.holders]
-        holds_all_tiles = max(len(holders), len(record.holders)) <= HOLDER_COUNT
-        return record.holder_count == HOLDER_COUNT and (
-            holders == record.holders or (holds_all_tiles and self._placement.is_quorum(kept_ranks))
-        )
-
     def _start_snapshot(self) -> tuple[int, bool]:
         """Start a snapshot if one is due. Return the vote's snapshot version, and whether it awaits that.
 
@@ -124,8 +118,7 @@ class RoundCommit:
         coverage = context.committed_log.get_coverage(record)
         # An epoch's first commit restores every copy.
         if record.commit_epoch != epoch and not (
-            self._continues_log
-            and record.has_holder(context.info.member_id)
+            self._has_same_holders
             and coverage.has_all_pieces(record.snapshot_version, record.version, is_holder=True)
         ):
             context.log_writer.submit_snapshot(self._entry._replace(kind=EntryKind.SNAPSHOT), self._parts)
@@ -144,8 +137,8 @@ class RoundCommit:
     async def _build_manifest(self, result: RoundResult) -> Manifest:
         record, version = self._record, self._entry.version
         checksums = await compute_checksums([result.updates[part] for part in sorted(result.updates)])
-        watermark = record.get_next_watermark() if self._continues_log else version
-        epochs = record.list_logged_epochs() if self._continues_log else ()
+        watermark = record.get_next_watermark() if self._has_same_holders else version
+        epochs = record.list_logged_epochs() if self._has_same_holders else ()
         control = self._context.replica.ledger.control
         for command in msgspec.msgpack.decode(result.updates[LEDGER_PART], type=_RoundCommands).commands:
             if isinstance(command, RecordRollback):  # An operator may stop the servers before the next round.
