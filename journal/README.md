@@ -250,7 +250,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0520 `serve` crashed with msgspec 0.20](0520-msgspec-lower-bound.md)
 - [0521 A duplicate took the member id of a slow server](0521-member-id-of-a-slow-server.md)
 - [0522 A ticket from before a restore with 0.2.0](0522-tickets-from-before-an-old-restore.md)
-- [0523 Three contradictions of the manual](0523-three-contradictions-of-the-manual.md)
+- [0523 Contradictions of the manual](0523-contradictions-of-the-manual.md)
 - [0524 A recovery ignored the fence](0524-recovery-behind-a-fence.md)
 - [0525 An emptied disk blocked the recovery](0525-start-id-of-an-emptied-disk.md)
 - [0526 An upgrade counted as an operator's choice](0526-upgrade-hid-lost-commits.md)
@@ -265,7 +265,15 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0535 A second recovery dropped the ticket limit](0535-ticket-limit-in-a-second-recovery.md)
 - [0536 A successor that was abandoned before the upgrade](0536-successor-abandoned-before-the-upgrade.md)
 - [0537 Two upgrades started the same timeline](0537-timeline-of-a-second-upgrade.md)
-- [0538 A stop keeps only its first ticket](0538-a-stop-keeps-only-its-first-ticket.md)
+- [0538 A stop kept only its first ticket](0538-a-stop-keeps-only-its-first-ticket.md)
+- [0850 A return from a successor job left two pools](0850-return-from-a-successor.md)
+- [0851 A replaced pool was recovered beside the current one](0851-recovery-beside-a-restored-pool.md)
+- [0852 An early `confirm-access` got a false conflict](0852-early-confirmation.md)
+- [0853 A ticket of a test restore stops the original pool](0853-ticket-of-a-test-restore.md)
+- [0854 A server without etcd got no manifest](0854-manifest-without-etcd.md)
+- [0855 Equal ledgers were encoded differently](0855-order-of-command-versions.md)
+- [0856 `verify` exited with 1 on a history gap](0856-verify-with-a-history-gap.md)
+- [0857 A damaged graph of an earlier job was served](0857-graph-of-an-earlier-job.md)
 
 ## Bugs: copies, disks and pins
 
@@ -289,7 +297,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0567 Stopping servers counted each other's pinned checkpoint](0567-stopping-servers-count-each-others-pin.md)
 - [0568 The automatic pin moved backward](0568-automatic-pin-moves-backward.md)
 - [0569 A candidate from the time of a warning replaced the good pin](0569-candidate-saved-during-a-warning.md)
-- [0570 The automatic pin depends on the warnings (open)](0570-automatic-pin-and-wrong-warnings.md)
+- [0570 The automatic pin depended on the warnings alone (partly open)](0570-automatic-pin-and-wrong-warnings.md)
 - [0571 Predictions used a corrupt pin](0571-predictions-keep-corrupt-pin.md)
 - [0572 A torn pin ended the server with SIGBUS](0572-truncated-pin-kills-server.md)
 - [0573 The pin was never copied into a deleted directory](0573-deleted-checkpoint-directory.md)
@@ -307,6 +315,9 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0585 Files copied into a running server's directory can be overwritten](0585-copied-files-are-overwritten.md)
 - [0586 Three writers ignore a replaced data directory](0586-writers-ignore-a-replaced-directory.md)
 - [0587 A disk fault during its start ends a server](0587-disk-fault-during-the-start.md)
+- [0880 A version written from memory had no manifest](0880-version-from-memory-lacks-its-manifest.md)
+- [0881 A zone that stopped first left the later steps in one zone](0881-stopped-zone-leaves-one-zone.md)
+- [0882 A server with a replaced disk served before it had copied](0882-replaced-disk-serves-before-copying.md)
 
 ## Bugs: membership and monitoring
 
@@ -329,7 +340,12 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0624 The limits of cgroup version 1 were ignored](0624-cgroup-version-1.md)
 - [0625 A server that crashed at once left its registration for ever](0625-registration-without-a-record.md)
 - [0626 A full table of old outliers hid every later one](0626-full-outlier-table.md)
-- [0627 Honest text can still raise `regression` or `outlying_site`](0627-warnings-on-honest-text.md)
+- [0627 Honest text raised `regression` or `outlying_site`](0627-warnings-on-honest-text.md)
+- [0910 Clients without `last_ticket` could share a credential unnoticed](0910-shared-credential-without-last-ticket.md)
+- [0911 Over 1% of steps were late after some failures](0911-late-steps-after-a-failure.md)
+- [0912 First uploads and rare steps were not paced](0912-first-uploads-were-not-paced.md)
+- [0913 One slow server of three delayed every round](0913-slow-member-of-three.md)
+- [0914 The limit on header memory covered only anonymous connections](0914-headers-of-authenticated-connections.md)
 
 ## Bugs: numerics, rehearsal and models
 
@@ -347,6 +363,11 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0661 The kernel cache's checksum, and int32 sums](0661-kernel-cache-and-int32-sums.md)
 - [0662 A successor's budget, and the demo's export](0662-successors-budget-and-demo-export.md)
 - [0663 Small sites were not rehearsed](0663-small-sites-were-not-rehearsed.md)
+- [0940 `export --pinned` did not check its download](0940-export-of-a-damaged-or-replaced-pin.md)
+- [0941 The automatic pin advanced without evidence, or stopped with the clock](0941-automatic-pin-without-evidence.md)
+- [0942 A completion mixed two pins](0942-completion-across-two-pins.md)
+- [0943 Int8 passes train, although some scalars are far off (open)](0943-training-with-int8-passes.md)
+- [0944 Leads on pins and teachers that did not reproduce](0944-quality-leads-that-did-not-reproduce.md)
 
 ## Bugs: admission and the front end
 
@@ -372,10 +393,10 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0719 A quarantined device got two steps at a time](0719-quarantine-allows-two-steps.md)
 - [0720 Two leads on pacing and fairness](0720-leads-on-pacing-and-fairness.md)
 - [0721 The example client hid a shared credential](0721-example-client-hid-a-shared-credential.md)
-- [0722 An outage of etcd and half of the servers raises no `stall` (open)](0722-zone-outage-raises-no-stall.md)
-- [0723 The status has zeros until the server has read the pool's record (open)](0723-status-has-zeros-before-the-record.md)
+- [0722 An outage of etcd and half of the servers raised no `stall`](0722-zone-outage-raises-no-stall.md)
+- [0723 The status had zeros for unknown figures](0723-status-has-zeros-before-the-record.md)
 - [0724 An id from release 0.3.0 can get a second site (open)](0724-old-id-can-get-a-second-site.md)
-- [0725 Service is uneven in a deep overload at one URL (open)](0725-uneven-service-in-an-overload-at-one-url.md)
+- [0725 Service was uneven in a deep overload at one URL](0725-uneven-service-in-an-overload-at-one-url.md)
 
 ## Bugs: devices, proxies and tools
 
@@ -428,7 +449,27 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0796 A rotation dropped the certificate's host names](0796-a-rotation-dropped-the-certificates-host-names.md)
 - [0797 Valid tables were misread or refused](0797-valid-tables-were-misread-or-refused.md)
 - [0798 Some commands and files of a job were not checked](0798-some-commands-and-files-of-a-job-were-not-checked.md)
-- [0799 An old device fails slow steps behind a bare proxy](0799-an-old-device-fails-slow-steps-behind-a-bare-proxy.md)
+- [0799 An old device failed slow steps behind a bare proxy](0799-an-old-device-fails-slow-steps-behind-a-bare-proxy.md)
 - [0800 A missing export file passed the job's check](0800-a-missing-export-file-passed-the-jobs-check.md)
 - [0801 Leads on devices that changed nothing](0801-leads-on-devices-that-changed-nothing.md)
 - [0802 The tests left 21 GB behind](0802-the-tests-left-21-gb-behind.md)
+- [0803 A moved column or a stray quote was trained](0803-a-moved-column-or-a-stray-quote-was-trained.md)
+- [0804 A long unused field was refused](0804-a-long-unused-field-was-refused.md)
+- [0805 Named chat templates had no checksum](0805-named-chat-templates-had-no-checksum.md)
+- [0806 A server with an old disk copied nothing from memory](0806-an-old-disk-copied-nothing-from-memory.md)
+- [0807 Lost history prevented a waiting pool's backup](0807-lost-history-prevented-a-waiting-pools-backup.md)
+- [0808 A full disk prevented the last server's backup](0808-a-full-disk-prevented-the-last-backup.md)
+- [0970 An isolated pass marker was ignored](0970-an-isolated-pass-marker-was-ignored.md)
+- [0971 A new note that equals a trimmed one gets no pass](0971-a-new-note-that-equals-a-trimmed-one.md)
+- [0972 UTF-8 lines in an 8-bit file were trained garbled](0972-utf-8-lines-in-an-8-bit-file.md)
+- [0973 A device stayed on a server that refused its download](0973-a-device-stayed-on-a-server-without-download-slots.md)
+- [0974 A damaged manifest left a wrong snapshot](0974-a-damaged-manifest-left-a-wrong-snapshot.md)
+- [0975 An unreadable block stopped a device at every start](0975-an-unreadable-block-stopped-a-device.md)
+- [0976 A reset forgot the passes of the acks that the pool kept](0976-a-reset-forgot-the-passes-of-kept-acks.md)
+- [0977 A replacement soon after a trim repeated the whole file](0977-a-replacement-after-a-trim-repeated-the-file.md)
+- [0978 One damaged server behind a balancer ended devices](0978-one-damaged-server-behind-a-balancer-ended-devices.md)
+- [0979 A forked child kept the data directory locked](0979-a-forked-child-kept-the-directory-locked.md)
+- [0980 A completion took the ack of a step](0980-a-completion-took-the-ack-of-a-step.md)
+- [0981 Two gaps of the example client](0981-two-gaps-of-the-example-client.md)
+- [0982 The suggested step ratio was refused](0982-the-suggested-step-ratio-was-refused.md)
+- [0983 A rotation missed the successor job](0983-a-rotation-missed-the-successor-job.md)
