@@ -9,17 +9,18 @@ steps. The report of a replaced, empty disk had the same effect.
 refused, as is one that is over a day old. The commands clear the directories.
 
 With an empty etcd, the command cannot recognize reports that are all equally outdated. So the record keeps the last log entry of each holder's
-report, and each starting server compares its log with that. A later entry fences the record. No server uses the record until at most one holder is
-unchecked, since two could have continued alone. Before, servers with old disks could start first and ack step numbers again, and a single later round
+report, and each starting server compares its log with that. A later entry fences the record. No server uses the record until every reported holder has
+passed, or every reported server if a holder is lost. Before, servers with old disks could start first and ack step numbers again, and a single later round
 without steps was deleted as an aborted one.
 
 | Rejected option | Reason |
 |---|---|
+| Let one holder be absent | An independent, model-labelled test lost 5 acks: that holder had continued with a server that had left. |
 | Compare epochs instead of start ids | A slow disk may skip a whole epoch. |
 | A challenge in the store, which `inspect-log` must copy | 0.3.0's documented commands give `inspect-log` no etcd options, so they would fail during an outage. A restored etcd would also bring an old challenge back. |
 
 **Test.** `test_recovery_refuses_reports_that_do_not_cover_the_last_round` and the two `test_recovery_from_reports_*` in
 `tests/simulation/test_histories.py`; `tests/operations/recovery/test_documented_procedures.py` has real servers.
 
-**Cost.** Report format 3, one sync and one read of etcd at each start, and 6 bytes a member in each manifest. After a recovery, the pool waits for all
-but one of the last round's members, unless the recovery had `--allow-possible-loss`.
+**Cost.** Report format 3, one sync and one read of etcd at each start, and 6 bytes a member in each manifest. After a recovery, the pool waits for
+those servers, unless the recovery had `--allow-possible-loss`. A lost member that continued with an unreported server is noticed only when that server starts.

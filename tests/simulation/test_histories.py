@@ -579,13 +579,40 @@ def test_recovery_from_reports_that_lack_only_the_last_round_is_refused_by_the_s
     simulation.run(reuse_reports)
 
 
-@pytest.mark.parametrize(("absent_count", "allows_loss"), [(1, False), (2, True)])
-def test_recovered_pool_starts_without_a_reported_server(absent_count, allows_loss):
+@pytest.mark.parametrize("is_holder_lost", [False, True])
+def test_outdated_reports_are_noticed_if_one_holder_continued_with_another_server(is_holder_lost):
+    simulation = Simulation(95, server_count=4)
+
+    async def reuse_reports():
+        await simulation.wait_for_full_pool()
+        simulation.cut_power(["s3"])
+        await simulation.wait_until(lambda: not simulation.record.has_holder("s3"))
+        simulation.cut_power(simulation.names)
+        reports = await build_reports(simulation, ["s2"] if is_holder_lost else [])
+        start_servers(simulation, ["s2", "s3"])
+        await simulation.wait_for_acks()
+        await recover_store(simulation, ["s2"] if is_holder_lost else [], reports=reports)
+        version = simulation.record.version
+        start_servers(simulation, ["s0", "s1"])
+        await asyncio.sleep(60)
+        assert simulation.record.version == version
+
+    simulation.run(reuse_reports)
+
+
+@pytest.mark.parametrize("allows_loss", [False, True])
+def test_second_recovery_ends_the_wait_for_a_reported_server(allows_loss):
     simulation = Simulation(93, server_count=4)
 
     @run_after_warm_up(simulation)
     async def start_the_others():
-        await recover_store(simulation, allows_loss=allows_loss)
-        start_servers(simulation, simulation.names[absent_count:])
+        await recover_store(simulation)
+        start_servers(simulation, simulation.names[1:])
+        await asyncio.sleep(10)
+        assert "waiting for ['s0']" in simulation.processes["s1"].member.get_status().detail
+        await recover_store(
+            simulation, [] if allows_loss else ["s0"], is_erased=False, allows_loss=allows_loss
+        )
+        start_servers(simulation, simulation.names[1:])
         await simulation.wait_for_acks()
         start_servers(simulation, simulation.names)

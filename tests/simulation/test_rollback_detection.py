@@ -124,6 +124,33 @@ def test_ticket_reveals_outdated_disks_after_a_further_recovery(next_event):
     simulation.run(recover_twice)
 
 
+def test_ticket_of_a_second_rollback_to_the_same_snapshots_stops_no_remedied_pool():
+    simulation = Simulation(65)
+
+    async def remedy_twice():
+        await simulation.wait_for_acks()
+        first_snapshots = await take_idle_snapshots(simulation)
+        _, lost_version = await remedy_with_outdated_disks(simulation)
+        await simulation.wait_until(lambda: simulation.record.version > 2 * lost_version)
+        last_snapshots, last_record = await take_idle_snapshots(simulation), simulation.record
+        roll_back(simulation, first_snapshots, simulation.names)
+        replace_clients(simulation)
+        start_servers(simulation, simulation.names)
+        await simulation.wait_until(lambda: simulation.record.version > lost_version)
+        simulation.stop_clients()
+        assert (await show_ticket(simulation, last_record.timeline, last_record.version))[0]
+        values = dict(simulation.metadata_values)
+        roll_back(simulation, last_snapshots._replace(metadata_values=values), simulation.names)
+        for _ in range(2):
+            await recover_store(simulation, is_erased=False)
+        start_servers(simulation, simulation.names)
+        await asyncio.sleep(10)
+
+        assert not (await show_ticket(simulation, 0, lost_version))[0]
+
+    simulation.run(remedy_twice)
+
+
 def test_ticket_of_the_stopped_history_is_not_stored():
     simulation = Simulation(64)
 

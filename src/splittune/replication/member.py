@@ -447,10 +447,15 @@ class Member:
         stores = self._metadata, context.log, self._history_files
         read_checked_record = partial(open_pool, context.settings.job_id, base_digest, *stores)
 
+        async def check_server() -> None:
+            await read_checked_record()
+            if check_settings:
+                await check_settings()
+
         def report_wait(reason: str) -> None:
             self._supervisor.unavailable_reason = reason
 
-        await wait_until_reports_checked(member_id, *stores, read_checked_record, report_wait)
+        await wait_until_reports_checked(member_id, *stores, check_server, report_wait)
         await roll_record_forward(member_id, *stores, context.replica.trainer.tile_sizes)
         record = await read_checked_record()
         await context.disk.accept_directory()

@@ -110,20 +110,7 @@ async def recover_record(
             store = next((pool.metadata for pool in previous_pools if pool.record is old), metadata)
             if not await _check_ticket_evidence(store, record, allows_loss=allows_loss):
                 rollback = msgspec.structs.replace(rollback, suspends_access=True)
-    ticket_limit = manifest.ticket_limit or _find_ticket_limit(record, old_records)
-    if (
-        rollback
-        and not rollback.suspends_access
-        and rollback.timeline > (record.timeline or 0)
-        and (abandoned or any(old.ticket_limit for old in old_records))  # Or it repeats such a recovery.
-    ):
-        previous_limit = ticket_limit if ticket_limit and ticket_limit.timeline == record.timeline else None
-        ticket_limit = TicketLimit(
-            previous_timeline=record.timeline or 0,
-            timeline=rollback.timeline,
-            version=record.version,
-            previous_limit=previous_limit or msgspec.UNSET,
-        )
+    ticket_limit = _build_ticket_limit(record, manifest, rollback, old_records, abandoned)
     recovery = Recovery(
         recovery_id=secrets.token_hex(4),
         epoch=epoch,
@@ -133,7 +120,10 @@ async def recover_record(
     )
     record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
     if not allows_loss:
-        unchecked = {holder.member_id: positions.get(holder.member_id) for holder in record.holders}
+        member_ids = {holder.member_id for holder in record.holders}
+        if not member_ids <= positions.keys():  # The lost holder may have continued with any other server.
+            member_ids |= {report.member_id for report in reports}
+        unchecked = {member_id: positions.get(member_id) for member_id in sorted(member_ids)}
         record = msgspec.structs.replace(record, unchecked_reports=unchecked)
     await check_pools_stopped(previous_pools)
     await retire_pools(previous_pools, record.history_id)
@@ -156,6 +146,43 @@ async def _check_ticket_evidence(metadata: MetadataStore, record: PoolRecord, *,
             f"end at {position}; use later disks, or pass --allow-possible-loss to give up those commits"
         )
     return position >= ticket_position
+
+
+def _build_ticket_limit(
+    record: PoolRecord,
+    manifest: Manifest,
+    rollback: RecordRollback | None,
+    old_records: Sequence[PoolRecord],
+    abandoned: Sequence[PoolRecord],
+) -> TicketLimit | None:
+    """Return a new limit if rollback starts a timeline without `confirm-access`, or else the last one."""
+    timeline, stored_limit = record.timeline or 0, _find_ticket_limit(record, old_records)
+    limit = manifest.ticket_limit or stored_limit
+    if not rollback or rollback.suspends_access or rollback.timeline <= timeline:
+        return limit
+    if not abandoned:
+        if not stored_limit or stored_limit.timeline != rollback.timeline:
+            return limit
+        if stored_limit.previous_timeline == timeline:  # This repeats the recovery that stored it.
+            limit = stored_limit.previous_limit or None
+    if limit and limit.timeline == timeline:
+        limit = functools.reduce(_exempt_tickets, abandoned, limit)
+    else:
+        limit = None
+    return TicketLimit(
+        previous_timeline=timeline,
+        timeline=rollback.timeline,
+        version=record.version,
+        previous_limit=limit or msgspec.UNSET,
+    )
+
+
+def _exempt_tickets(limit: TicketLimit, old: PoolRecord) -> TicketLimit:
+    """Raise each limit that old's rollback had erased, since old has signed tickets of that timeline too."""
+    if old.ticket_limit and old.ticket_limit.timeline >= limit.timeline:
+        return limit
+    previous = _exempt_tickets(limit.previous_limit, old) if limit.previous_limit else msgspec.UNSET
+    return msgspec.structs.replace(limit, version=max(limit.version, old.version), previous_limit=previous)
 
 
 def _find_ticket_limit(record: PoolRecord, old_records: Sequence[PoolRecord]) -> TicketLimit | None:

@@ -1,7 +1,7 @@
 """Keeps a recovered record out of use until the servers' disks show that its reports were current.
 
 `recover-metadata` cannot tell outdated reports from those of a pool that has not run since. A starting server
-can, since a later round is in its log. As in the recovery, one holder may be absent (journal/0504).
+can, since a later round is in its log. Only a lost member may be absent (journal/0504).
 """
 
 import asyncio
@@ -51,13 +51,14 @@ async def wait_until_reports_checked(
         if reported_position and position >= min(reported_position, (record.commit_epoch, record.version)):
             await metadata.put(_CHECK_PREFIX + member_id, history_id)
         checks = await metadata.get_prefix(_CHECK_PREFIX)
-        unchecked_ids = sorted(key for key in reports if checks.get(_CHECK_PREFIX + key) != history_id)
-        awaited_ids = [key for key in unchecked_ids if reports[key]]
-        if len(unchecked_ids) <= 1 or not awaited_ids:
+        awaited_ids = [
+            key for key in reports if reports[key] and checks.get(_CHECK_PREFIX + key) != history_id
+        ]
+        if not awaited_ids:
             return
         reason = (
             f"waiting for {awaited_ids} to start with the disks of their reports; if those are lost, run "
-            "`splittune recover-metadata` again with --lost-member"
+            "`splittune recover-metadata` again without their reports, and with --lost-member"
         )
         report_wait(reason)
         if reason != logged_reason:
