@@ -87,7 +87,7 @@ class FirstPassMetrics(msgspec.Struct, frozen=True, kw_only=True):
     accuracy: float  # Percent of next tokens.
     token_count: int  # All first-pass tokens so far.
     best_loss: float | None  # The minimum of loss; None until there are enough tokens.
-    trimmed_loss: float | None = None  # The lowest loss without one of 8 groups of the devices.
+    trimmed_loss: float | None = None  # During a rise, the lowest loss without one of 8 device groups.
     repeated_loss: float | None  # Of the latest notes on a later pass.
     age_seconds: float  # Since the last first-pass token.
     age_versions: int

@@ -157,18 +157,35 @@ def test_site_whose_unfamiliar_text_is_learned_slowly_is_not_named(training):
 
 
 def test_one_device_with_other_text_raises_no_regression(training):
-    for _ in range(300):
-        training.commit_steps([ScoredStep("other-text", "first", 5.0)])
-    assert training.get_warnings() == {}
+    for index in range(600):
+        steps = training.build_steps(3.0, device_count=int(index % 5 == 4))
+        training.commit_steps([ScoredStep("other-text", "first", 5.0), *steps])
+        if index % 20 == 0:
+            assert training.get_warnings() == {}
+    assert training.build_status().sites[0].first_pass.loss > 4.5
 
 
 def test_one_device_with_other_text_raises_no_overfitting(training):
     for _ in range(5):
         training.commit_steps(training.build_steps(1.0, unseen_token_count=0))
     for index in range(600):
-        steps = training.build_steps(4.0, device_count=int(index % 50 == 49))
+        steps = training.build_steps(3.0, device_count=int(index % 5 == 4))
         training.commit_steps([ScoredStep("other-text", "first", 5.0), *steps])
     assert training.get_warnings() == {}
+
+
+@pytest.mark.parametrize("device_keys", [[1], [1, 9], [1, 2]])
+def test_regression_is_reported_as_soon_as_the_last_active_devices_show_it(training, device_keys):
+    while (figures := training.build_status().sites[0].first_pass).loss < 1.2 * figures.best_loss + 0.3:
+        training.commit_steps([ScoredStep(str(key), "first", 5.0, device_key=key) for key in device_keys * 5])
+    assert list(training.get_warnings()) == ["regression"]
+
+
+def test_low_loss_of_devices_that_have_stopped_does_not_hide_a_regression(training):
+    for honest_count in [1] * 600 + [0] * 1200:
+        steps = training.build_steps(3.0, device_count=honest_count)
+        training.commit_steps([ScoredStep("last-active", "first", 6.0), *steps])
+    assert list(training.get_warnings()) == ["regression"]
 
 
 @pytest.mark.parametrize("device_count", [1, 2, 3])

@@ -26,6 +26,7 @@ _MIN_WINDOW_TOKENS, _MAX_WINDOW_TOKENS = 512, 8192
 _MIN_BEST_TOKENS = 4096  # Fewer give a minimum that is mostly noise.
 _INITIAL_TOKENS = 1024
 _MIN_REFERENCE_TOKENS = 256
+_MIN_RISE_RATIO = 1.1  # Of a site's first-pass loss to its best. Every warning needs a larger rise.
 _OUTLIER_MARGIN_NATS = 2.0
 _MIN_PROGRESS_NATS = 0.75  # A fall of a site's loss that restarts its outlier score. Less can be noise.
 # One rare token can have a loss above 1,000, so a step's mean is limited before it enters a recent mean.
@@ -63,7 +64,7 @@ _STORED_SITE_DTYPE = np.dtype(
 _SITE_DTYPE = np.dtype(
     [
         *_STORED_SITE_DTYPE.descr,
-        # Like "unseen", but element i omits the devices whose key has the remainder i.
+        # Element i omits the devices whose key has the remainder i. See `_add_trimmed_tokens`.
         ("trimmed", _MEAN_DTYPE, (_DEVICES_PER_SITE,)),
         ("outlier_baseline", "<f8"),  # The training loss when outlier_score last started to count.
     ]
@@ -176,7 +177,7 @@ class TrainingStatistics:
             _sum_without_each_group(values * is_kept, records, site_indexes, len(sites))
             for values in (rows["unseen_token_count"], step_unseen_losses)
         )
-        _add_tokens(sites["trimmed"], trimmed_tokens, trimmed_losses, 0.0, version, unix_time)
+        self._add_trimmed_tokens(trimmed_tokens, trimmed_losses, unseen_tokens)
         _add_tokens(
             sites["repeated"], tokens - unseen_tokens, loss_sums - unseen_losses, 0.0, version, unix_time
         )
@@ -247,6 +248,16 @@ class TrainingStatistics:
         self.outliers.add_steps(records["device_key"], outliers, counted_ids)
         return is_counted
 
+    def _add_trimmed_tokens(
+        self, token_counts: _Floats, loss_sums: _Floats, site_token_counts: _Floats
+    ) -> None:
+        """Only tokens since the start of a rise can refute it, and they decay with the whole site's."""
+        unseen, trimmed = self.sites["unseen"], self.sites["trimmed"]
+        decays = _compute_decays(unseen, site_token_counts)
+        has_risen = compute_means(unseen) > _MIN_RISE_RATIO * self.sites["best_unseen_loss"]
+        for name, values in (("weight", token_counts), ("loss_sum", loss_sums)):
+            trimmed[name] = trimmed[name] * (decays * has_risen)[:, None] + values
+
     def _restart_outlier_scores(self) -> None:
         """Name no site while the model learns its text. The loss of wrong labels soon stops falling."""
         scores, baselines = self.sites["outlier_score"], self.sites["outlier_baseline"]
@@ -279,11 +290,9 @@ def compute_means(means: npt.NDArray[np.void], field: str = "loss_sum") -> _Floa
 
 
 def compute_trimmed_loss(site_row: np.void) -> float | None:
-    """Return the lowest first-pass loss without one group of devices. One device cannot raise it."""
-    means = site_row["trimmed"][["token_count", "loss_sum", "weight"]].tolist()
-    return min(
-        (total / weight for count, total, weight in means if count >= _MIN_WINDOW_TOKENS), default=None
-    )
+    """Return the lowest first-pass loss without one group of devices, or None if tokens are too few."""
+    means = site_row["trimmed"][["loss_sum", "weight"]].tolist()
+    return min((total / weight for total, weight in means if weight >= _MIN_REFERENCE_TOKENS), default=None)
 
 
 def _decode_sites(state: _State) -> npt.NDArray[np.void]:
@@ -306,6 +315,11 @@ def _sum_without_each_group(
     return np.asarray(sums.cumsum(1)[:, -1:] - sums, np.float64)
 
 
+def _compute_decays(means: npt.NDArray[np.void], token_counts: _Floats) -> _Floats:
+    window_tokens = np.clip(means["token_count"] / 8, _MIN_WINDOW_TOKENS, _MAX_WINDOW_TOKENS)
+    return np.asarray(window_tokens / (window_tokens + token_counts))
+
+
 def _add_tokens(
     means: npt.NDArray[np.void],
     token_counts: _Floats,
@@ -315,8 +329,7 @@ def _add_tokens(
     unix_time: float,
 ) -> None:
     means["token_count"] += token_counts
-    window_tokens = np.clip(means["token_count"] / 8, _MIN_WINDOW_TOKENS, _MAX_WINDOW_TOKENS)
-    decays = window_tokens / (window_tokens + token_counts)
+    decays = _compute_decays(means, token_counts)
     for name, values in (("weight", token_counts), ("loss_sum", loss_sums), ("correct_sum", correct_counts)):
         means[name] = means[name] * decays + values
     has_tokens = token_counts > 0
