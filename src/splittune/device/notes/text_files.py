@@ -13,7 +13,6 @@ from splittune.common.errors import InvalidInputError
 
 MAX_LINE_CHARACTERS = 2**20
 _CHUNK_BYTES = 2**18
-_MAX_CHANCE_UTF8_PAIR_COUNT = 2
 _BYTE_ORDER_MARKS = (codecs.BOM_UTF8, codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, codecs.BOM_UTF32_BE)
 _BINARY_FORMAT_NAMES = {
     **dict.fromkeys((".xlsx", ".xlsm", ".xls"), "an Excel workbook"),
@@ -53,24 +52,6 @@ def open_input_file(path: Path) -> BinaryIO:
     return path.open("rb")
 
 
-def _decode_as_utf8(line: str, encoding: str) -> str | None:
-    """Return the intended text if line is UTF-8 that was decoded with encoding.
-
-    A few byte pairs, such as those of "É®" in cp1252, are valid UTF-8 by chance. They give characters that
-    encoding has no single byte for.
-    """
-    try:
-        text = line.encode(encoding).decode()
-    except UnicodeError:
-        return None
-    is_utf8 = len(line) - len(text) > _MAX_CHANCE_UTF8_PAIR_COUNT or any(
-        len(character.encode()) > 2 or len(character.encode(encoding, "ignore")) == 1
-        for character in text
-        if not character.isascii()
-    )
-    return text if is_utf8 else None
-
-
 class TextReader:
     """Each call continues where the previous one reached the end of the file. An error ends its use."""
 
@@ -82,7 +63,6 @@ class TextReader:
         self._decoder: io.IncrementalNewlineDecoder | None = None
         self._line_count = 0
         self._partial_line = ""
-        self._unchecked_line = ""  # The unterminated end of the text that `_reject_utf8_lines` has received.
         self._has_returned_partial_line = False
         self.checksum = 0  # The CRC-32 of the bytes that were read.
 
@@ -154,20 +134,8 @@ class TextReader:
         for prefix, format_name in _MARKUP_FORMAT_NAMES.items() if is_first_chunk else ():
             if text[:100].lstrip().lower().startswith(prefix):
                 raise build_line_error(self._path, 1, _CONVERSION_HINT.format(format_name))
-        if not codecs.lookup(self._encoding).name.startswith("utf-"):
-            self._reject_utf8_lines(text, is_final=is_final)
         self._line_count += text.count("\n")
         return text
-
-    def _reject_utf8_lines(self, text: str, *, is_final: bool) -> None:
-        """Raise if text completes a line of UTF-8, which most 8-bit encodings decode without an error."""
-        lines = (self._unchecked_line + text).split("\n")
-        self._unchecked_line = "" if is_final or len(lines[-1]) > MAX_LINE_CHARACTERS else lines.pop()
-        for line_number, line in enumerate(lines, self._line_count + 1):
-            if not line.isascii() and (utf8_line := _decode_as_utf8(line, self._encoding)):
-                cause = f"{utf8_line!r:.80} is UTF-8, but encoding={self._encoding!r}"
-                hint = "save the whole file as UTF-8, and omit --encoding"
-                raise build_line_error(self._path, line_number, f"{cause}; {hint}")
 
     def _build_decode_error(self, prefix: str, cause: str) -> InvalidInputError:
         hint = "save the file as UTF-8, or pass its encoding, such as --encoding cp1252 for Windows-1252"
