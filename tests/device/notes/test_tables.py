@@ -48,5 +48,19 @@ def test_quoted_prose_with_a_delimiter_in_each_line_is_one_note(parse_texts, tex
     assert parse_texts(f'id,text\n1,"{text}"\n') == [text]
 
 
+@pytest.mark.parametrize(
+    ("template", "text"),
+    [
+        ('id,text\n1,"{}"\n', "carton wet, reweighed\n2,5 kg missing"),
+        ('id,text\n1,"{}"\n', "carton wet, reweighed\nA1,A2 empty"),
+        ('id,text\n1,"{}"\n', "torn\n2,5 kg missing\n12:30,checked by Bob"),
+        ('id,text,site\n1,"{}",north\n', "2,5 kg missing\nbolts,nuts missing"),
+        ('text;site\n"{}";north\n', "see 3;4\nwet; torn"),
+    ],
+)
+def test_quoted_prose_whose_lines_do_not_fit_the_columns_is_one_note(parse_texts, template, text):
+    assert parse_texts(template.format(text)) == [text]
+
+
 def test_unused_column_may_fill_the_limit_of_a_row(parse_texts):
     assert parse_texts(f"photo,text\n{'A' * 1_000_000},bin empty\n") == ["bin empty"]

@@ -123,19 +123,23 @@ class CsvParser:
         lines = [line for _, line in self._row_lines if line]
         text = "".join(value for value in values if "\n" in value)
         is_prose = self._delimiter != "\t" and f"{self._delimiter} " in text
+        if is_prose:
+            lines = [line.replace(f"{self._delimiter} ", " ") for line in lines]
+        rows = [line.split(self._delimiter) for line in lines]
         has_field_delimiter = self._delimiter in prose_delimiter.sub("", text)
-        if has_field_delimiter and all(self._is_whole_row(line, is_prose=is_prose) for line in lines):
+        if not has_field_delimiter or any(len(row) != len(self._names) for row in rows):
+            return
+        if not prose_delimiter.search(text) or self._fit_other_columns(rows, is_prose=is_prose):
             last_line_number = self._row_lines[-1][0]
             raise csv.Error(f"a quote joins the rows of this line to line {last_line_number} into one value")
 
-    def _is_whole_row(self, line: str, *, is_prose: bool) -> bool:
-        """In prose, a delimiter before a space separates nothing, and only required_column has spaces."""
-        if not is_prose:
-            return line.count(self._delimiter) == len(self._names) - 1
-        fields = line.replace(f"{self._delimiter} ", " ").split(self._delimiter)
-        return len(fields) == len(self._names) and all(
-            name == self._required_column or " " not in field
-            for name, field in zip(self._names, fields, strict=True)
+    def _fit_other_columns(self, rows: list[list[str]], *, is_prose: bool) -> bool:
+        """Each column but required_column has only numbers or none. If is_prose, it has no space either."""
+        return all(
+            len({field.strip('"').isdigit() for field in fields if field}) <= 1
+            and not (is_prose and " " in "".join(fields))
+            for name, *fields in zip(self._names, *rows, strict=True)
+            if name != self._required_column
         )
 
     def _build_row(self, line_number: int, values: list[str]) -> dict[str, str]:
