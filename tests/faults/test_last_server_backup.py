@@ -1,6 +1,6 @@
 """A backup from the only server that is left of a pool, which therefore waits."""
 
-import shutil
+import tempfile
 
 import pytest
 
@@ -23,7 +23,7 @@ def back_up_survivor(deployment, output_directory):
 
 def test_server_that_cannot_write_a_temporary_file_sends_its_state(waiting_deployment, tmp_path):
     checkpoint_directory = waiting_deployment.get_data_directory(0) / "checkpoints"
-    shutil.rmtree(checkpoint_directory)
+    checkpoint_directory.rename(tmp_path / "removed")
     checkpoint_directory.touch()
 
     backup = back_up_survivor(waiting_deployment, tmp_path / "backup")
@@ -49,7 +49,7 @@ def test_pin_that_is_lost_during_the_backup_is_reported(deployment, tmp_path, mo
 
     def delete_pin_and_download(urls, credential, request_path, *arguments):
         if request_path.startswith("/checkpoint"):
-            shutil.rmtree(deployment.get_data_directory(0) / "checkpoints")
+            (deployment.get_data_directory(0) / "checkpoints").rename(tempfile.mkdtemp(dir=tmp_path))
         download_file(urls, credential, request_path, *arguments)
 
     monkeypatch.setattr("splittune.operations.recovery.backup.download_file", delete_pin_and_download)

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import shutil
 import signal
 import subprocess
@@ -12,8 +13,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splittune.common.durability import hash_file
 from splittune.device import Device
-from splittune.device.replay.front import Front
+from splittune.device.replay.front import Front, read_header
+from splittune.device.state import SNAPSHOT_FORMAT_VERSION
+from splittune.job.bundle import MANIFEST_FILE_NAME
 from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import Grant
 from tests.support.backups import load_state
@@ -219,8 +223,16 @@ def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch
             assert (device.step_count, device.compute_digest()) == (10, expected_digest.strip())
         return len(replayed_steps)
 
-    with monkeypatch.context() as patch:  # Only its format version keeps the released snapshot from use.
-        patch.setattr("splittune.device.state.SNAPSHOT_FORMAT_VERSION", 1)
+    def read_upgraded_header(file):
+        header = json.loads(bytes(read_header(file)))
+        [manifest_path] = arguments[2].rglob(MANIFEST_FILE_NAME)
+        header["__metadata__"].update(
+            format_version=str(SNAPSHOT_FORMAT_VERSION), manifest_sha256=hash_file(manifest_path)
+        )
+        return json.dumps(header)
+
+    with monkeypatch.context() as patch:  # Only those two fields keep the released snapshot from use.
+        patch.setattr("splittune.device.state.read_header", read_upgraded_header)
         assert count_replayed_steps() == 2  # Those after the snapshot.
     # The first start replays the log and replaces the snapshot, and the second replays nothing.
     assert [count_replayed_steps(), count_replayed_steps()] == [10, 0]

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 
 from splittune.cli.main import main
 from splittune.common.durability import hash_file
@@ -118,8 +117,8 @@ def test_lost_pinned_checkpoint_gives_a_warning_and_a_backup_that_says_so(create
         client.pin_checkpoint()
         for index in range(2):
             deployment.server_faults[index].set_faults(blocked_copy="pinned checkpoint")
-        for index in range(2):
-            shutil.rmtree(deployment.get_data_directory(index) / "checkpoints")
+        for index in range(2):  # A rename is atomic, although the server may be writing a temporary file.
+            (deployment.get_data_directory(index) / "checkpoints").rename(tmp_path / f"lost-{index}")
         assert "missing_checkpoint" in list_warning_kinds(client)
     assert run_backup(deployment, tmp_path / "backup").is_pinned_checkpoint_missing
 
