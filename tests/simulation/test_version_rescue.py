@@ -225,16 +225,51 @@ def test_log_keeps_its_entries_until_the_digest_of_the_next_snapshot_is_confirme
         restart_without_disks(simulation, ["s0", "s1"])
 
 
-@pytest.mark.xfail(strict=True, reason="The first commit with new holders waits for their snapshots.")
-def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch):
-    simulation, sync_file = Simulation(6, server_count=4, lag_timeout_seconds=60), SimulatedDisk.sync
+def delay_snapshots(monkeypatch, names, delay_seconds):
+    """Delay each sync of a snapshot on the disks in names, which may change later."""
+    sync_file = SimulatedDisk.sync
 
     async def sync_slowly(disk, name):
-        await asyncio.sleep(5 * name.startswith("snapshot"))
+        await asyncio.sleep(delay_seconds * (name.startswith("snapshot") and disk.process.name in names))
         await sync_file(disk, name)
+
+    monkeypatch.setattr(SimulatedDisk, "sync", sync_slowly)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("has_same_holders", [False, True])
+def test_first_commit_of_an_epoch_counts_no_snapshot_below_its_watermark(monkeypatch, has_same_holders, seed):
+    simulation, slow_names = Simulation(seed, server_count=4, min_member_count=3 + has_same_holders), {"s3"}
+
+    def is_last_holder_behind():
+        record, entries = simulation.record, parse_entry_names(simulation.disks["s3"].synced_files)
+        version = max(entry.version for entry in entries if entry.kind is EntryKind.SNAPSHOT)
+        return record.snapshot_version <= version < record.get_next_watermark()
+
+    @run_after_warm_up(simulation)
+    async def lose_one_disk_then_two():
+        await simulation.wait_until(lambda: not is_last_holder_behind())
+        delay_snapshots(monkeypatch, slow_names, 1.0)
+        await simulation.wait_until(is_last_holder_behind)
+        epoch = simulation.record.epoch
+        slow_names.add("s0")
+        restart_without_disks(simulation, ["s0"])
+        if not has_same_holders:
+            simulation.kill_process("s0")
+        await simulation.wait_until(lambda: simulation.record.commit_epoch > epoch)
+        await asyncio.sleep(0.2)  # For the truncation of the logs.
+        assert len(simulation.record.holders) == 3 + has_same_holders
+        assert count_real_copies(simulation) >= 3
+        monkeypatch.undo()
+        restart_without_disks(simulation, ["s1", "s2"])
+
+
+@pytest.mark.xfail(strict=True, reason="The first commit with new holders waits for their snapshots.")
+def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch):
+    simulation = Simulation(6, server_count=4, lag_timeout_seconds=60)
 
     @run_after_warm_up(simulation)
     async def stop_member():
-        monkeypatch.setattr(SimulatedDisk, "sync", sync_slowly)
+        delay_snapshots(monkeypatch, simulation.names, 5)
         simulation.processes["s3"].member.leave()
         assert await measure_commit_gap(simulation, 3) < 5

@@ -116,10 +116,10 @@ class RoundCommit:
         """
         context, record, epoch = self._context, self._record, self._record.epoch
         coverage = context.committed_log.get_coverage(record)
-        # An epoch's first commit restores every copy.
+        # An epoch's first commit restores every copy, from the watermark of its manifest on.
         if record.commit_epoch != epoch and not (
             self._has_same_holders
-            and coverage.has_all_pieces(record.snapshot_version, record.version, is_holder=True)
+            and coverage.has_all_pieces(record.get_next_watermark(), record.version, is_holder=True)
         ):
             context.log_writer.submit_snapshot(self._entry._replace(kind=EntryKind.SNAPSHOT), self._parts)
             return self._entry.version, True
