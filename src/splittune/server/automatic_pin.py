@@ -22,7 +22,7 @@ from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 from splittune.protocol.status import PoolStatus, WarningKind
 from splittune.replication.interface import PoolUnavailableError
-from splittune.server.monitoring.curves import compute_stride_steps
+from splittune.server.monitoring.curves import has_first_point
 from splittune.server.monitoring.training_warnings import has_regressed
 from splittune.server.pin_comparison import PinComparison
 from splittune.server.services import Services
@@ -161,5 +161,4 @@ def _has_loss_evidence(status: PoolStatus, step_count: int) -> bool:
     curve = status.health.loss_curve
     if not curve or curve[-1].step_number < step_count:
         return False
-    has_missing_history = _has_warning(status, WarningKind.MISSING_HISTORY)
-    return has_missing_history or curve[0].step_number <= compute_stride_steps(curve[-1].step_number)
+    return has_first_point(curve) or _has_warning(status, WarningKind.MISSING_HISTORY)

@@ -11,9 +11,11 @@ from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.control import SetRevoked
 from splittune.protocol.status import HeldoutPoint, SiteStatus
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
+from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.server.monitoring.curves import LossCurve
 from splittune.server.monitoring.quality import build_health, build_site_fields
+from splittune.server.monitoring.status import _refresh_source
 from splittune.server.monitoring.training_warnings import find_training_warnings
 from tests.support.rounds import ScoredStep, commit_round
 
@@ -25,6 +27,7 @@ class Training:
         self.ledger = Ledger("job", 10**9)
         self.heldout_losses = []
         self.rng = np.random.default_rng(0)
+        self.missing_step_numbers = range(0)
         self._records = []
         for loss in [*np.linspace(6, 3, 10), *[3] * 10]:
             self.commit_steps(self.build_steps(loss))
@@ -43,12 +46,14 @@ class Training:
         self._records.append(self.ledger.last_records)
 
     async def read_steps(self, first_step_number, count):
+        if first_step_number in self.missing_step_numbers:
+            raise PoolUnavailableError(f"no member holds {first_step_number=}")
         return np.concatenate(self._records)[first_step_number - 1 :][:count]
 
     def build_status(self, unix_time=1000.0):
         ledger = self.ledger
         curve = LossCurve(SimpleNamespace(ledger=ledger, history=self))
-        asyncio.run(curve.refresh_points())
+        asyncio.run(_refresh_source(curve.refresh_points()))
         heldout_curve = [
             HeldoutPoint(step_number=index, version=index, loss=loss, unix_time=900.0)
             for index, loss in enumerate(self.heldout_losses)
@@ -245,6 +250,19 @@ def test_losses_give_their_warning(training, training_loss, heldout_losses, expe
     for _ in range(15):
         training.commit_steps(training.build_steps(training_loss, unseen_token_count=0))
     assert list(training.get_warnings()) == expected_kinds
+
+
+@pytest.mark.parametrize("loss", [7.5, 3.0])
+@pytest.mark.parametrize("first_step_number", [1, 2400])
+def test_gap_in_the_step_history_does_not_change_the_divergence_warning(training, first_step_number, loss):
+    for _ in range(15):
+        training.commit_steps(training.build_steps(loss, unseen_token_count=0))
+    expected_kinds, curve = list(training.get_warnings()), training.build_status().health.loss_curve
+
+    training.missing_step_numbers = range(first_step_number, 2500)
+
+    assert list(training.get_warnings()) == expected_kinds == ["divergence"] * (loss > 6)
+    assert (curve[0] in training.build_status().health.loss_curve) == (first_step_number > 1)
 
 
 def test_noise_in_the_scalars_of_all_devices_is_reported(training):

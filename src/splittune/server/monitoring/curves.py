@@ -13,6 +13,7 @@ import numpy as np
 from splittune.common.credentials import write_private_file
 from splittune.protocol.status import HeldoutPoint, LossPoint
 from splittune.protocol.step_records import StepRecords, is_uploaded
+from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
@@ -34,6 +35,10 @@ def compute_stride_steps(step_count: int) -> int:
     return max(_MIN_STRIDE_STEPS, 1 << (step_count // _MAX_POINT_COUNT).bit_length())
 
 
+def has_first_point(curve: list[LossPoint]) -> bool:
+    return curve[0].step_number <= compute_stride_steps(curve[-1].step_number)
+
+
 class LossCurve:
     """Samples the step history at a stride that doubles as the history grows."""
 
@@ -45,27 +50,36 @@ class LossCurve:
         return [self._points[key] for key in sorted(self._points)]
 
     async def refresh_points(self) -> None:
-        """Raises PoolUnavailableError. The points read before an error or a cancellation are kept."""
+        """Raises PoolUnavailableError for a gap in the last point. A cancellation keeps the points so far."""
         step_count = self._member.ledger.step_count
         stride = compute_stride_steps(step_count)
         ends = [*range(stride, step_count, stride), step_count]
         keys = [(end, min(end, stride, _MAX_STEPS_PER_POINT)) for end in ends if end]
         self._points = {key: self._points[key] for key in keys if key in self._points}
-        for end, count in reversed(keys):
+        # `divergence` compares the two ends, so they come first.
+        for end, count in [*keys[-1:], *keys[:1], *reversed(keys[1:-1])]:
             if (end, count) not in self._points:
-                records = await self._member.history.read_steps(end - count + 1, count)
-                if (is_kept := is_uploaded(records)).any():
-                    records = records[is_kept]
-                _, device_indexes = np.unique(records["device_key"], return_inverse=True)
-                device_losses = np.bincount(device_indexes, records["loss"]) / np.bincount(device_indexes)
-                self._points[end, count] = LossPoint(
-                    step_number=end,
-                    version=int(records["scored_version"][-1]),
-                    loss=compute_mean_loss(records),
-                    scalar_rms=float(np.sqrt(np.square(records["scalar"], dtype=np.float64).mean())),
-                    median_loss=float(np.median(device_losses)),
-                    device_count=len(device_losses),
-                )
+                try:
+                    records = await self._member.history.read_steps(end - count + 1, count)
+                    self._points[end, count] = _build_point(records, end)
+                except PoolUnavailableError:
+                    if end == step_count:  # An earlier point would pass for the latest loss.
+                        raise
+
+
+def _build_point(records: StepRecords, step_number: int) -> LossPoint:
+    if (is_kept := is_uploaded(records)).any():
+        records = records[is_kept]
+    _, device_indexes = np.unique(records["device_key"], return_inverse=True)
+    device_losses = np.bincount(device_indexes, records["loss"]) / np.bincount(device_indexes)
+    return LossPoint(
+        step_number=step_number,
+        version=int(records["scored_version"][-1]),
+        loss=compute_mean_loss(records),
+        scalar_rms=float(np.sqrt(np.square(records["scalar"], dtype=np.float64).mean())),
+        median_loss=float(np.median(device_losses)),
+        device_count=len(device_losses),
+    )
 
 
 class _HeldoutState(msgspec.Struct):

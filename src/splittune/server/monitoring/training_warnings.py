@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from splittune.protocol.status import PoolStatus, PoolWarning, SiteStatus, TrainingHealth, WarningKind
 from splittune.replication.state.statistics import MAX_LOSS_NATS, OTHER_SITES
+from splittune.server.monitoring.curves import has_first_point
 
 _MIN_SCALAR_AGREEMENT = 0.7
 # A loss has risen if it exceeds ratio * baseline + margin in nats (journal/0176).
@@ -62,8 +63,9 @@ def _describe_divergence(health: TrainingHealth, sites: Sequence[SiteStatus]) ->
     if health.heldout_loss is not None and not math.isfinite(health.heldout_loss):
         return f"held-out loss is {health.heldout_loss}"
     initial_losses = [site.initial_loss or site.recent_loss or 0.0 for site in sites if not site.is_outlying]
-    # The first point may already cover diverged rounds.
-    baseline = min(max(health.loss_curve[0].median_loss, *initial_losses, 0.0), MAX_LOSS_NATS)
+    if has_first_point(health.loss_curve) or not any(initial_losses):
+        initial_losses.append(health.loss_curve[0].median_loss)
+    baseline = min(max(initial_losses), MAX_LOSS_NATS)  # The first point may already cover diverged rounds.
     last_point = health.loss_curve[-1]
     point_count = 1 if last_point.device_count >= _MIN_CONCLUSIVE_DEVICE_COUNT else _DIVERGENCE_POINT_COUNT
     if all(
