@@ -54,7 +54,7 @@ class InsufficientEvidenceError(SplittuneError):
 async def recover_record(
     metadata: MetadataStore,
     reports: Sequence[LogReport],
-    manifest: Manifest,
+    manifest: Manifest | None,
     base_digest: bytes,
     tile_sizes: Sequence[int],
     *,
@@ -69,27 +69,25 @@ async def recover_record(
     stored = decode_intact_record(value := await metadata.get(POOL_KEY))
     if stored and stored.pool_id == reports[0].pool_id and not stored.replaced_by:
         # A restore with an earlier release has left the previous pool's record, which this does not concern.
+        timeline = (manifest and manifest.timeline) or 0
         previous_pools = [
             pool
             for pool in previous_pools
-            if pool.record.pool_id == stored.pool_id or (pool.record.timeline or 0) > (manifest.timeline or 0)
+            if pool.record.pool_id == stored.pool_id or (pool.record.timeline or 0) > timeline
         ]
     old_records = [*filter(None, [stored]), *(pool.record for pool in previous_pools)]
     epochs = [item.entry.epoch for report in reports for item in report.entries]
     epoch = max(epochs + [old.epoch for old in old_records]) + _EPOCH_MARGIN
     positions = {r.member_id: find_last_position(item.entry for item in r.entries) for r in reports}
     unacked_rounds = _find_unacked_rounds(stored, reports, tile_sizes)
-    reports = [r for r in _omit_rounds(reports, unacked_rounds) if _includes_report(manifest, r)]
+    reports = [
+        r for r in _omit_rounds(reports, unacked_rounds) if not manifest or _includes_report(manifest, r)
+    ]
     record = PoolRecord(
         pool_id=reports[0].pool_id, job_id=reports[0].job_id, base_digest=base_digest, epoch=epoch
     )
-    manifests_by_hash = {candidate.compute_hash(): candidate for candidate in _count_manifests(reports)}
-    chain = [manifest]
-    while chain[-1].version > manifest.snapshot_version and chain[-1].parent_hash in manifests_by_hash:
-        chain.append(manifests_by_hash[chain[-1].parent_hash])
-    record = functools.reduce(PoolRecord.commit_round, reversed(chain), record)
-    if not _may_have_quorum(manifest, reports, tile_sizes, counts_damaged=False):
-        record = msgspec.structs.replace(record, lacks_copies=True)
+    if manifest:
+        record = _commit_logged_rounds(record, manifest, reports, tile_sizes)
 
     _check_job(record, reports, old_records, allows_loss=allows_loss)
     abandoned = [old for old in old_records if _has_lost_commits(old, record, reports, tile_sizes)]
@@ -121,7 +119,8 @@ async def recover_record(
     record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
     if not allows_loss:
         member_ids = {holder.member_id for holder in record.holders}
-        if not member_ids <= positions.keys():  # The lost holder may have continued with any other server.
+        # A lost holder may have continued with any other server. Version 0 has no holders.
+        if not (member_ids and member_ids <= positions.keys()):
             member_ids |= {report.member_id for report in reports}
         unchecked = {member_id: positions.get(member_id) for member_id in sorted(member_ids)}
         record = msgspec.structs.replace(record, unchecked_reports=unchecked)
@@ -132,6 +131,19 @@ async def recover_record(
         await store_shared_settings(record.job_id, settings, metadata)
     if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
         raise SplittuneError("the pool record changed during the recovery; stop every server first")
+    return record
+
+
+def _commit_logged_rounds(
+    record: PoolRecord, manifest: Manifest, reports: Sequence[LogReport], tile_sizes: Sequence[int]
+) -> PoolRecord:
+    manifests_by_hash = {candidate.compute_hash(): candidate for candidate in _count_manifests(reports)}
+    chain = [manifest]
+    while chain[-1].version > manifest.snapshot_version and chain[-1].parent_hash in manifests_by_hash:
+        chain.append(manifests_by_hash[chain[-1].parent_hash])
+    record = functools.reduce(PoolRecord.commit_round, reversed(chain), record)
+    if not _may_have_quorum(manifest, reports, tile_sizes, counts_damaged=False):
+        record = msgspec.structs.replace(record, lacks_copies=True)
     return record
 
 
@@ -150,14 +162,14 @@ async def _check_ticket_evidence(metadata: MetadataStore, record: PoolRecord, *,
 
 def _build_ticket_limit(
     record: PoolRecord,
-    manifest: Manifest,
+    manifest: Manifest | None,
     rollback: RecordRollback | None,
     old_records: Sequence[PoolRecord],
     abandoned: Sequence[PoolRecord],
 ) -> TicketLimit | None:
     """Return a new limit if rollback starts a timeline without `confirm-access`, or else the last one."""
     timeline, stored_limit = record.timeline or 0, _find_ticket_limit(record, old_records)
-    limit = manifest.ticket_limit or stored_limit
+    limit = (manifest and manifest.ticket_limit) or stored_limit
     if not rollback or rollback.suspends_access or rollback.timeline <= timeline:
         return limit
     if not abandoned:
@@ -312,11 +324,12 @@ def select_last_round(
     *,
     allows_loss: bool = False,
     stored: PoolRecord | None = None,
-) -> Manifest:
-    """Return a round that includes every committed one. Raises InsufficientEvidenceError.
+) -> Manifest | None:
+    """Return a round that includes every committed one, or None if the pool has committed no round.
 
     Every server of the pool must be in reports or in lost_member_ids. allows_loss accepts the risk that
     several lost members continued without the others. stored is the record in the metadata store.
+    Raises InsufficientEvidenceError.
     """
     _check_reports(reports, lost_member_ids)
     if len(set(lost_member_ids)) > 1 and not allows_loss:
@@ -325,6 +338,9 @@ def select_last_round(
             "pass --allow-possible-loss to recover the last round that the others know"
         )
     reports = _omit_rounds(reports, _find_unacked_rounds(stored, reports, tile_sizes))
+    if not _count_manifests(reports):
+        _check_no_commit(reports, lost_member_ids, stored, allows_loss=allows_loss)
+        return None
     current_reports = _omit_abandoned_reports(reports)
     latest = _select_latest_manifest(reports, current_reports)
     reports = [report for report in reports if _includes_report(latest, report)]
@@ -346,6 +362,9 @@ def select_last_round(
         )
 
     selected = parent if _must_discard(latest, reports, tile_sizes) else latest
+    if selected is None and latest.version == 1:
+        _check_no_commit(reports, lost_member_ids, stored, allows_loss=allows_loss)
+        return None
     if selected is None:
         raise InsufficientEvidenceError(f"version={latest.version} is incomplete and no log holds its parent")
     for entry, name, holder_ids in _find_missing_blobs(selected, reports, tile_sizes):
@@ -353,16 +372,42 @@ def select_last_round(
             f"version={selected.version} may have been committed, but none of {sorted(holder_ids)} reports "
             f"an intact {name} in {entry.file_name}"
         )
-    for report in current_reports:
+    _check_no_later_commit(current_reports, selected.version, selected.step_count)
+    return selected
+
+
+def _check_no_later_commit(reports: Sequence[LogReport], version: int, step_count: int) -> None:
+    for report in reports:
         # An entry for version v + 1 proves that version v was committed.
-        if report.last_step_number > selected.step_count or any(
-            item.entry.version > selected.version + 1 for item in report.entries
+        if report.last_step_number > step_count or any(
+            item.entry.version > version + 1 for item in report.entries
         ):
             raise InsufficientEvidenceError(
-                f"the disk of member_id={report.member_id} proves a commit after version={selected.version}, "
+                f"the disk of member_id={report.member_id} proves a commit after {version=}, "
                 "the last one whose data is complete"
             )
-    return selected
+
+
+def _check_no_commit(
+    reports: Sequence[LogReport],
+    lost_member_ids: Collection[str],
+    stored: PoolRecord | None,
+    *,
+    allows_loss: bool,
+) -> None:
+    """Raise unless the pool is at version 0. Without a round, only stored names the pool's members."""
+    _check_no_later_commit(reports, version=0, step_count=0)
+    is_confirmed = (
+        stored is not None
+        and (stored.pool_id, stored.version) == (reports[0].pool_id, 0)
+        and {member.member_id for member in stored.members} <= {report.member_id for report in reports}
+        and not lost_member_ids
+    )
+    if not (is_confirmed or allows_loss):
+        raise InsufficientEvidenceError(
+            "no report contains an intact round; add the reports of the pool's members, or pass "
+            "--allow-possible-loss if the pool has never acked a step"
+        )
 
 
 def _omit_abandoned_reports(reports: Sequence[LogReport]) -> list[LogReport]:
@@ -379,8 +424,6 @@ def _omit_abandoned_reports(reports: Sequence[LogReport]) -> list[LogReport]:
 def _select_latest_manifest(reports: Sequence[LogReport], current_reports: Sequence[LogReport]) -> Manifest:
     """Return the latest logged round that includes every commit that current_reports prove."""
     counts = _count_manifests(reports)
-    if not counts:
-        raise InsufficientEvidenceError("no report contains an intact round")
     manifests = sorted(counts, key=lambda m: (_get_round_entry(m), counts[m]), reverse=True)
     for manifest in manifests:
         if all(_includes_report(manifest, report) for report in current_reports):

@@ -182,7 +182,10 @@ class OperatorApi:
         return web.Response(text="ok\n")
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
-        is_ready = self._services.member.is_serving and not self._services.scheduler.is_draining
+        member = self._services.member  # At version 0, no round has shown that the pool can commit.
+        is_ready = (
+            member.is_serving and member.ledger.version > 0 and not self._services.scheduler.is_draining
+        )
         return web.Response(text="ready\n") if is_ready else web.Response(status=503, text="not ready\n")
 
     async def _get_status(self, request: web.Request) -> web.StreamResponse:
