@@ -9,13 +9,16 @@ Otherwise the first to return gets a round of its own, and large rounds alternat
 (journal/0292).
 """
 
+import bisect
 import math
+from collections import deque
 
 from splittune.server.admission.load import CapacityEstimator
 from splittune.server.admission.step_queue import StepQueue
 
 _BATCH_STEP_COUNT = 150  # This many steps in the whole pool justify a round.
 _PACED_SAMPLE_COUNT = 16
+_MAX_COMMIT_COUNT = 256
 _MAX_HELD_FRACTION = 0.25  # Of the previous round. Holding a larger group costs more than its own round.
 _RETURN_MARGIN = 1.25
 
@@ -25,6 +28,22 @@ _PACED_TURNAROUND_ROUNDS = 1.0
 _SAMPLE_EXPIRY_ROUNDS = 3.0  # A closed-loop device would have uploaded again by then.
 _LIGHT_PERIOD_ROUNDS = 0.9  # Between two rounds that have fewer steps than justify one (journal/0253).
 _MIN_BATCH_ROUNDS = 0.3  # A wait this short also leaves time to detect a silent server (journal/0207).
+
+
+class CommitTimes:
+    """When this server observed recent commits. A balancer sends a device's steps to different servers."""
+
+    def __init__(self) -> None:
+        self._commits: deque[tuple[int, float]] = deque(maxlen=_MAX_COMMIT_COUNT)  # Step count and time.
+
+    def record_step_count(self, step_count: int, now: float) -> None:
+        if not self._commits or step_count != self._commits[-1][0]:
+            self._commits.append((step_count, now))
+
+    def get_commit_time(self, step_number: int) -> float:
+        """Return -inf for a step up to the oldest recorded count, since it can have any age."""
+        index = bisect.bisect_left(self._commits, (step_number, -math.inf))
+        return self._commits[index][1] if 0 < index < len(self._commits) else -math.inf
 
 
 class RoundPacer:
@@ -50,7 +69,7 @@ class RoundPacer:
         self._has_requeued_steps = True
 
     def record_turnaround(self, turnaround_seconds: float, now: float) -> None:
-        """Observe the time from a device's ack to its next upload; infinite for its first upload here."""
+        """Observe the time from a device's ack on any server to its next upload; infinite if unknown."""
         if turnaround_seconds < math.inf:
             is_paced = turnaround_seconds > _PACED_TURNAROUND_ROUNDS * self._capacity.target_round_seconds
             self._sample_count = min(self._sample_count + 1, _PACED_SAMPLE_COUNT)

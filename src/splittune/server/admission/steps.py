@@ -19,6 +19,7 @@ from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
 from splittune.server.admission.announced_servers import AnnouncedServers
 from splittune.server.admission.device_states import DeviceAdmission, DeviceAdmissions
+from splittune.server.admission.pacing import CommitTimes
 from splittune.server.admission.quarantine import is_device_deferred
 from splittune.server.admission.rollback import RollbackDetector
 from splittune.server.admission.routing import DecayingCount
@@ -71,6 +72,7 @@ class StepService:
         self.rollback_detector = RollbackDetector(member, self._current_ledger.wait_for_call)
         self._last_serving_time = -math.inf
         self._uploads = DecayingCount(_UPLOAD_RATE_ROUNDS * settings.target_round_seconds)
+        self._commit_times = CommitTimes()
         self._announced_servers = AnnouncedServers()
         scheduler.round_observers.append(self._record_round)
 
@@ -290,6 +292,9 @@ class StepService:
             unix_time=time.time(),
             times=StepTimes(granted=now - (time.time() - ticket.issued_at_seconds), received=now),
         )
+        if (record := ledger.get_last_record(device.device_key)) is not None:
+            commit_time = self._commit_times.get_commit_time(int(record["step_number"]))
+            device.last_ack_time = max(device.last_ack_time, commit_time)
         self._scheduler.enqueue_step(device, step)
         self._uploads.add_one(now)
         self._pending_steps[step.device_key, step.sequence] = step
@@ -316,4 +321,5 @@ class StepService:
     def _observe_ledger(self) -> None:
         ledger = self._member.ledger
         self._statistics.record_version(ledger.version, ledger.step_count)
+        self._commit_times.record_step_count(ledger.step_count, self._loop.time())
         self._scheduler.sites.set_limits(ledger.control.site_steps_per_second)
