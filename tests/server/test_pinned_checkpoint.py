@@ -149,3 +149,28 @@ def test_pin_is_no_copy_after_the_replacement_of_its_directory(tmp_path):
     store.forget_files()
 
     assert not probes[0]()
+
+
+@pytest.mark.parametrize("is_other_zone_reachable", [False, True])
+def test_pin_commits_only_with_a_copy_in_a_second_zone(tmp_path, is_other_zone_reachable):
+    servers, commands = [SimpleNamespace(member_id=n, zone=n[0]) for n in ("a0", "a1", "a2", "b0")], []
+
+    def send_request(method, peer, *_):
+        if peer.zone == "b" and not is_other_zone_reachable:
+            raise ConnectionError("injected failure")
+        return contextlib.nullcontext()
+
+    member = SimpleNamespace(
+        set_checkpoint_probe=lambda _: None,
+        get_status=lambda: SimpleNamespace(member_id="a0", members=servers, registered_members=servers),
+        execute_command=lambda command: asyncio.sleep(0, commands.append(command)),
+    )
+    peers, cost = SimpleNamespace(send_request=send_request), SimpleNamespace(get_log_bytes=lambda _: 0)
+    store = CheckpointStore(tmp_path, member, None, peers, 1.0, cost)
+    (tmp_path / "export").touch()
+    expectation = pytest.raises(PoolUnavailableError, match="only in zone='a'")
+
+    with contextlib.nullcontext() if is_other_zone_reachable else expectation:
+        asyncio.run(store.pin_file(tmp_path / "export", PinnedCheckpoint(1, "0" * 64), 0))
+
+    assert len(commands) == is_other_zone_reachable

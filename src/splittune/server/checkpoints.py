@@ -2,9 +2,9 @@
 
 A download is first written to a temporary file, so that a slow client never holds a version.
 
-A pinned checkpoint cannot be recomputed. It is durable on 3 members (or on all, if there are fewer)
-before the command that pins it commits, and every other member then copies it in the background. Each
-server rereads its copy at intervals, so that damage is repaired while other copies are intact.
+A pinned checkpoint cannot be recomputed. It is durable on 3 members (or on all, if there are fewer), in 2
+zones if there are several, before the command that pins it commits. Every other member then copies it in the
+background. Each server rereads its copy at intervals, so that damage is repaired while others are intact.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ from splittune.model.checkpoint_files import write_checkpoint
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
-from splittune.replication.formats.placement import COPY_COUNT
+from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.formats.round_log import parse_entry_names
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
@@ -249,6 +249,10 @@ class CheckpointStore:
                 await self._request_copy(peer, sha256)
                 zones.append(peer.zone)
                 holders.append(peer)
+        if not can_lose_any_zone(zones, (info.zone for info in status.members)):
+            raise PoolUnavailableError(
+                f"the checkpoint has copies only in zone={zones[0]!r}; expected 2 zones"
+            )
         return holders
 
     async def _request_copy(self, peer: MemberInfo, sha256: str) -> None:
