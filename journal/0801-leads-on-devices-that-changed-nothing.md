@@ -9,4 +9,3 @@ These leads came from independent, model-labelled readings of the journal and th
 | Devices on a shared link collapsed into timeouts | The fix of [0471](0471-recovering-on-a-shared-link.md) is still measured with only 180 devices. |
 | Four failures that were seen once: [0090](0090-independent-check.md), [0157](0157-light-rounds.md), [0180](0180-upgrading-from-the-release.md) and [0313](0313-leaving-a-server-that-is-cut-off.md) | Not investigated further. |
 | Nothing warns before a certificate expires | `doctor` warns 30 days ahead, which is all that the manual promises. |
-| `synchronize` and `complete` outlast `timeout_seconds` on a slow link; an independent test measured 21 s against 2 s | The value limits each wait and the retries, as in 0.3.0. As a limit of the whole call, its default of 60 s would fail a large bundle's download or a long replay. The manual now says so. |

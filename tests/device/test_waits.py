@@ -5,11 +5,13 @@ import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 from splittune.common.errors import SplittuneError
 from splittune.device import Device, StepStatus
+from splittune.device.download import RANGE_SIZE_BYTES
 from splittune.protocol.connection import PoolConnection
 from splittune.protocol.events import SubmitEvent
 from splittune.protocol.messages import RefusalCause
@@ -144,3 +146,72 @@ def test_slow_resolver_gets_the_timeout_of_the_request(pool, monkeypatch):
     connection = PoolConnection([pool.urls[0].replace("127.0.0.1", "localhost")], pool.credential)
     assert connection.send_request("GET", "/v1/job", timeout_seconds=60).status == 200
     connection.close()
+
+
+@pytest.fixture
+def delay_reply(monkeypatch):
+    """Return a fault during which 100 s pass on the clock of the device's deadlines."""
+
+    def delay_reply(execute):
+        delays.append(100.0)
+        return execute()
+
+    delays = []
+    clock = SimpleNamespace(
+        monotonic=lambda: time.monotonic() + sum(delays), time=time.time, sleep=time.sleep
+    )
+    monkeypatch.setattr("splittune.device.device.time", clock)
+    return delay_reply
+
+
+@pytest.mark.parametrize("request_name", ["bundle/bundle.json", "history", "predict"])
+def test_timeout_ends_a_completion_that_makes_progress(pool, open_device, delay_reply, request_name):
+    with open_device("first") as device:
+        device.train(10)
+    pool.predicted_token_ids.extend([70] * 2)
+    pool.faults[request_name].append(delay_reply)
+    with open_device() as device, pytest.raises(SplittuneError, match="timed out"):
+        device.complete("pallet", max_token_count=2, timeout_seconds=90)
+
+    assert pool.requests[-1][1] == request_name
+    assert len(pool.predict_requests) <= 1
+
+
+def test_timeout_ends_a_download_of_the_history_and_the_next_call_resumes(pool, open_device, delay_reply):
+    with open_device("first") as device:
+        device.train(20)
+    pool.requests.clear()
+    pool.faults["history"].extend([delay_reply] * 2)
+    with open_device() as device:
+        with pytest.raises(SplittuneError, match="timed out"):
+            device.synchronize(timeout_seconds=90)
+        assert device.run_step(timeout_seconds=90).status is StepStatus.TIMED_OUT
+        assert device.synchronize(timeout_seconds=90) == 20
+
+    assert [name for _, name in pool.requests].count("history") == 3
+
+
+def test_timeout_ends_a_range_and_keeps_its_start(pool, open_device, delay_reply):
+    path = pool.job.bundle_directory / "front.safetensors"
+    pool.faults[f"bundle/{path.name}"].append(delay_reply)
+    with open_device() as device:
+        with pytest.raises(SplittuneError, match="timed out"):
+            device.synchronize(timeout_seconds=90)
+        device.synchronize()
+
+    starts = [start for name, start in pool.ranges if name == path.name]
+    assert starts[0] == 0 < starts[1] < min(RANGE_SIZE_BYTES, path.stat().st_size)
+
+
+def test_default_timeout_restarts_after_progress(pool, open_device, delay_reply):
+    pool.predicted_token_ids.extend([70] * 2)
+    pool.faults["bundle/bundle.json"].append(delay_reply)
+    pool.faults["predict"].extend([refuse_request(RefusalCause.OVERLOADED), delay_reply] * 2)
+    with open_device() as device:
+        assert device.complete("pallet", max_token_count=2)
+
+        pool.faults["predict"].append(
+            lambda _: delay_reply(lambda: refuse_request(RefusalCause.OVERLOADED)(_))
+        )
+        with pytest.raises(SplittuneError, match="timed out"):
+            device.complete("pallet")

@@ -25,7 +25,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_weights_argument(parser, "the back's weights (default: those of the pin, or else average)")
     parser.add_argument("--max-tokens", type=parse_count, default=32, help="longest continuation")
     parser.add_argument(
-        "--timeout-seconds", type=parse_positive_number, default=60.0, help="how long to wait for the pool"
+        "--timeout-seconds",
+        type=parse_positive_number,
+        help="how long to wait for the pool, downloads included (default: until 60 s pass without progress)",
     )
 
 
@@ -52,7 +54,7 @@ def _complete_text(arguments: argparse.Namespace) -> "Completion":
     def run_device(data_directory: Path) -> "Completion":
         with Device(arguments.url, arguments.credential, data_directory, runtime=runtime) as device:
             return device.request_completion(
-                arguments.text, arguments.max_tokens, arguments.timeout_seconds, arguments.weights
+                arguments.text, arguments.max_tokens, arguments.timeout_seconds or ..., arguments.weights
             )
 
     if arguments.data_directory is not None:

@@ -9,7 +9,7 @@ import logging
 import math
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from typing import Any, NoReturn, TypeVar, cast
 
@@ -100,6 +100,8 @@ class DeviceClient:
         self.sequence = 0
         self.due_time = 0.0
         self.max_timeout_seconds = math.inf
+        self.should_continue: Callable[[], bool] = lambda: True  # Applies in operations of many requests.
+        self.progress_count = 0  # Of the calls of `record_progress`.
         # These describe the latest request.
         self.request_name = ""
         self.sent_time = 0.0
@@ -130,10 +132,17 @@ class DeviceClient:
         self.connection.servers.set_announced_urls(job.server_urls)
         return job
 
+    def record_progress(self) -> None:
+        """Call where an operation has advanced and can resume. Raises RetryableError unless it may go on."""
+        self.progress_count += 1
+        if not self.should_continue():
+            raise RetryableError(f"the call was interrupted after a request of /v1/{self.request_name}", 0.0)
+
     def read_bundle_range(self, name: str, start: int, end: int) -> bytes:
-        """Return bytes start to end - 1 of a bundle file."""
-        response = self._send_request(f"bundle/{name}", headers={"Range": f"bytes={start}-{end - 1}"})
-        if response.status != HTTPStatus.PARTIAL_CONTENT or len(response.body) != end - start:
+        """Return bytes start to end - 1 of a bundle file, or fewer once should_continue returns False."""
+        headers = {"Range": f"bytes={start}-{end - 1}"}
+        response = self._send_request(f"bundle/{name}", headers=headers, should_continue=self.should_continue)
+        if response.status != HTTPStatus.PARTIAL_CONTENT or not 0 < len(response.body) <= end - start:
             return self._decode_reply(response, bytes)  # Raises: no reply has this type.
         self._record_success()
         return response.body
@@ -205,7 +214,11 @@ class DeviceClient:
         )
 
     def _send_request(
-        self, name: str, body: bytes | None = None, headers: dict[str, str] | None = None
+        self,
+        name: str,
+        body: bytes | None = None,
+        headers: dict[str, str] | None = None,
+        should_continue: Callable[[], bool] = lambda: True,
     ) -> Response:
         self.request_name, self.sent_time = name, time.time()
         start_time = time.monotonic()
@@ -230,6 +243,7 @@ class DeviceClient:
                 timeout_seconds=timeout_seconds,
                 inactivity=inactivity,
                 headers=headers,
+                should_continue=should_continue,
             )
         except ConnectionFailedError as error:
             self._record_failure(TimeoutEvent, message=str(error))

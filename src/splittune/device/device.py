@@ -10,6 +10,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from types import EllipsisType
 from typing import Self, TypeVar
 
 from splittune.common.checked_file import DamagedFileError
@@ -29,6 +30,7 @@ from splittune.device.state import DeviceState, FrontState
 from splittune.protocol.messages import JobDescription, RefusalCause, RejectionCause, WeightKind
 
 _FLAG_POLL_SECONDS = 0.1
+_PROGRESS_TIMEOUT_SECONDS = 60.0
 _MIN_STEP_GAP_SECONDS = 0.001
 _JOB_POLL_SECONDS = 300.0
 _FAILED_JOB_POLL_SECONDS = 30.0
@@ -42,6 +44,7 @@ _STATUS_MESSAGES = {
 }
 
 _Result = TypeVar("_Result")
+_Timeout = float | EllipsisType | None  # In seconds. The ellipsis stands for an omitted argument.
 
 logger = logging.getLogger(__name__)
 
@@ -138,8 +141,10 @@ class Device:
         """Return the digest of the front, or None before the first bundle is downloaded."""
         with self._lock, contextlib.suppress(DamagedFileError):
             return self._session.get_state().compute_digest() if self._session else None
-        deadline = _get_deadline(self._options.min_request_timeout_seconds)  # An attempt repairs the bundle.
-        return self._retry_operation(lambda session: session.get_state().compute_digest(), deadline)
+        return self._retry_operation(  # An attempt repairs the bundle.
+            lambda session: session.get_state().compute_digest(),
+            progress_timeout_seconds=self._options.min_request_timeout_seconds,
+        )
 
     def add_notes(self, texts: Iterable[str]) -> None:
         """Train on texts too. They are kept in memory only, but their pass counts are durable."""
@@ -209,14 +214,16 @@ class Device:
             next_step_time = self._attempt_start_time + _POLL_SECONDS.get(status, interval_seconds)
         return acked_count
 
-    def synchronize(self, timeout_seconds: float | None = 60.0) -> int:
+    def synchronize(self, timeout_seconds: _Timeout = ...) -> int:
         """Download and apply the acks that the device lacks, without a new step. Returns `step_count`.
 
-        Raises SplittuneError if the pool does not answer in time, or if `stop` is called meanwhile. Works
-        after `stop` too.
+        Raises SplittuneError after timeout_seconds, by default after 60 s without progress, or if `stop` is
+        called meanwhile. The next call resumes the download. Works after `stop` too.
         """
-        was_stopped, deadline = self._is_stopped, _get_deadline(timeout_seconds)
-        self._retry_operation(JobSession.restore_acks, deadline, lambda: self._is_stopped == was_stopped)
+        was_stopped = self._is_stopped
+        self._retry_operation(
+            JobSession.restore_acks, timeout_seconds, lambda: self._is_stopped == was_stopped
+        )
         return self.step_count
 
     def warm_up(self) -> None:
@@ -225,10 +232,11 @@ class Device:
             if self._session is not None:
                 self._session.get_state().warm_up()
 
-    def complete(self, text: str, max_token_count: int = 32, timeout_seconds: float | None = 60.0) -> str:
+    def complete(self, text: str, max_token_count: int = 32, timeout_seconds: _Timeout = ...) -> str:
         """Return the greedy continuation of an unfinished note, using the device's own front.
 
         The pool uses the checkpoint that an operator has pinned, or else its latest version.
+        timeout_seconds applies as in `synchronize`.
         """
         return self.request_completion(text, max_token_count, timeout_seconds).text
 
@@ -236,18 +244,17 @@ class Device:
         self,
         text: str,
         max_token_count: int = 32,
-        timeout_seconds: float | None = 60.0,
+        timeout_seconds: _Timeout = ...,
         weights: WeightKind | None = None,
     ) -> Completion:
         """Like complete, and report the version and weights used. None selects the pin's, or the average."""
         validate_text(text)
         if max_token_count < 1:
             raise InvalidInputError(f"{max_token_count=} must be positive")
-        deadline = _get_deadline(timeout_seconds)
         partials = defaultdict[str, PartialCompletion](PartialCompletion)  # By job id.
         return self._retry_operation(
             lambda session: session.complete_text(text, max_token_count, weights, partials[session.job_id]),
-            deadline,
+            timeout_seconds,
         )
 
     def pause(self) -> None:
@@ -271,14 +278,24 @@ class Device:
     def _retry_operation(
         self,
         operation: Callable[[JobSession], _Result],
-        deadline: float,
+        timeout_seconds: _Timeout = ...,
         should_continue: Callable[[], bool] = lambda: True,
+        progress_timeout_seconds: float = _PROGRESS_TIMEOUT_SECONDS,
     ) -> _Result:
+        """Without timeout_seconds, progress_timeout_seconds applies, and restarts after any progress."""
         due_time = time.time()
+        deadline = _get_deadline(progress_timeout_seconds if timeout_seconds is ... else timeout_seconds)
+
+        def should_continue_attempt() -> bool:
+            return should_continue() and (timeout_seconds is ... or time.monotonic() < deadline)
+
         while True:
+            progress_count = self._client.progress_count
             try:
-                return self._run_attempt(operation, due_time, deadline, should_continue)
+                return self._run_attempt(operation, due_time, deadline, should_continue_attempt)
             except RetryableError as error:
+                if timeout_seconds is ... and self._client.progress_count > progress_count:
+                    deadline = _get_deadline(progress_timeout_seconds)
                 if (retry_time := time.monotonic() + error.delay_seconds) >= deadline:
                     raise SplittuneError(f"timed out waiting for the pool: {error}") from error
                 _poll_while(lambda: should_continue() and not self._is_closed, retry_time)
@@ -313,8 +330,9 @@ class Device:
             client = self._client
             client.sequence, client.due_time = self.step_count + 1, due_time
             client.max_timeout_seconds = deadline - time.monotonic()
+            client.should_continue = should_continue
             if self._has_job_changed or self._session is None or self._session.runtime.is_damaged:
-                self._follow_job(should_continue)
+                self._follow_job()
                 client.sequence, self._has_job_changed = self.step_count + 1, False
             assert self._session is not None
             try:
@@ -362,14 +380,14 @@ class Device:
         self._next_job_poll_time = time.monotonic() + _FAILED_JOB_POLL_SECONDS
         return self._has_job_changed
 
-    def _follow_job(self, should_continue: Callable[[], bool]) -> None:
+    def _follow_job(self) -> None:
         """Open a session of the job that the pool runs now, downloading or repairing its bundle if needed."""
         job = self._client.get_job()
         if not self._has_intact_bundle(job):
             if self.job_id == job.job_id:
                 logger.warning("The bundle of job %s differs from the pool's; downloading it", job.job_id)
             bundle_directory = self._directory.get_bundle_directory(job.job_id)
-            download_bundle(self._client, job, bundle_directory, should_continue)
+            download_bundle(self._client, job, bundle_directory)
             self._close_session()
             self._session = None
             gc.collect()  # Frees the old front and runtime before the new ones are allocated.

@@ -2,12 +2,11 @@
 
 import logging
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 from splittune.common.durability import commit_file, hash_file
 from splittune.common.errors import SplittuneError
-from splittune.device.client import DeviceClient, RetryableError
+from splittune.device.client import DeviceClient
 from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.protocol.messages import BundleFile, JobDescription
 
@@ -27,13 +26,8 @@ def find_missing_files(job: JobDescription, directory: Path) -> list[BundleFile]
     return [file for file in files if not _has_checksum(directory / file.name, file.sha256)]
 
 
-def download_bundle(
-    client: DeviceClient, job: JobDescription, directory: Path, should_continue: Callable[[], bool]
-) -> None:
-    """Download the missing files. After a RetryableError or a crash, the next call resumes.
-
-    It raises one after a range if should_continue returns False.
-    """
+def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) -> None:
+    """Download the missing files. After a RetryableError or a crash, the next call resumes."""
     directory.mkdir(parents=True, exist_ok=True)
     for file in find_missing_files(job, directory):
         partial_path = directory / f"{file.name}.partial"
@@ -44,8 +38,7 @@ def download_bundle(
             while (start := output.tell()) < file.size_bytes:
                 end, start_time = min(start + range_size_bytes, file.size_bytes), time.monotonic()
                 output.write(client.read_bundle_range(file.name, start, end))
-                if not should_continue():
-                    raise RetryableError(f"the download of {file.name} was interrupted", 0.0)
+                client.record_progress()
                 if time.monotonic() - start_time < _RANGE_SECONDS:
                     range_size_bytes = min(2 * range_size_bytes, _MAX_RANGE_SIZE_BYTES)
         if not _has_checksum(partial_path, file.sha256):

@@ -185,6 +185,8 @@ class JobSession:
             cursor = pages[-1].next_cursor if pages else None
             request = HistoryRequest(job_id=self.job_id, after_sequence=state.step_count, cursor=cursor)
             pages.append(self._client.read_history(request))
+            if pages[-1].next_cursor is not None:
+                self._client.record_progress()
         acks = [ack for page in reversed(pages) for ack in page.acks]
         pool_chain_hash = pages[0].chain_hash
         pages.clear()
@@ -221,7 +223,8 @@ class JobSession:
         assert isinstance(state, FrontState), "a prediction needs a front"
         token_ids = partial.token_ids
         token_ids[: len(prompt_ids)] = prompt_ids
-        while len(token_ids) < min(len(prompt_ids) + max_token_count, max_input_count):
+        end_index = min(len(prompt_ids) + max_token_count, max_input_count)
+        while len(token_ids) < end_index:
             activations = self.runtime.compute_activations(
                 state.front, [tokenizer.start_of_text_id, *token_ids]
             )
@@ -235,6 +238,8 @@ class JobSession:
             if prediction.token_id == tokenizer.end_of_text_id:
                 break
             token_ids.append(prediction.token_id)
+            if len(token_ids) < end_index:
+                self._client.record_progress()
         continuation = tokenizer.decode_continuation(prompt_ids, token_ids[len(prompt_ids) :])
         continuation = continuation.lstrip() if text[-1:].isspace() else continuation
         return Completion(continuation, prediction.version, prediction.weights)

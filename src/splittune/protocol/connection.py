@@ -134,12 +134,14 @@ class PoolConnection:
         inactivity: InactivityTimeouts = _DEFAULT_TIMEOUTS,
         headers: Mapping[str, str] | None = None,
         consume_body: Callable[[Iterator[bytes]], None] | None = None,
+        should_continue: Callable[[], bool] = lambda: True,
     ) -> Response:
         """Send an idempotent request. timeout_seconds and inactivity limit each socket operation.
 
         If inactivity.request_seconds is finite, interim responses do not extend timeout_seconds.
         consume_body receives the body of a 200 response in place of the result. A call may be repeated
         from the start of the body. It must not raise OSError for a failure of its own.
+        Once should_continue returns False, the result has only the start of the body.
         On a timeout or connection error, fails over and raises ConnectionFailedError.
         """
         deadline = time.monotonic() + (timeout_seconds if inactivity.request_seconds < math.inf else math.inf)
@@ -150,7 +152,7 @@ class PoolConnection:
                     stream = self._open_connection(timeout_seconds, inactivity.handshake_seconds)
                     self._set_timeout(stream.sock, inactivity.request_seconds, timeout_seconds)
                     stream.send_request(method, path, {**self._headers, **(headers or {})}, body)
-                    return self._read_response(stream, deadline, consume_body)
+                    return self._read_response(stream, deadline, consume_body, should_continue)
                 except HTTP_ERRORS as error:
                     if not is_reused or isinstance(error, TimeoutError):
                         raise
@@ -208,17 +210,24 @@ class PoolConnection:
             sock.settimeout(seconds)
 
     def _read_response(
-        self, stream: HttpStream, deadline: float, consume_body: Callable[[Iterator[bytes]], None] | None
+        self,
+        stream: HttpStream,
+        deadline: float,
+        consume_body: Callable[[Iterator[bytes]], None] | None,
+        should_continue: Callable[[], bool],
     ) -> Response:
-        head, body = stream.read_head(deadline), b""
+        head, chunks = stream.read_head(deadline), []
         self._save_session(stream.sock)
         if consume_body and head.status_code == HTTPStatus.OK:
             consume_body(stream.read_chunks())
         else:
-            body = b"".join(stream.read_chunks())
+            for chunk in stream.read_chunks(min_size_bytes=1):
+                chunks.append(chunk)
+                if not should_continue():
+                    break
         if not stream.start_next_request():
             self.close()
-        return Response(head, body)
+        return Response(head, b"".join(chunks))
 
     def _save_session(self, sock: socket.socket) -> None:
         """Keep the session ticket, which TLS 1.3 delivers after the handshake, before the first response."""

@@ -45,12 +45,12 @@ class HttpStream:
                 raise TimeoutError("timed out while the server was processing the request")
         return event
 
-    def read_chunks(self) -> Iterator[bytes]:
+    def read_chunks(self, min_size_bytes: int = _CHUNK_SIZE_BYTES) -> Iterator[bytes]:
         """Yield the body of the response."""
         chunk = bytearray()
         while isinstance(event := self._read_event(), h11.Data):
             chunk += event.data
-            if len(chunk) >= _CHUNK_SIZE_BYTES:
+            if len(chunk) >= min_size_bytes:
                 yield bytes(chunk)
                 chunk.clear()
         if chunk:
