@@ -137,7 +137,7 @@ def test_erasing_most_of_the_stopped_pool_loses_no_history(monkeypatch, is_simul
 
 
 @pytest.mark.parametrize(("stopped_count", "has_last_copy"), [(2, False), (3, True)])
-def test_holders_of_a_segment_exit_although_nobody_can_copy_it(
+def test_holders_of_a_segment_that_nobody_can_copy_exit_unless_they_have_the_last_copy(
     monkeypatch, caplog, stopped_count, has_last_copy
 ):
     simulation = Simulation(87, server_count=6)
@@ -147,32 +147,40 @@ def test_holders_of_a_segment_exit_although_nobody_can_copy_it(
         await fill_segments(simulation, monkeypatch, 8)
         monkeypatch.setattr(history_handover, "SPARE_COPY_TIMEOUT_SECONDS", 5.0)
         prevent_copies(monkeypatch)
-        processes = [simulation.processes[name] for name in list_holders(simulation, 0)[:stopped_count]]
+        names = list_holders(simulation, 0)[:stopped_count]
+        processes = [simulation.processes[name] for name in names]
         for process in processes:
             process.member.leave()
         await asyncio.sleep(4.5)
         assert all(process.is_alive for process in processes)
         await asyncio.sleep(10.5)
-        assert not any(process.is_alive for process in processes)
-        assert [process.member.has_last_copy for process in processes] == [has_last_copy] * stopped_count
-        assert all(f"`splittune check-removal {process.name}`" in caplog.text for process in processes)
+        assert [process.is_alive for process in processes] == [has_last_copy] * stopped_count
+        if has_last_copy:
+            monkeypatch.undo()
+            await stop_servers(simulation, names)
+            assert set(list_holders(simulation, 0)) - set(names)
+        else:
+            assert all(f"`splittune check-removal {name}`" in caplog.text for name in names)
         await resume_pool(simulation, monkeypatch)
 
 
-def test_servers_that_stop_together_do_not_count_each_others_pinned_checkpoint():
+@pytest.mark.parametrize("stopped_count", [3, 4])  # The latter leaves a minority.
+def test_servers_that_stop_together_do_not_count_each_others_pinned_checkpoint(monkeypatch, stopped_count):
     simulation = Simulation(88, server_count=7)
+    monkeypatch.setattr(history_handover, "SPARE_COPY_TIMEOUT_SECONDS", 5.0)
+    monkeypatch.setattr(history_handover, "_POOL_STOP_TIMEOUT_SECONDS", 5.0)
 
     @run_after_warm_up(simulation)
     async def stop_all_holders():
-        holder_names, processes = simulation.names[:4], list(simulation.processes.values())
+        holder_names, processes = simulation.names[:stopped_count], list(simulation.processes.values())
         for process in processes:
             process.member.set_checkpoint_probe(lambda name=process.name: name in holder_names)
-        for process in processes[:4]:
+        for process in processes[:stopped_count]:
             process.member.leave()
         await asyncio.sleep(15)
-        assert all(process.is_alive for process in processes[:4])
-        holder_names += simulation.names[4:]
-        assert await stop_servers(simulation, simulation.names[:4]) < 3
+        assert all(process.is_alive for process in processes[:stopped_count])
+        holder_names += simulation.names[stopped_count:]
+        assert await stop_servers(simulation, simulation.names[:stopped_count]) < 3
 
 
 def test_server_with_a_full_disk_deletes_its_redundant_segments(monkeypatch):

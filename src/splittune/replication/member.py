@@ -117,7 +117,6 @@ class Member:
             spilled_tiles=SpilledTiles(disk),
             history=self.history,
         )
-        self.has_last_copy = False  # The result of `hand_over_history`.
         self.replacement_observers: list[Callable[[], None]] = []  # Called for each new data directory.
         self._metadata = metadata
         self._shared_settings = b""
@@ -510,7 +509,7 @@ class Member:
         await context.signal.wait_until(lambda: self._lifecycle.state.is_leaving)
         await wait_until_history_checked(context, timeout_seconds)
         await self._wait_until_released(timeout_seconds + STOP_SIGNAL_SKEW_SECONDS)
-        self.has_last_copy = await hand_over_history(
+        await hand_over_history(
             context,
             self.history_repair.settled_server_count,
             lambda: context.disk.is_readable and self._supervisor.has_pinned_checkpoint(),

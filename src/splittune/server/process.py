@@ -18,7 +18,7 @@ import uvloop
 from aiohttp import web
 
 from splittune.common.concurrency import run_until_first
-from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.errors import InvalidInputError
 from splittune.common.isolation import run_isolated
 from splittune.common.linux import reserve_heap, retain_free_memory
 from splittune.common.secrets import SecretsDirectory
@@ -199,12 +199,6 @@ async def _run_member(services: Services, start_exit_timer: Callable[[], None]) 
         await services.member.run(prepare_store)
     finally:
         start_exit_timer()
-    if services.member.has_last_copy:
-        raise SplittuneError(
-            "no other server could take the last copy of some step history or of the pinned checkpoint; keep "
-            f"the data directory of member_id={services.info.member_id}, free disk space on the other "
-            "servers, and start this one again"
-        )
 
 
 async def _collect_garbage_after_aborts(member: Member) -> None:

@@ -11,25 +11,19 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable
-from enum import Enum, auto
 
 from splittune.common.concurrency import get_time, run_until_first
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.placement import COPY_COUNT
 
-# Both are times without progress. The first applies if most of the pool is absent.
+# Both are times without progress. The first applies if most of the pool is absent, and the second only once
+# staying servers have one copy of everything.
 _POOL_STOP_TIMEOUT_SECONDS = 20.0
 SPARE_COPY_TIMEOUT_SECONDS = 600.0
 _POLL_INTERVAL_SECONDS = 0.5
 _CATCH_UP_POLL_INTERVAL_SECONDS = 0.05
 _LOG_INTERVAL_SECONDS = 30.0
 _logger = logging.getLogger(__name__)
-
-
-class _Outcome(Enum):
-    COPIED = auto()
-    INCOMPLETE = auto()
-    LAST_COPY = auto()  # Incomplete, and a pool that keeps running has no other copy.
 
 
 async def wait_until_history_checked(context: MemberContext, timeout_seconds: float) -> None:
@@ -63,35 +57,33 @@ async def wait_until_history_checked(context: MemberContext, timeout_seconds: fl
 
 async def hand_over_history(
     context: MemberContext, settled_server_count: int, has_checkpoint: Callable[[], bool]
-) -> bool:
+) -> None:
     """Wait until this disk may be erased, or the whole pool is stopping. Set `history.is_leaving` first.
 
-    Return whether the wait has timed out with a last copy on this disk, although most of the pool stays.
     settled_server_count is `HistoryRepair.settled_server_count`. has_checkpoint returns whether this disk has
     the pinned checkpoint.
     """
     history, step_count = context.history, context.history.earlier_step_count
     if not (history.is_verified.is_set() and (step_count or has_checkpoint())):
-        return False
+        return
     # Servers that stop together must exit together, to confirm each other's copies of the last version.
-    outcome = await run_until_first(
+    is_copied = await run_until_first(
         _wait_for_pool_stop(context),
         _wait_for_copies(context, step_count, settled_server_count, has_checkpoint),
     )
-    if outcome is not _Outcome.COPIED:
+    if not is_copied:
         _warn_about_last_copy(context, "most of the pool is stopping, unreachable or unable to copy")
-    return outcome is _Outcome.LAST_COPY
 
 
-async def _wait_for_pool_stop(context: MemberContext) -> _Outcome:
+async def _wait_for_pool_stop(context: MemberContext) -> bool:
     await context.peers.membership_signal.wait_until(lambda: _is_pool_stopping(context))
-    return _Outcome.INCOMPLETE
+    return False
 
 
 async def _wait_for_copies(
     context: MemberContext, step_count: int, settled_server_count: int, has_checkpoint: Callable[[], bool]
-) -> _Outcome:
-    """Wait until other servers hold this disk's steps up to step_count, or make no progress."""
+) -> bool:
+    """Return True once other servers hold this disk's steps up to step_count, or False at a timeout."""
     history, next_log_time = context.history, 0.0
     previous_count, progress_time, majority_time = math.inf, get_time(), get_time()
 
@@ -108,22 +100,21 @@ async def _wait_for_copies(
         survey = await history.survey_copies()
         pending_count = survey.count_steps_to_hand_over(context.info, step_count, copy_count)
         if not (pending_count or lacks_checkpoint_copies(copy_count)):
-            return _Outcome.COPIED
+            return True
         # The staying servers may first copy the shares of other leaving ones.
         if (total_count := survey.count_pending_copies(step_count, COPY_COUNT)) < previous_count:
             progress_time = get_time()
-        previous_count, outcome = total_count, _Outcome.INCOMPLETE
+        previous_count = total_count
         if successor_count and absent_count <= max(COPY_COUNT, successor_count):
-            if survey.count_steps_to_hand_over(context.info, step_count, 1) or lacks_checkpoint_copies(1):
-                outcome = _Outcome.LAST_COPY
-            deadline = progress_time + SPARE_COPY_TIMEOUT_SECONDS
+            has_last_copy = survey.count_steps_to_hand_over(context.info, step_count, 1) > 0
+            deadline = math.inf if has_last_copy else progress_time + SPARE_COPY_TIMEOUT_SECONDS
             majority_time = get_time()
-        elif successor_count and lacks_checkpoint_copies(1):  # Its download shows no progress.
-            deadline = progress_time + SPARE_COPY_TIMEOUT_SECONDS
         else:
             deadline = max(progress_time, majority_time) + _POOL_STOP_TIMEOUT_SECONDS
-        if get_time() >= deadline:
-            return outcome
+        if successor_count and lacks_checkpoint_copies(1):  # A download in progress is not observable.
+            progress_time = get_time()
+        elif get_time() >= deadline:
+            return False
         if get_time() >= next_log_time:
             next_log_time = get_time() + _LOG_INTERVAL_SECONDS
             _logger.warning(
