@@ -1,8 +1,10 @@
 """Next-token prediction on the checkpoint that an operator has pinned, or else on the latest version."""
 
 import asyncio
+import contextlib
 import time
 from concurrent.futures import Executor
+from pathlib import Path
 
 import numpy as np
 
@@ -90,15 +92,16 @@ class Predictor:
             await asyncio.sleep(self._settings.pool.target_round_seconds)
 
     async def _predict_on_pin(self, activations: bytes, kind: WeightKind, sha256: str) -> int:
-        if self._pinned is not None and self._pinned[0] == sha256:
-            try:
-                return await self._run_model(self._pinned[1].get_weights(kind), activations)
-            except DamagedFileError:
-                self._pinned = None
-        try:
-            path = await self._checkpoints.fetch_verified_file(sha256)
-            self._pinned = sha256, await asyncio.to_thread(open_checkpoint, path, sha256)
+        async def run_file(path: Path) -> int:
+            if self._pinned is None or self._pinned[0] != sha256:
+                self._pinned = sha256, await asyncio.to_thread(open_checkpoint, path, sha256)
             return await self._run_model(self._pinned[1].get_weights(kind), activations)
+
+        with contextlib.suppress(DamagedFileError, OSError):  # `open_checkpoint` verifies every byte itself.
+            return await run_file(self._checkpoints.get_path(sha256))
+        self._pinned = None
+        try:
+            return await run_file(await self._checkpoints.fetch_verified_file(sha256))
         except (DamagedFileError, OSError) as error:
             raise PoolUnavailableError(f"cannot read the pinned checkpoint: {error}") from error
 
