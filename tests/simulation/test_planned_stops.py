@@ -17,9 +17,9 @@ from tests.simulation.test_history_shares import add_server
 from tests.simulation.test_scenarios import run_after_warm_up
 
 
-def create_pool(server_count, has_zones):
+def create_pool(server_count, has_zones, seed=None):
     """Return a simulation, and the names of the two halves of its servers."""
-    simulation = Simulation(server_count, server_count=server_count, device_count=2)
+    simulation = Simulation(seed or server_count, server_count=server_count, device_count=2)
     halves = simulation.names[: server_count // 2], simulation.names[server_count // 2 :]
     if has_zones:
         simulation.zones |= dict.fromkeys(halves[1], "late")
@@ -71,16 +71,23 @@ async def recover_without_disks(simulation, lost_names):
     restart_without_disks(simulation, lost_names)
 
 
-@pytest.mark.parametrize("server_count", [4, 8])
-def test_snapshot_of_a_stopped_server_suffices_to_recover_the_metadata(server_count):
-    simulation, _, late_names = create_pool(server_count, has_zones=True)
+@pytest.mark.parametrize(("server_count", "seed"), [(4, 4), (8, 8), (8, 1053), (8, 1067)])
+def test_snapshot_of_a_stopped_server_suffices_to_recover_the_metadata(server_count, seed):
+    simulation, _, late_names = create_pool(server_count, has_zones=True, seed=seed)
 
     @run_after_warm_up(simulation)
     async def lose_zone_and_store():
         await become_idle(simulation)
         for name in simulation.names:
             await stop_servers(simulation, [name])
+        step_count = simulation.record.step_count
         await recover_without_disks(simulation, late_names)
+
+        # The lost servers may have committed further rounds, whose version numbers the pool now reuses.
+        # Those rounds must be empty, so a read of one must have the weights of the recovered version.
+        record = simulation.record
+        assert record.step_count == step_count
+        simulation.checkpoints = [(min(v, record.version), weights) for v, weights in simulation.checkpoints]
 
 
 @pytest.mark.parametrize("server_count", [4, 6, 10])
