@@ -90,6 +90,26 @@ def test_snapshot_of_a_stopped_server_suffices_to_recover_the_metadata(server_co
         simulation.checkpoints = [(min(v, record.version), weights) for v, weights in simulation.checkpoints]
 
 
+@pytest.mark.parametrize("answering_name", ["s2", "s3"])
+def test_stopping_server_gets_the_manifest_although_a_peer_does_not_answer(answering_name):
+    simulation, early_names, late_names = create_pool(4, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_first_zone():
+        await become_idle(simulation)
+        for name in set(late_names) - {answering_name}:
+            simulation.processes[name].member._context.committed_log.read_manifest = lambda *_: asyncio.sleep(
+                60
+            )
+        for name in early_names:
+            await stop_servers(simulation, [name])
+
+        [report] = await build_reports(simulation, [early_names[0], *late_names])
+        assert report.find_last_manifest().compute_hash() == simulation.record.manifest_hash
+        simulation.cut_power(late_names)
+        restart_without_disks(simulation, [])
+
+
 @pytest.mark.parametrize("server_count", [4, 6, 10])
 def test_stopped_zone_keeps_a_copy_while_devices_send_steps_to_the_other_one(server_count):
     simulation, early_names, late_names = create_pool(server_count, has_zones=True)

@@ -12,7 +12,7 @@ from contextlib import suppress
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time
+from splittune.common.concurrency import cancel_tasks, get_time
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.peer_messages import FetchManifest, Heartbeat
 from splittune.replication.formats.placement import COPY_COUNT
@@ -91,14 +91,15 @@ class VersionRescue:
             return manifest
         if context.committed_log.is_intact(entry):
             return b""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(context.settings.peer_timeout_seconds):
-                for peer in sorted(context.peers.get_heartbeats().values(), key=lambda peer: peer.is_leaving):
-                    answer = await context.peers.send_request(
-                        peer.info, FetchManifest(entry.epoch, entry.version)
-                    )
-                    if answer and is_committed(answer):
+        query, peers = FetchManifest(entry.epoch, entry.version), context.peers.get_heartbeats().values()
+        requests = [asyncio.create_task(context.peers.send_request(peer.info, query)) for peer in peers]
+        try:
+            with suppress(TimeoutError):
+                for request in asyncio.as_completed(requests, timeout=context.settings.peer_timeout_seconds):
+                    if (answer := await request) and is_committed(answer):
                         return bytes(answer)
+        finally:
+            await cancel_tasks(requests)
         return b""
 
     def _depends_on_other_zone(self, heartbeats: Mapping[str, Heartbeat]) -> bool:
