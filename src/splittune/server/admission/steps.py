@@ -159,6 +159,10 @@ class StepService:
         outcome = step.outcome.result() if step.outcome.done() else RefusalCause.UNAVAILABLE
         if isinstance(outcome, Ack):
             return outcome
+        # The queue also holds the steps of a round that this member aborted and the others committed.
+        ack = self._member.check_sequence(step.device_key, step.sequence, step.chain_hash)
+        if isinstance(ack, Ack) and isinstance(outcome, RefusalCause):
+            return ack
         if outcome is RefusalCause.OVERLOADED:
             caller = Caller(device_id=step.device_id, device_key=step.device_key, site=step.site)
             raise self._scheduler.reserve_slot(self._devices.get_state(caller), step.sequence)
