@@ -6,6 +6,7 @@ import pytest
 
 from splittune.operations.downloads import download_file
 from splittune.operations.recovery.backup import create_backup
+from tests.support.faults.deployment import TIMEOUT_SECONDS
 
 
 @pytest.fixture
@@ -58,3 +59,17 @@ def test_pin_that_is_lost_during_the_backup_is_reported(deployment, tmp_path, mo
 
     assert backup.is_pinned_checkpoint_missing
     assert "pinned.safetensors" not in backup.sha256_by_path
+
+
+def test_stop_of_a_server_without_a_disk_waits_for_a_new_one(waiting_deployment, tmp_path):
+    deployment, server = waiting_deployment, waiting_deployment.pool.servers[0]
+    server.data_directory.rename(tmp_path / "removed")
+    deployment.wait_until(lambda: "the disk failed" in server.log_path.read_text(), "the disk's failure")
+
+    server.get_process().terminate()
+
+    deployment.wait_until(lambda: "no disk has confirmed" in server.log_path.read_text(), "a warning")
+    assert back_up_survivor(deployment, tmp_path / "backup").step_count == deployment.read_record().step_count
+    server.data_directory.mkdir()
+    assert deployment.pool.stop_server(0, TIMEOUT_SECONDS) == 0
+    assert list(server.data_directory.glob("snapshot-*"))

@@ -82,6 +82,7 @@ class Peers:
         self.links = LinkMonitor(
             settings.lag_timeout_seconds / 3
         )  # It ends before a round counts as stalled.
+        self.leaving_heartbeats: dict[str, Heartbeat] = {}  # A peer's last one, also after its planned stop.
         self._network = network
         self._info = info
         self._settings = settings
@@ -221,6 +222,10 @@ class Peers:
         ):
             return  # It is from a replaced process that has not exited yet.
         self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
+        if heartbeat.is_leaving:
+            self.leaving_heartbeats[heartbeat.info.member_id] = heartbeat
+        else:
+            self.leaving_heartbeats.pop(heartbeat.info.member_id, None)
         if (
             is_new
             or heartbeat.reachable_member_ids != previous.reachable_member_ids

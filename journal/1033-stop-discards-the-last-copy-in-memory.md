@@ -1,0 +1,17 @@
+# A planned stop discarded the last copy in memory
+
+**Found by.** A model-labelled review of the code, and reproduced in the simulation.
+
+**Symptom.** After every disk with the version had failed, servers exited on SIGTERM and the model was lost. Restarting servers to replace their
+disks was enough. A survivor with a full disk did the same.
+
+**Cause.** The write before an exit was skipped or failed, and nothing else delayed the exit.
+
+**Fix.** A server that has the committed version waits until one disk confirms a copy. It keeps serving peers and backups, and accepts a new
+data directory. A holder that has stopped as planned counts with its last heartbeat, so a whole pool still stops although one disk has failed.
+
+**Test.** `tests/simulation/test_last_copy.py`, and `test_stop_of_a_server_without_a_disk_waits_for_a_new_one` in
+`tests/faults/test_last_server_backup.py`.
+
+**Cost.** A server with a failed disk stops two peer timeouts later. If it also reaches no holder, as with `--single-server`, only a working disk
+or SIGKILL ends it.

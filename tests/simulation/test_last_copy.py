@@ -1,0 +1,83 @@
+"""A planned stop of servers that cannot write the version that their memory has."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.copy_checks import count_real_copies
+from tests.simulation.harness import Simulation
+from tests.simulation.test_disk_monitoring import become_idle, break_disk, restart_without_disks
+from tests.simulation.test_history_handover import stop_servers
+from tests.simulation.test_history_shares import add_server
+from tests.simulation.test_scenarios import run_after_warm_up
+
+
+@pytest.mark.parametrize("remedy", ["new disk", "new server"])
+@pytest.mark.parametrize("fault", ["failed disks", "full disk"])
+def test_stop_waits_while_only_memory_has_the_version(caplog, fault, remedy):
+    simulation = Simulation(2)
+    names = list(simulation.names)
+
+    async def stop_without_copy():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        await become_idle(simulation)
+        for name in names:
+            break_disk(simulation, name, "fail")
+        if fault == "full disk":
+            simulation.cut_power(names[1:])
+            break_disk(simulation, "s0", "delete snapshots")
+            simulation.disks["s0"].is_full = True
+        await asyncio.sleep(3)
+        for name in names:
+            simulation.processes[name].member.leave()
+        await asyncio.sleep(60)
+        assert simulation.processes["s0"].is_alive and "no disk has confirmed a copy" in caplog.text
+        if remedy == "new disk":
+            break_disk(simulation, "s0", "empty")
+            simulation.disks["s0"].is_full = False
+        else:
+            add_server(simulation, "t0", "zone0")
+        await stop_servers(simulation, names)
+        assert count_real_copies(simulation) == 1
+        step_count = simulation.record.step_count
+        restart_without_disks(simulation, names[remedy == "new disk" :])
+        await simulation.wait_for_acks()
+        assert simulation.record.step_count > step_count
+
+    simulation.run(stop_without_copy)
+
+
+@pytest.mark.parametrize("server_count", [3, 8])
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_server_with_a_failed_disk_exits_after_the_planned_stop_of_the_holders(server_count, is_simultaneous):
+    simulation = Simulation(3, server_count=server_count, device_count=2)
+
+    @run_after_warm_up(simulation)
+    async def stop_pool():
+        break_disk(simulation, "s0", "fail")
+        await simulation.wait_for_acks()
+        for names in [simulation.names[1:]] if is_simultaneous else [[n] for n in simulation.names[1:]]:
+            await stop_servers(simulation, names)
+        assert await stop_servers(simulation, ["s0"]) < 3
+        restart_without_disks(simulation, ["s0"])
+
+
+def test_stop_does_not_count_the_disk_of_a_server_that_the_pool_has_released():
+    simulation = Simulation(4)
+
+    @run_after_warm_up(simulation)
+    async def erase_then_fail_disks():
+        await become_idle(simulation)
+        await stop_servers(simulation, ["s2"])
+        simulation.replace_disk("s2")
+        for name in ("s0", "s1"):
+            break_disk(simulation, name, "fail")
+        await asyncio.sleep(3)
+        for name in ("s0", "s1"):
+            simulation.processes[name].member.leave()
+        await asyncio.sleep(60)
+        assert simulation.processes["s0"].is_alive
+        simulation.disks["s0"].is_failed = False
+        await stop_servers(simulation, ["s0", "s1"])
+        restart_without_disks(simulation, ["s1"])
