@@ -1,17 +1,28 @@
-# A damaged graph of an earlier job was served
+# A damaged graph or export file of an earlier job was used
 
 **Found.** Our own review of [0754](0754-a-server-served-its-own-damaged-bundle.md).
 
-**Cause.** A job from before 0.3.1 has no checksum of its graphs.
+**Cause.** A job from before 0.3.1 has no checksum of its graphs or its export files.
 
-**Fix.** For such a job, `serve` and `doctor` run `front.onnx` on 56 tokens, and compare both passes with NumPy's result from the verified weights.
-The limit is a relative error of 0.01. Intact graphs of tiny models from all three releases, and of pythia-70m from 0.3.0, had at most 1e-6.
-Of 300 single-bit flips in a tiny model's graph, 245 made it fail, 5 exceeded the limit, and 50 left the error below 1e-5.
+**Fix.** Such a job's files are compared with what it does verify.
 
-**Rejected.** Storing the first server's checksums in etcd. If that copy is the damaged one, every intact server is refused.
+- `serve` and `doctor` run both graphs on 56 tokens, and compare each pass and their difference with NumPy's. The int8 graph gets random weights, so
+  that its rounding error does not depend on the model. The position embedding and the int8 rotations must be in a graph byte for byte.
+- `export` compares `config.json` with the job's architecture, and `tokenizer.json` with the bundle's tokenizer.
 
-**Still open.** The optional int8 graph, the export files and the graph's position embeddings after the 48th are not checked.
+| Graph | Limit of the relative error | Largest of an intact graph |
+|---|---|---|
+| `front.onnx` | 0.01 | 3e-5 |
+| `front-int8.onnx` | 0.1 | 0.017 |
 
-**Test.** `test_damaged_graph_of_an_earlier_job_is_refused` in `tests/cli/test_damaged_job.py`. Its int8 case is expected to fail.
+The intact graphs were those of 22 jobs from the three releases, with tiny models, pythia-14m and pythia-70m, and of fronts with 24 blocks or a width
+of 2,048. All 22 jobs pass the export's check. Of 300 single-bit flips in a tiny int8 graph, 291 were refused and 9 left the error below 0.02.
 
-**Cost.** 0.24 s at each start for pythia-70m, and two temporary copies of the front.
+**Rejected.** Storing the first server's checksums in etcd: if that copy is the damaged one, every intact server is refused. Rebuilding the graphs:
+a server has neither PyTorch nor `onnx`.
+
+**Still open.** The job has no second copy of its generation options, special tokens' roles or chat template, so a change that leaves them valid is not noticed.
+
+**Test.** The three tests of an earlier job in `tests/cli/test_damaged_job.py`. The case of `tokenizer_config.json` is expected to fail.
+
+**Cost.** Each start takes 0.5 s more for pythia-70m and 6 s for a front of 100M weights, with up to three temporary copies of the front.

@@ -8,10 +8,13 @@ import pytest
 from splittune.cli.main import main
 from splittune.common.checked_file import DamagedFileError
 from splittune.job.checksums import verify_job_files, write_checksums
+from splittune.model.preparation.prepare import PrepareOptions, prepare_job
+from splittune.model.tensor_files import TensorReader
 from splittune.operations.preflight import check_job
 from tests.device.test_recovery import delete_file, flip_middle_bit, truncate_file
 from tests.support.commands import build_command
 from tests.support.jobs import copy_tiny_job
+from tests.support.models import build_model, save_model
 
 NAMES = ["back.safetensors", "bundle/front.safetensors", "bundle/embedding.npy", "bundle/front.onnx"]
 
@@ -83,11 +86,8 @@ def replace_last_addition(path):
     [
         ("front.onnx", flip_middle_bit),
         ("front.onnx", replace_last_addition),
-        pytest.param(
-            "front-int8.onnx",
-            flip_middle_bit,
-            marks=pytest.mark.xfail(strict=True, reason="only front.onnx is evaluated (journal/0857)"),
-        ),
+        ("front-int8.onnx", flip_middle_bit),
+        ("front-int8.onnx", replace_last_addition),
     ],
 )
 def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path, name, damage_file):
@@ -98,6 +98,47 @@ def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path, name, damage_file)
 
     with pytest.raises(DamagedFileError, match=name):
         check_job(job)
+
+
+def test_damaged_position_embedding_in_an_earlier_graph_is_refused(tmp_path):
+    model = save_model(build_model("opt"), tmp_path / "model")
+    job = prepare_job(PrepareOptions(model=model), tmp_path / "job")
+    (job.path / "checksums.json").unlink()
+    check_job(job)
+    path = job.bundle_directory / "front.onnx"
+    last_row = TensorReader(job.position_weights_path)["position_embedding.weight"][-1]
+    path.write_bytes(path.read_bytes().replace(last_row.tobytes(), bytes(last_row.nbytes)))
+
+    with pytest.raises(DamagedFileError, match=r"front\.onnx"):
+        check_job(job)
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "damaged_text"),
+    [
+        ("config.json", '"rope_theta": 1', '"rope_theta": 3'),
+        ("config.json", '"layer_norm_eps": 1e-05', '"layer_norm_eps": 1e-01'),
+        ("tokenizer.json", '"add_prefix_space": false', '"add_prefix_space": true'),
+        ("tokenizer.json", '"#": ', '"\\u0003": '),
+        pytest.param(
+            "tokenizer_config.json",
+            '"model_max_length"',
+            '"model_max_lengtj"',
+            marks=pytest.mark.xfail(strict=True, reason="the job has no second copy of it (journal/0857)"),
+        ),
+    ],
+)
+def test_export_refuses_a_damaged_file_of_an_earlier_job(tmp_path, capsys, name, text, damaged_text):
+    job = copy_tiny_job(tmp_path / "job")
+    (job.path / "checksums.json").unlink()
+    path = job.huggingface_directory / name
+    path.write_text(path.read_text().replace(text, damaged_text))
+
+    # Without a credential, the command ends after its checks of the job.
+    arguments = [f"--job-directory={job.path}", f"--credential={tmp_path / 'missing'}"]
+    arguments += [f"--output-directory={tmp_path / 'model'}", "--url=https://127.0.0.1:1"]
+    assert main(["export", *arguments]) == 1
+    assert f"{name} is damaged" in capsys.readouterr().err
 
 
 def test_only_the_int8_graph_may_be_missing(tmp_path):

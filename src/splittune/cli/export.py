@@ -37,7 +37,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.device.replay.front import replay_front
     from splittune.job.checksums import verify_job_files
     from splittune.job.settings import JobDirectory
-    from splittune.model.preparation.export import write_model
+    from splittune.model.preparation.export import verify_export_files, write_model
     from splittune.model.preparation.export_source import ExportSource
     from splittune.operations.client import OperatorClient, select_history
     from splittune.protocol.access import write_access_rules
@@ -48,6 +48,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     timeout_seconds = arguments.timeout_seconds or 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", arguments.output_directory)
     verify_job_files(job)
+    verify_export_files(job)
     credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
     credential = read_credential(credential_path)
     # The system's temporary directory may be in memory, and the checkpoint is as large as the model.

@@ -16,7 +16,7 @@ from splittune.job import bundle
 from splittune.job.settings import JobDirectory
 
 _FILE_NAME = "checksums.json"
-_REMEDY = "restore it from another copy of the job"
+REMEDY = "restore it from another copy of the job"
 
 
 def compute_job_checksums(job: JobDirectory) -> dict[str, str]:
@@ -42,15 +42,15 @@ def verify_job_files(job: JobDirectory) -> None:
     checksums = _read_checksums(job.path / _FILE_NAME)
     for path in (job.path / name for name in checksums):
         if not path.exists() and path.name != bundle.INT8_GRAPH_FILE_NAME:
-            raise DamagedFileError(f"{path} is missing; {_REMEDY}")
+            raise DamagedFileError(f"{path} is missing; {REMEDY}")
     for name, path in _list_files(job, has_export_files=True).items():
         if (sha256 := hash_file(path)) != checksums.get(name, sha256):
-            raise DamagedFileError(f"{path} is damaged: it lacks sha256={checksums[name]}; {_REMEDY}")
+            raise DamagedFileError(f"{path} is damaged: it lacks sha256={checksums[name]}; {REMEDY}")
         if name not in checksums and path.suffix == ".safetensors":
             try:
                 safe_open(path, framework="numpy")  # Compares the file's size with its header.
             except SafetensorError as error:
-                raise DamagedFileError(f"{path} is damaged: {error}; {_REMEDY}") from error
+                raise DamagedFileError(f"{path} is damaged: {error}; {REMEDY}") from error
 
 
 def _list_files(job: JobDirectory, *, has_export_files: bool = False) -> dict[str, Path]:
@@ -69,4 +69,4 @@ def _read_checksums(path: Path) -> dict[str, str]:
     except FileNotFoundError:
         return {}
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise DamagedFileError(f"{path} is damaged: {error}; {_REMEDY}") from error
+        raise DamagedFileError(f"{path} is damaged: {error}; {REMEDY}") from error
