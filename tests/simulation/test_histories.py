@@ -36,6 +36,7 @@ from tests.simulation.test_durability import (
     restore_store_one_commit_back,
     stop_the_only_holder_of_a_rolled_forward_round,
 )
+from tests.simulation.test_history_handover import stop_servers
 from tests.simulation.test_scenarios import run_after_warm_up
 
 
@@ -596,6 +597,34 @@ def test_outdated_reports_are_noticed_if_one_holder_continued_with_another_serve
         start_servers(simulation, ["s0", "s1"])
         await asyncio.sleep(60)
         assert simulation.record.version == version
+
+    simulation.run(reuse_reports)
+
+
+def test_outdated_reports_are_noticed_if_only_former_members_continued():
+    simulation = Simulation(96, server_count=4)
+
+    async def reuse_reports():
+        await simulation.wait_for_full_pool()
+        await take_idle_snapshots(simulation)
+        simulation.is_idle = True
+        for names in (["s2", "s3"], ["s0", "s1"]):
+            await stop_servers(simulation, names)
+        assert [holder.member_id for holder in simulation.record.holders] == ["s0", "s1"]
+        reports, simulation.is_idle = await build_reports(simulation, []), False
+        start_servers(simulation, ["s2", "s3"])
+        await simulation.wait_for_acks()
+        await recover_store(simulation, reports=reports)
+        version = simulation.record.version
+        for names in (["s0", "s1"], ["s2", "s3"]):
+            start_servers(simulation, names)
+            await asyncio.sleep(60)
+            assert simulation.record.version == version
+
+        assert ["is behind" in error for error in pop_mismatch_errors(simulation)] == [True] * 4
+        await recover_store(simulation, is_erased=False)
+        start_servers(simulation, simulation.names)
+        await simulation.check_promises()
 
     simulation.run(reuse_reports)
 

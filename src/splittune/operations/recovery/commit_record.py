@@ -118,10 +118,8 @@ async def recover_record(
     )
     record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
     if not allows_loss:
-        member_ids = {holder.member_id for holder in record.holders}
-        # A lost holder may have continued with any other server. Version 0 has no holders.
-        if not (member_ids and member_ids <= positions.keys()):
-            member_ids |= {report.member_id for report in reports}
+        # Any server may have continued since its report: a former member can have the whole version.
+        member_ids = {server.member_id for server in record.holders} | {r.member_id for r in reports}
         unchecked = {member_id: positions.get(member_id) for member_id in sorted(member_ids)}
         record = msgspec.structs.replace(record, unchecked_reports=unchecked)
     await check_pools_stopped(previous_pools)

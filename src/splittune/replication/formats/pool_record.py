@@ -173,7 +173,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     replaced_by: str | msgspec.UnsetType = msgspec.UNSET
     # The servers whose planned stop has left the members in one zone. Those commit no step and no command.
     stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    # The last (epoch, version) in each holder's report, or None for a lost member. See `report_checks`.
+    # The last (epoch, version) in each server's report, or None for a lost member. See `report_checks`.
     unchecked_reports: dict[str, tuple[int, int] | None] | msgspec.UnsetType = msgspec.UNSET
 
     @property
