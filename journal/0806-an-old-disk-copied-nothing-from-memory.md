@@ -7,9 +7,9 @@ the members to replace their disks lost the model.
 
 **Cause.** It waited for a peer to confirm its last step record, and a peer with a failed disk confirms none.
 
-**Fix.** If no peer with the current version has an intact log, the comparison of ancestry at the start suffices, as it does when every disk has
-only a snapshot.
+**Fix.** If no peer with the current version has an intact log, the server's own log can confirm its history
+([1004](1004-a-diverged-disk-was-admitted-without-a-comparison.md)).
 
 **Test.** `tests/simulation/test_failed_members.py`.
 
-**Cost.** In that state, a disk that no release after 0.3.0 has written is admitted without the comparison of its last record.
+**Cost.** In that state, a disk without such a log still copies nothing. An empty one does.

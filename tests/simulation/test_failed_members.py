@@ -4,8 +4,11 @@ import asyncio
 
 import pytest
 
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH
+from splittune.replication.formats.round_log import parse_entry_names
 from tests.simulation.copy_checks import list_real_copies
 from tests.simulation.harness import Simulation
+from tests.simulation.rollbacks import replace_clients, roll_back, start_servers, take_snapshots
 from tests.simulation.test_disk_monitoring import become_idle, break_disk
 from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
 
@@ -60,3 +63,43 @@ def test_failed_disk_neither_refuses_available_steps_nor_hides_missing_ones(fail
             simulation.disks[name].is_failed = False
         restart_pool(simulation)
         simulation.is_idle = False
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_disk_of_another_history_supplies_no_step_while_no_peer_can_compare_it(has_log):
+    simulation = Simulation(3, server_count=4, device_count=1, snapshot_interval_versions=1000)
+    *member_names, old_name = simulation.names
+
+    async def return_old_disk():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks()
+        await become_idle(simulation)
+        simulation.stop_clients()
+        snapshots, version = take_snapshots(simulation), simulation.record.version
+        await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version)  # Its log entry proves no commit.
+        await asyncio.sleep(4)
+        assert simulation.record.version == version + 1
+        files = simulation.disks[old_name].files.items()
+        simulation.replace_disk(old_name, [i for i in files if has_log or not parse_entry_names(i[:1])])
+        roll_back(simulation, snapshots, member_names)
+        simulation.is_idle = False
+        replace_clients(simulation)
+        start_servers(simulation, member_names)
+        await simulation.wait_for_acks()
+        await become_idle(simulation)
+        for name in member_names:
+            break_disk(simulation, name, "fail")
+        await asyncio.sleep(5)
+
+        simulation.start_server(old_name)
+        await asyncio.sleep(20)
+
+        member = simulation.processes["s0"].member
+        records = await member.history.read_available_steps(1, simulation.record.step_count)
+        assert 50 not in records["device_key"]
+        assert not member.history_repair.has_starting_peer  # That would prevent a backup.
+        simulation.replace_disk(old_name)
+        simulation.start_server(old_name)
+        await simulation.wait_until(lambda: all(old_name in names for names in list_real_copies(simulation)))
+
+    simulation.run(return_old_disk)

@@ -88,7 +88,9 @@ class HistoryRepair:
     def has_starting_peer(self) -> bool:
         """Whether a peer with a working disk is catching up, so that it may soon offer missing steps."""
         version, peers = self._context.replica.ledger.version, self._context.peers.get_heartbeats().values()
-        return any(peer.has_intact_log and (peer.state_version or 0) < version for peer in peers)
+        return any(
+            p.has_intact_log and (p.state_version or 0) < version and not p.missing_data for p in peers
+        )
 
     @property
     def copy_count(self) -> int | None:

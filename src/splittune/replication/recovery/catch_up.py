@@ -26,6 +26,7 @@ from splittune.replication.formats.peer_messages import (
 )
 from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
 from splittune.replication.interface import MemberInfo
+from splittune.replication.recovery.lost_commits import has_ancestor_round
 from splittune.replication.recovery.stored_optimizer_state import StoredOptimizerState
 from splittune.replication.state.replica import is_replay_cheaper
 
@@ -46,6 +47,7 @@ class StateTransfer:
     def __init__(self, context: MemberContext) -> None:
         self.missing_data = ""  # Names the members needed, while committed data is unreachable.
         self._context = context
+        self._has_logged_unverified_history = False
         self._optimizer_state = StoredOptimizerState(context)
 
     async def catch_up(self, record: PoolRecord) -> bool:
@@ -159,13 +161,16 @@ class StateTransfer:
                     accepts_absence=context.view.has_grace_period_elapsed
                 )
                 # No peer can confirm another if every disk has only a snapshot, or if those of the
-                # caught-up peers have failed. `open_pool` has compared the log's ancestry with the record.
+                # caught-up peers have failed.
                 or (
                     context.view.has_grace_period_elapsed
                     and not context.history.list_current_peers()
                     and (
                         context.committed_log.get_coverage(record).snapshot_version >= record.version
-                        or self._is_only_in_memory(record.version)
+                        or (
+                            self._is_only_in_memory(record.version)
+                            and await self._verify_history_by_log(record)
+                        )
                     )
                 )
             )
@@ -175,6 +180,22 @@ class StateTransfer:
         if is_verified:
             context.history.is_verified.set()
         return is_verified
+
+    async def _verify_history_by_log(self, record: PoolRecord) -> bool:
+        """`open_pool` compares only the parent of the last logged round, and the log may be empty."""
+        history = self._context.history
+        if history.is_verified.is_set() or await has_ancestor_round(
+            self._context.log, record, await history.store.files.get_last_step_number()
+        ):
+            return True
+        if not self._has_logged_unverified_history:
+            _logger.warning(
+                "no peer has a disk that can confirm this server's step history; to save version=%d from "
+                "their memory, start a server with an empty data directory",
+                record.version,
+            )
+        self._has_logged_unverified_history = True
+        return False
 
     def _is_only_in_memory(self, version: int) -> bool:
         """Return whether some peers have version in memory, and none of them has an intact log."""

@@ -101,6 +101,19 @@ async def read_commit_evidence(
     )
 
 
+async def has_ancestor_round(log: RoundLog, record: PoolRecord, min_step_count: int) -> bool:
+    """Return whether log has the manifest of a known ancestor of record with min_step_count steps."""
+    for entry in sorted(await log.list_entries(), key=lambda e: (e.epoch, e.version), reverse=True):
+        if manifest := await read_manifest(log, entry):
+            commit = manifest.ancestry.get_last_commit()
+            if manifest.step_count < min_step_count or not commit.branch_id:
+                return False
+            is_known = record.ancestry.get_branch_id(commit.version) == commit.branch_id
+            if is_known and record.contains_commit(commit, manifest.compute_hash()):
+                return True
+    return False
+
+
 async def _read_released_timeline(log: RoundLog, manifest: Manifest) -> int | None:
     """Return the timeline that a log from before release 0.3.1 has after an upgrade, or None if it has gaps.
 
