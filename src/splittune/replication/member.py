@@ -36,12 +36,7 @@ from splittune.replication.interface import (
     PoolUnavailableError,
     StepSource,
 )
-from splittune.replication.membership.copies import (
-    count_copies,
-    describe_stopped_zone,
-    shrink_pool,
-    wait_for_durable_copy,
-)
+from splittune.replication.membership.copies import count_copies, describe_stopped_zone, shrink_pool
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
 from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
@@ -515,7 +510,7 @@ class Member:
         await wait_until_history_checked(context, timeout_seconds)
         await self._wait_until_released(timeout_seconds + STOP_SIGNAL_SKEW_SECONDS)
         # A server that starts during this wait then receives the history too.
-        await wait_for_durable_copy(context, self._count_copies)
+        await self._rescue.wait_for_durable_copy()
         await hand_over_history(
             context,
             self.history_repair.settled_server_count,
@@ -528,7 +523,7 @@ class Member:
                 if self.stopped_zone_warning and not self._is_holder()
                 else context.settings.peer_timeout_seconds,
             )
-        await wait_for_durable_copy(context, self._count_copies)
+        await self._rescue.wait_for_durable_copy()
 
     async def _wait_until_released(self, timeout_seconds: float) -> None:
         """Return once the pool no longer needs this member, or cannot continue without it."""

@@ -1,10 +1,8 @@
 """Counts the durable copies of the last committed round, and lowers the number that a commit needs."""
 
-import asyncio
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
-from splittune.common.concurrency import get_time
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.context import MemberContext
@@ -14,8 +12,6 @@ from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zon
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import MemberInfo, PoolUnavailableError
 
-_POLL_INTERVAL_SECONDS = 0.25
-_LOG_INTERVAL_SECONDS = 30.0
 _logger = logging.getLogger(__name__)
 
 
@@ -58,34 +54,6 @@ def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_s
         return max(pieces_by_count.count(pieces_by_count[0]) - 1, min_count)
 
     return min(map(count_set_copies, record.get_placement(tile_sizes).holder_sets))
-
-
-async def wait_for_durable_copy(
-    context: MemberContext, get_copy_count: Callable[[Mapping[str, Heartbeat]], int]
-) -> None:
-    """Delay a planned stop while this member's memory may have the last copy of the committed version.
-
-    get_copy_count applies `count_copies` to this member and the given peers. `VersionRescue` must be running.
-    """
-    if not context.disk.holds_copies:  # The heartbeats of peers that have just failed must expire first.
-        await asyncio.sleep(context.settings.peer_timeout_seconds)
-    next_log_time = get_time() + context.settings.lag_timeout_seconds
-    while 0 < (record := context.view.record).version <= (context.replica.readable_version or 0):
-        # A holder's disk outlasts a planned stop: `check-removal` refuses until a commit has replaced it.
-        heartbeats = {
-            key: peer for key, peer in context.peers.leaving_heartbeats.items() if record.has_holder(key)
-        }
-        if get_copy_count(heartbeats | context.peers.get_heartbeats()):
-            return
-        if get_time() >= next_log_time:
-            next_log_time = get_time() + _LOG_INTERVAL_SECONDS
-            _logger.warning(
-                "delaying the stop, because no disk has confirmed a copy of version=%d; give this server a "
-                "working data directory with free space, start another server, or run `splittune backup` "
-                "before you kill this process",
-                record.version,
-            )
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
 def reduces_copies(record: PoolRecord, members: Sequence[MemberInfo]) -> bool:

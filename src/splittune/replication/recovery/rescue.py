@@ -23,6 +23,7 @@ _POLL_INTERVAL_SECONDS = 0.25
 # The next commit restores the copies at less cost, so each remaining copy gives it some time.
 _DELAY_PER_COPY_SECONDS = 0.75
 _RETRY_INTERVAL_SECONDS = 4.0
+_LOG_INTERVAL_SECONDS = 30.0
 _CONFIRMATION_TIMEOUT_FRACTION = 0.4  # Of the peer timeout: two heartbeat intervals.
 _logger = logging.getLogger(__name__)
 
@@ -64,6 +65,30 @@ class VersionRescue:
                 if not (has_space and await self._write_version(record, copy_count)):
                     await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                 exposure = None
+
+    async def wait_for_durable_copy(self) -> None:
+        """Delay a planned stop while this member's memory may have the last copy of the committed version."""
+        context = self._context
+        if not context.disk.holds_copies:  # The heartbeats of peers that have just failed must expire first.
+            await asyncio.sleep(context.settings.peer_timeout_seconds)
+        next_log_time = get_time() + context.settings.lag_timeout_seconds
+        while 0 < (record := context.view.record).version <= (context.replica.readable_version or 0):
+            # A holder's disk outlasts a planned stop: `check-removal` refuses until a commit replaces it.
+            heartbeats = {
+                key: peer for key, peer in context.peers.leaving_heartbeats.items() if record.has_holder(key)
+            }
+            if self._count_copies(heartbeats | context.peers.get_heartbeats()):
+                return
+            if get_time() >= next_log_time:
+                next_log_time = get_time() + _LOG_INTERVAL_SECONDS
+                _logger.warning(
+                    "delaying the stop, because no disk has confirmed a copy of version=%d; give this server "
+                    "a working data directory with free space, start another server, or run "
+                    "`splittune backup` before you kill this process",
+                    record.version,
+                )
+            has_failed = not await self._write_version(record, 0)  # Whatever the estimate of the free space.
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS if has_failed else _POLL_INTERVAL_SECONDS)
 
     async def secure_version(self) -> None:
         """Apply the rule before an exit. Only heartbeats that arrive after the call confirm a copy.
