@@ -1,9 +1,10 @@
-"""A planned stop of servers that cannot write the version that their memory has."""
+"""A planned stop does not discard a copy of the version that only memory has."""
 
 import asyncio
 
 import pytest
 
+from splittune.replication.recovery.rescue import VersionRescue
 from tests.simulation.copy_checks import count_real_copies
 from tests.simulation.harness import Simulation
 from tests.simulation.test_disk_monitoring import become_idle, break_disk, restart_without_disks
@@ -81,3 +82,26 @@ def test_stop_does_not_count_the_disk_of_a_server_that_the_pool_has_released():
         simulation.disks["s0"].is_failed = False
         await stop_servers(simulation, ["s0", "s1"])
         restart_without_disks(simulation, ["s1"])
+
+
+@pytest.mark.parametrize("next_method_name", ["secure_version", "_fetch_manifest"])
+def test_last_server_of_a_zone_writes_its_version_although_an_empty_round_follows(
+    monkeypatch, next_method_name
+):
+    simulation, next_method = Simulation(5, server_count=5), getattr(VersionRescue, next_method_name)
+    simulation.zones["s4"] = "small"
+
+    async def call_after_empty_round(rescue, *arguments):
+        monkeypatch.undo()
+        version = simulation.record.version
+        simulation.kill_process("s3")
+        await simulation.wait_until(lambda: simulation.record.version > version)
+        await rescue._context.view.read_record()  # As a client's read does.
+        return await next_method(rescue, *arguments)
+
+    @run_after_warm_up(simulation)
+    async def stop_small_zone():
+        monkeypatch.setattr(VersionRescue, next_method_name, call_after_empty_round)
+        await stop_servers(simulation, ["s4"])
+        assert not simulation.processes["s3"].is_alive
+        restart_without_disks(simulation, simulation.names[:4])

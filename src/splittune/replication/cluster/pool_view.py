@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -36,6 +37,7 @@ _MIN_CONTACT_TIMEOUT_SECONDS = 3.0
 _MAX_PUBLISH_INTERVAL_SECONDS = 60.0  # Reveals a store that can only be read.
 # Expiry counts this member's successful polls, so an outage of the store expires nobody.
 _EXPIRY_POLL_COUNT = 5
+_MAX_EQUIVALENT_RECORD_COUNT = 16
 _SETTLED_POLL_COUNT = 3
 _logger = logging.getLogger(__name__)
 
@@ -74,6 +76,8 @@ class PoolView:
         """A store that answers within round_seconds counts as connected, since it hardly delays a round."""
         self._contact_timeout_seconds = max(_MIN_CONTACT_TIMEOUT_SECONDS, round_seconds)
         self.record = PoolRecord(pool_id="", job_id="", base_digest=b"")
+        # Recent records that only empty rounds have followed, so their versions have the same content.
+        self.equivalent_records: deque[PoolRecord] = deque(maxlen=_MAX_EQUIVALENT_RECORD_COUNT)
         self.full_store_error = ""  # Why the last poll could not write, if the store is full.
         self.predecessor: MemberInfo | None = None  # The result of `check_member_id_unused`.
         self._metadata = metadata
@@ -169,6 +173,10 @@ class PoolView:
                 "from an earlier state, as after a restore of its metadata store"
             )
         if record.position > self.record.position:
+            if record.get_content_id() != self.record.get_content_id():
+                self.equivalent_records.clear()
+            elif record.version > self.record.version:
+                self.equivalent_records.append(self.record)
             self.record = record
             self._unconfirmed_commits = {
                 peer: item

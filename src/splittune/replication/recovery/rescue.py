@@ -95,15 +95,21 @@ class VersionRescue:
 
         It also applies if the remaining holders are fewer or in one zone, since they may be about to stop.
         """
-        context, record = self._context, self._context.view.record
+        context = self._context
         # A peer that is leaving too needs this member's heartbeats, even if this member has nothing to write.
         has_leaving_peer = any(peer.is_leaving for peer in context.peers.get_heartbeats().values())
-        if has_leaving_peer or self._select_entry(record, 0):
+        if has_leaving_peer or self._select_entry(self._find_last_record(), 0):
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             copy_count = self._count_copies(heartbeats)
             if copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
-                await self._write_version(context.view.record, copy_count)
+                await self._write_version(self._find_last_record(), copy_count)
+
+    def _find_last_record(self) -> PoolRecord:
+        """Return the current record, or an equivalent one of the version that a former holder has reached."""
+        view, version = self._context.view, self._context.replica.version
+        records = () if view.record.has_holder(self._context.info.member_id) else view.equivalent_records
+        return next((record for record in records if record.version == version), view.record)
 
     async def _fetch_manifest(self, record: PoolRecord) -> bytes:
         """Return record's manifest from memory, or if a peer sends it soon. `recover-metadata` needs it."""
@@ -156,9 +162,10 @@ class VersionRescue:
         entry = record.get_round_entry(version + 1)._replace(kind=EntryKind.SNAPSHOT)
         if not record.is_entry_needed(entry) or context.committed_log.is_intact(entry):
             return None
-        tile_sizes, member_ids = context.replica.trainer.tile_sizes, [h.member_id for h in record.holders]
+        tile_sizes, current = context.replica.trainer.tile_sizes, context.view.record
+        member_ids = [holder.member_id for holder in current.holders]
         holds_all_tiles = context.info.member_id in member_ids and len(tile_sizes) == len(
-            record.get_placement(tile_sizes).held_tiles[member_ids.index(context.info.member_id)]
+            current.get_placement(tile_sizes).held_tiles[member_ids.index(context.info.member_id)]
         )
         coverage = context.committed_log.get_coverage(record)
         has_copy = coverage.has_all_pieces(record.snapshot_version, version, is_holder=holds_all_tiles)
@@ -168,6 +175,13 @@ class VersionRescue:
         """Return False if the disk failed."""
         context = self._context
         parts = list(context.replica.part_versions)
+
+        def is_needed() -> bool:
+            return (
+                record.version == context.view.record.version
+                or content_id == context.view.record.get_content_id()
+            )
+
         async with self._lock:
             if (entry := self._select_entry(record, copy_count)) is None:
                 return True
@@ -175,9 +189,7 @@ class VersionRescue:
             content_id = record.get_content_id() if context.replica.version == record.version else b""
             manifest = await self._fetch_manifest(record) if content_id else b""
             try:
-                if await context.log_writer.write_snapshot(
-                    entry, parts, lambda: context.view.record.version == record.version, content_id, manifest
-                ):
+                if await context.log_writer.write_snapshot(entry, parts, is_needed, content_id, manifest):
                     _logger.warning("version=%d had copy_count=%d; wrote it from memory", version, copy_count)
             except OSError as error:
                 _logger.warning("cannot write version=%d from memory: %s", version, error)
