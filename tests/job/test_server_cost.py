@@ -115,6 +115,7 @@ def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size
         + open_round_count * (gradient_bytes + update_bytes)
         + 3 * update_bytes  # The last round's, a backup's and a slow disk's.
         + MAX_DEFERRED_VERSION_COUNT * weight_count * 0.26
+        + server_cost.ANONYMOUS_CONNECTION_BYTES  # See tests/server/frontend/test_anonymous_memory.py.
     )
 
     cost = server_cost.estimate_server_cost(settings, engine_settings.thread_count)

@@ -24,6 +24,8 @@ LARGE_POOL_SERVER_COUNT = 24
 EXPORT_BYTES_PER_WEIGHT = 12
 # While its disk has room, a log may exceed its bound by less than this, if such a copy is smaller too.
 SPARE_LOG_BYTES = 4_000_000_000
+# The most that connections without a valid token take: 4,096 TLS handshakes of 260 KB, and their headers.
+ANONYMOUS_CONNECTION_BYTES = 1200 << 20
 
 _PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
 _DEFAULT_THREAD_COUNT = 8
@@ -107,6 +109,7 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
     update_bytes, open_round_count = estimate_update_bytes(settings), get_max_open_round_count(weight_count)
     fixed_bytes = (
         _PROCESS_BYTES
+        + ANONYMOUS_CONNECTION_BYTES
         + weight_count * (_STATE_BYTES + open_round_count * gradient_bytes)
         + estimate_packed_bytes(settings)
         + open_round_count * update_bytes

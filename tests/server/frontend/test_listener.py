@@ -260,6 +260,39 @@ def test_closed_connections_are_freed_without_automatic_collections(tmp_path, mo
         gc.enable()
 
 
+@pytest.mark.parametrize("behavior", ["displaced", "closed", "invalid"])
+def test_failed_handshake_frees_its_buffers_at_once(tmp_path, monkeypatch, behavior):
+    def count_transports():
+        return sum(type(value).__name__.startswith("SSLTransport") for value in gc.get_objects())
+
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            for _ in range(40):
+                output = ssl.MemoryBIO()
+                with pytest.raises(ssl.SSLWantReadError):
+                    server.context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="pool").do_handshake()
+                reader, writer = await asyncio.open_connection(*server.address)
+                server.writers.append(writer)
+                writer.write(output.read())
+                await reader.readexactly(1)
+                if behavior == "closed":
+                    writer.close()
+                elif behavior == "invalid":
+                    writer.write(b"no TLS record")
+            while count_transports() > initial_count + 4:
+                await asyncio.sleep(0.05)
+
+    monkeypatch.setattr("splittune.server.frontend.listener._HANDSHAKE_TIMEOUT_SECONDS", 1000.0)
+    monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_COUNT", 4)
+    gc.collect()
+    gc.disable()
+    try:
+        initial_count = count_transports()
+        uvloop.run(run_test())
+    finally:
+        gc.enable()
+
+
 def test_anonymous_headers_share_one_memory_limit(tmp_path, monkeypatch):
     long_headers = "".join(f"X-{index}: {'a' * 16_000}\r\n" for index in range(60))
 

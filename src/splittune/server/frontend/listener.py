@@ -6,11 +6,13 @@ aiofastnet, whose transports copy and allocate less than uvloop's (journal/0312)
 """
 
 import asyncio
+import contextlib
 import gc
 import logging
 import resource
 import socket
 import ssl
+import traceback
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -43,6 +45,7 @@ RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 class _Connection(web.RequestHandler):
     on_data: Callable[["_Connection"], None]
+    accepted_socket: socket.socket
     received_bytes = 0
     max_head_bytes = 0  # Without the read that completed the head, so usually 0.
     _head_bytes = 0  # Of the request that is being received.
@@ -190,8 +193,8 @@ class HttpsListener:
             if len(self._anonymous) >= self._max_anonymous_count:
                 self._abort_connection(next(iter(self._anonymous)))
             connection = server()
-            connection.on_data = self._charge_connection
-            self._anonymous[connection] = asyncio.create_task(self._start_tls(accepted_socket, connection))
+            connection.on_data, connection.accepted_socket = self._charge_connection, accepted_socket
+            self._anonymous[connection] = asyncio.create_task(self._start_tls(connection))
 
     def _charge_connection(self, connection: _Connection) -> None:
         if connection in self._anonymous:
@@ -199,28 +202,32 @@ class HttpsListener:
         elif connection in self._authenticated:
             self._head_limit.set_charge(connection, connection.max_head_bytes)
 
-    async def _start_tls(
-        self, accepted_socket: socket.socket, connection: web.RequestHandler
-    ) -> asyncio.Transport | None:
+    async def _start_tls(self, connection: _Connection) -> asyncio.Transport | None:
         try:
             transport, _ = await aiofastnet.connect_accepted_socket(
                 asyncio.get_running_loop(),
                 lambda: connection,
-                accepted_socket,
+                connection.accepted_socket,
                 ssl=self.context,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
                 ssl_shutdown_timeout=IDLE_TIMEOUT_SECONDS,  # A slow client still reads the response's end.
                 ssl_incoming_bio_size=_TLS_RECORD_BYTES,  # Anonymous connections have these buffers too.
                 ssl_outgoing_bio_size=_TLS_RECORD_BYTES,
             )
-        except OSError:  # The event loop has closed the socket.
+        except OSError as error:  # The event loop has closed the socket.
+            traceback.clear_frames(error.__traceback__)  # They are in a reference cycle with the transport.
             self._remove_connection(connection)
             return None
         return transport
 
     def _abort_connection(self, connection: web.RequestHandler) -> None:
         handshake = self._anonymous.get(connection) or self._authenticated[connection]
-        if not handshake.cancel() and (transport := handshake.result()):
+        if not handshake.done():
+            # If it were cancelled, aiofastnet 1.2 would keep its buffers until the handshake's timeout.
+            assert isinstance(connection, _Connection)
+            with contextlib.suppress(OSError):
+                connection.accepted_socket.shutdown(socket.SHUT_RDWR)
+        elif transport := handshake.result():
             transport.abort()
         self._remove_connection(connection)
 
