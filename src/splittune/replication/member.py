@@ -39,7 +39,13 @@ from splittune.replication.interface import (
 from splittune.replication.membership.copies import count_copies, describe_stopped_zone, shrink_pool
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
-from splittune.replication.ports import Disk, MetadataStore, MetadataUnavailableError, Network
+from splittune.replication.ports import (
+    Disk,
+    MetadataFullError,
+    MetadataStore,
+    MetadataUnavailableError,
+    Network,
+)
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.recovery.report_checks import wait_until_reports_checked
 from splittune.replication.recovery.rescue import VersionRescue
@@ -437,6 +443,8 @@ class Member:
                 if isinstance(error, OSError):
                     self._notify_replacement_observers()
                 self._supervisor.update_availability()
+                if isinstance(error, MetadataFullError):
+                    self._supervisor.unavailable_reason = str(error)
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _load_directory(

@@ -195,3 +195,32 @@ def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_p
         wait_until(
             lambda: (status := client.get_status()).state == "unavailable" and status.pool_state == "training"
         )
+
+
+def test_servers_that_restart_with_a_full_etcd_are_listed_with_its_alarm(tmp_path):
+    with (
+        EtcdCluster(tmp_path / "etcd", member_count=1) as etcd,
+        LocalPool(
+            copy_tiny_job(tmp_path / "job"), tmp_path / "pool", thread_count=1, etcd_endpoints=etcd.endpoints
+        ) as pool,
+        pool.create_client() as client,
+    ):
+        pool.start_servers()
+        wait_until(lambda: set(get_states(client).values()) == {"serving"})
+        member_id = etcd.post_request(0, "/v3/maintenance/status", {})["header"]["member_id"]
+        alarm = {"memberID": member_id, "alarm": "NOSPACE"}
+        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "ACTIVATE"})
+        for index in range(3):
+            pool.kill_server(index)
+        for index in (0, 1):
+            pool.start_server(index)
+
+        wait_until(
+            lambda: ["NOSPACE" in s.detail for s in client.get_status().servers] == [True, True, False]
+        )
+        assert list(get_states(client).values()) == ["catching_up", "catching_up", "unreachable"]
+        assert any("etcdctl alarm disarm" in warning.message for warning in client.get_status().warnings)
+
+        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        pool.start_server(2)
+        wait_until(lambda: set(get_states(client).values()) == {"serving"})

@@ -10,6 +10,7 @@ from typing import Literal
 
 import msgspec
 
+from splittune.replication.cluster.pool_view import decode_registration
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.pool_record import (
     MEMBER_KEY_PREFIXES,
@@ -46,6 +47,8 @@ class ServerRegistry:
         self.release = importlib.metadata.version("splittune")
         self.entries: dict[str, ServerRecord] = {}  # By member id.
         self.expected_server_count = 0  # The most members since the pool was created or shrunk.
+        # A member follows the registrations itself, but only once it has written its own.
+        self.registered_members: list[MemberInfo] = []
         self._metadata = metadata
 
     async def refresh_entries(self) -> None:
@@ -54,6 +57,11 @@ class ServerRegistry:
             self.expected_server_count = decode_record(record).get_peak_member_count()
         values = (await self._metadata.get_prefix(_PREFIX)).values()
         self.entries = {entry.member_id: entry for entry in map(_decode_entry, values) if entry}
+
+    async def refresh_registrations(self) -> None:
+        """Raises MetadataUnavailableError."""
+        values = (await self._metadata.get_prefix(REGISTRY_PREFIX)).values()
+        self.registered_members = [entry.info for entry in map(decode_registration, values) if entry]
 
     def list_servers_with_same_gaps(self, member: Member) -> list[str]:
         """Return the servers, also stopped ones, that last reported the gaps of member's history."""

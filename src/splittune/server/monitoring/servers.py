@@ -78,7 +78,8 @@ class ServerPoller:
     def _get_servers(self) -> tuple[dict[str, MemberInfo], list[str]]:
         """Return the registered servers by id, and the ids of the epoch's members in rank order."""
         status = self._reporter.member.get_status()
-        infos = {info.member_id: info for info in [*status.members, *status.registered_members, self._info]}
+        registered_members = status.registered_members or self._registry.registered_members
+        infos = {info.member_id: info for info in [*status.members, *registered_members, self._info]}
         return infos, [info.member_id for info in status.members]
 
     def _select_ids(self, present_ids: set[str], registered_ids: Collection[str]) -> set[str]:

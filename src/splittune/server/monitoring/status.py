@@ -39,6 +39,7 @@ _NO_STEPS = dict.fromkeys(METRIC_NAMES, Distribution())
 # The least time between collections, for each server. It bounds the CPU time that many viewers take.
 _COLLECTION_INTERVAL_SECONDS = 0.02
 _PROGRESS_POLL_SECONDS = 0.5
+_REGISTRATION_TIMEOUT_SECONDS = 0.7  # The reports follow it, and the dashboard waits for 2.5 s.
 
 
 class StatusCollector:
@@ -132,7 +133,7 @@ class StatusCollector:
 
     async def _build_status(self) -> PoolStatus:
         reports, *_, is_store_reachable = await asyncio.gather(
-            self._servers.fetch_reports(),
+            self._fetch_reports(),
             _refresh_source(self._registry.refresh_entries()),
             _refresh_source(self._loss_curve.refresh_points()),
             _refresh_source(self._heldout_curve.refresh_points()),  # A linearizable read.
@@ -206,6 +207,11 @@ class StatusCollector:
         )
         return msgspec.structs.replace(status, warnings=list(warnings))
 
+    async def _fetch_reports(self) -> list[ServerReport]:
+        if not self._member.get_status().registered_members:
+            await _refresh_source(self._registry.refresh_registrations(), _REGISTRATION_TIMEOUT_SECONDS)
+        return await self._servers.fetch_reports()
+
     def _has_majority(self, reports: Sequence[ServerReport]) -> bool:
         member_ids = {info.member_id for info in self._member.get_status().members}
         return 2 * len(member_ids & {report.member_id for report in reports}) > len(member_ids)
@@ -258,12 +264,12 @@ class StatusCollector:
         return await asyncio.to_thread(build_sites)
 
 
-async def _refresh_source(refresh: Awaitable[None]) -> bool:
+async def _refresh_source(refresh: Awaitable[None], timeout_seconds: float = SOURCE_TIMEOUT_SECONDS) -> bool:
     """Return whether refresh has succeeded in time."""
     with contextlib.suppress(
         TimeoutError, PoolUnavailableError, MetadataUnavailableError, msgspec.DecodeError
     ):
-        await asyncio.wait_for(refresh, SOURCE_TIMEOUT_SECONDS)
+        await asyncio.wait_for(refresh, timeout_seconds)
         return True
     return False
 
