@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -97,6 +98,31 @@ def test_damaged_last_copy_is_replaced_although_a_second_file_does_not_fit(monke
         files[name] = simulation.disks["s0"].synced_files[name] = files[name][:64] + b"bad" + files[name][67:]
         await asyncio.sleep(25)
         restart_without_disks(simulation, [])
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_snapshot_is_still_served_after_its_rewrite_has_failed(is_abandoned):
+    simulation = Simulation(7, server_count=1)
+
+    @run_after_warm_up(simulation)
+    async def fail_rewrite():
+        await become_idle(simulation)
+        break_disk(simulation, "s0", "delete snapshots")
+        await asyncio.sleep(3)
+        context, disk = simulation.processes["s0"].member._context, simulation.disks["s0"]
+        record, parts = context.view.record, list(context.replica.part_versions)
+        entry = context.committed_log.find_whole_snapshot(record, record.version + 1)
+        context.committed_log.report_damage()
+        disk.is_full = not is_abandoned
+
+        with nullcontext() if is_abandoned else pytest.raises(OSError, match="No space"):
+            assert not await context.log_writer.write_snapshot(entry, parts, lambda: not is_abandoned)
+
+        assert not context.committed_log.is_intact(entry)
+        for part in parts:
+            delta = await context.committed_log.read_delta(record, part, None)
+            assert delta and delta.state == await context.replica.export_part(part)
+        disk.is_full = simulation.is_idle = False
 
 
 def test_snapshot_of_the_own_tiles_does_not_replace_the_whole_version():

@@ -274,9 +274,17 @@ class LogWriter:
 
     @asynccontextmanager
     async def _open_entry(self, entry: LogEntry) -> AsyncIterator[None]:
-        self._committed_log.remove_entry(entry)
-        self._committed_log.open_entries.add(entry)
+        """After a failure, what remains of an existing entry is readable again, but suspect."""
+        committed_log, is_rewrite = self._committed_log, entry in self._committed_log
+        committed_log.remove_entry(entry)
+        committed_log.open_entries.add(entry)
         try:
-            yield
-        finally:
-            self._committed_log.open_entries.remove(entry)
+            try:
+                yield
+            finally:
+                committed_log.open_entries.remove(entry)
+        except (OSError, _SnapshotAbandonedError):
+            if is_rewrite:
+                committed_log.update_files((), [entry.file_name])
+                await committed_log.load_entries(self._get_record())
+            raise
