@@ -97,16 +97,21 @@ def test_pool_continues_from_its_logs_once_all_disks_work_again(fault):
         simulation.is_idle = False
 
 
+@pytest.mark.parametrize("is_young", [False, True])
 @pytest.mark.parametrize("is_readable", [False, True])
-def test_new_servers_join_with_the_history_of_failed_disks_that_are_readable(is_readable):
+def test_new_servers_join_with_the_history_of_failed_disks_that_are_readable(is_readable, is_young):
     simulation = Simulation(12)
 
     async def replace_all_servers():
         await simulation.wait_for_full_pool()
-        await simulation.wait_for_acks(4)
-        # Otherwise a new server replays the whole history from the memory of the others.
-        await simulation.wait_until(lambda: not is_replay_cheaper(0, simulation.record.version))
+        if is_young:
+            await simulation.wait_until(lambda: simulation.record.step_count >= 8)
+        else:
+            await simulation.wait_for_acks(4)
+            await simulation.wait_until(lambda: not is_replay_cheaper(0, simulation.record.version))
         await become_idle(simulation)
+        # In a young pool, a new server replays the whole history from the memory of the others.
+        assert is_replay_cheaper(0, simulation.record.version) == is_young
         for name in list(simulation.names):
             simulation.disks[name].is_read_only = True
             simulation.disks[name].is_failed = not is_readable
@@ -115,7 +120,7 @@ def test_new_servers_join_with_the_history_of_failed_disks_that_are_readable(is_
             add_server(simulation, name, "zone0")
         await simulation.wait_until(lambda: get_member_ids(simulation) == ["t0", "t1"], 20)
         content = simulation.disks["s0"].files[HISTORY_NAME]
-        assert (simulation.disks["t0"].synced_files[HISTORY_NAME] == content) == is_readable
+        assert (simulation.disks["t0"].synced_files[HISTORY_NAME] == content) == (is_readable or is_young)
 
     simulation.run(replace_all_servers)
 

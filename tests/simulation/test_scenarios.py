@@ -1,6 +1,7 @@
 """Scripted failures, in virtual time."""
 
 import asyncio
+from collections import Counter
 from itertools import product
 
 import pytest
@@ -272,15 +273,22 @@ def test_new_member_serves_device_history_in_pages():
         assert step_numbers[: len(expected_numbers)] == expected_numbers
 
 
-def test_log_stays_bounded():
-    simulation = Simulation(15)
+@pytest.mark.parametrize("seed", range(12, 16))
+def test_log_stays_bounded(seed):
+    simulation = Simulation(seed)
+
+    def check_files(max_round_count):
+        max_counts = Counter(round=max_round_count, snapshot=2, identity=1, marker=1, starts=1, history=1)
+        for disk in simulation.disks.values():
+            assert Counter(name.partition("-")[0] for name in disk.files) <= max_counts
 
     @run_after_warm_up(simulation)
     async def run_many_rounds():
-        await simulation.wait_until(lambda: simulation.record.version > 100)
+        while simulation.record.version <= 100:
+            check_files(8)  # Includes the round that moves the watermark.
+            await asyncio.sleep(0.01)
 
-    # The interval's 4 rounds and 3 more until the watermark moves, 2 snapshots, and 3 other files.
-    assert max(len(disk.files) for disk in simulation.disks.values()) <= 12
+    check_files(7)  # The interval's 4 rounds, and 3 more until the watermark moves.
 
 
 @pytest.mark.parametrize("is_catching_up", [False, True])
