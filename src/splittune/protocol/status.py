@@ -218,3 +218,9 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     warnings: list[PoolWarning]
     servers: list[ServerStatus]
     sites: list[SiteStatus]
+
+
+def count_missing_steps(status: PoolStatus) -> int:
+    """Return the lowest missing_step_count that a server reports, or 0 if none reports one."""
+    counts = (server.figures.missing_step_count for server in status.servers if server.figures)
+    return min((count for count in counts if count is not None), default=0)

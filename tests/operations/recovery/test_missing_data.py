@@ -5,6 +5,7 @@ import os
 
 from splittune.cli.main import main
 from splittune.common.durability import hash_file
+from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetPaused
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings
@@ -65,6 +66,25 @@ def test_lost_history_gives_a_warning_and_a_backup_that_states_the_gap(deploymen
         deployment.wait_until(lambda: "missing_history" in list_warning_kinds(client), "the warning")
         assert client.read_steps(4, len(records)).tobytes() == records[3:].tobytes()
         assert deployment.pool.stop_server(0) == 0
+
+
+def test_reported_gap_does_not_excuse_steps_that_one_read_has_missed(deployment, tmp_path, monkeypatch):
+    read_available_steps, failed_reads = OperatorClient.read_available_steps, [True]
+
+    def read_without_holder(client, first_step_number, count):
+        records = read_available_steps(client, first_step_number, count)
+        return records[-1:] if failed_reads and failed_reads.pop() else records
+
+    with deployment.create_client() as client:
+        deployment.wait_for_progress()
+        client.execute_command(SetPaused(True))
+        for index in range(3):
+            erase_second_and_third_steps(deployment, index)
+        deployment.wait_until(lambda: "missing_history" in list_warning_kinds(client), "the warning")
+    monkeypatch.setattr(OperatorClient, "read_available_steps", read_without_holder)
+
+    assert run_backup(deployment, tmp_path / "backup").missing_step_ranges == [(2, 3)]
+    assert not failed_reads
 
 
 def test_permanent_gap_blocks_only_the_removal_of_servers_that_may_hold_it(create_deployment, capsys):

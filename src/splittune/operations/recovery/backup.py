@@ -11,6 +11,7 @@
 
 import contextlib
 import shutil
+import time
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -32,7 +33,7 @@ from splittune.operations.client import (
 )
 from splittune.operations.downloads import download_file
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
-from splittune.protocol.status import HeldoutPoint, WarningKind
+from splittune.protocol.status import HeldoutPoint, WarningKind, count_missing_steps
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
 from splittune.replication.recovery.state_export import verify_state
 
@@ -41,6 +42,7 @@ JOB_NAME = "job"
 STATE_NAME = "state.bin"
 HISTORY_NAME = "history.bin"
 PINNED_NAME = "pinned.safetensors"
+_RETRY_SECONDS = 0.5
 
 
 class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -99,7 +101,9 @@ def create_backup(
                     pinned = header.pinned_checkpoint
                 if not pinned:
                     path.unlink()
-            missing_step_ranges = _download_history(client, header.step_count, directory / HISTORY_NAME)
+            missing_step_ranges = _download_history(
+                client, header.step_count, directory / HISTORY_NAME, timeout_seconds
+            )
             heldout_curve = client.get_status().health.heldout_curve
             shutil.copytree(job.path, directory / JOB_NAME)
             _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client)
@@ -158,22 +162,28 @@ def _verify_job_copy(copy: JobDirectory, source: JobDirectory, client: OperatorC
                 )
 
 
-def _download_history(client: OperatorClient, step_count: int, path: Path) -> list[StepRange]:
+def _download_history(
+    client: OperatorClient, step_count: int, path: Path, timeout_seconds: float
+) -> list[StepRange]:
     """Write steps 1 to step_count, and return the inclusive ranges that the pool lacks."""
     gaps: list[StepRange] = []
+    missing_count = 0
     with path.open("wb") as file:
         for first_step_number in range(1, step_count + 1, MAX_STEP_RECORDS_PER_REQUEST):
             count = min(MAX_STEP_RECORDS_PER_REQUEST, step_count + 1 - first_step_number)
-            records = client.read_available_steps(first_step_number, count)
-            if len(records) < count and not _has_warning(client, WarningKind.MISSING_HISTORY):
-                # One request to a peer may have failed. This call retries, and raises on a gap.
-                with _accept_reported_loss(client, WarningKind.MISSING_HISTORY):
-                    records = client.read_steps(first_step_number, count)
-                    if len(records) < count:
-                        raise SplittuneError(
-                            f"the pool did not send {count=} steps from {first_step_number=}"
-                        )
+            deadline = time.monotonic() + timeout_seconds
+            # A read also omits the steps of a holder that is restarting, or whose answer was lost.
+            while len(records := client.read_available_steps(first_step_number, count)) < count and (
+                missing_count + count - len(records) > count_missing_steps(client.get_status())
+            ):
+                if time.monotonic() > deadline:
+                    raise OperatorUnavailableError(
+                        f"the pool sent only {len(records)} of {count=} steps from {first_step_number=} "
+                        f"within {timeout_seconds=:g}, and does not report the others as lost"
+                    )
+                time.sleep(_RETRY_SECONDS)
             file.write(records.tobytes())
+            missing_count += count - len(records)
             gaps += find_gaps((first_step_number, first_step_number + count - 1), records["step_number"])
     return list(HistoryCoverage(step_count).add_gaps(gaps).gaps)
 

@@ -215,6 +215,7 @@ class StepHistory:
             records = await self._read_local_steps(step_range)
         except OSError as error:  # Writing the peers' records replaces an unreadable sector.
             _logger.warning("cannot read the step history: %s", error)
+            records = self._select_recent_records(step_range)
         if len(records) < count:
             query = FetchHistory(step_range[0], count)
             async with contextlib.aclosing(self._query_peers(query, step_range[0])) as answers:
@@ -278,16 +279,18 @@ class StepHistory:
 
     async def _read_local_steps(self, step_range: StepRange) -> StepRecords:
         """Return the records of a range within one segment that are on this disk or in the ledger."""
-        recent_rounds, (first, last) = (
-            [*self._ledger.unflushed_rounds] or [self._ledger.last_records],
-            step_range,
-        )
-        if len(records := await self.store.read_records(step_range)) > last - first:
+        recent_records = self._select_recent_records(step_range)  # A flush during the read discards them.
+        if len(records := await self.store.read_records(step_range)) > step_range[1] - step_range[0]:
             return records
-        for recent in recent_rounds:
-            if (is_selected := (recent["step_number"] >= first) & (recent["step_number"] <= last)).any():
-                records = _merge_records(records, recent[is_selected])
-        return records
+        return _merge_records(records, recent_records) if len(recent_records) else records
+
+    def _select_recent_records(self, step_range: StepRange) -> StepRecords:
+        """Return the records of a range that the ledger has in memory."""
+        rounds, (first, last) = self._ledger.unflushed_rounds or [self._ledger.last_records], step_range
+        content = b"".join(
+            r[(r["step_number"] >= first) & (r["step_number"] <= last)].tobytes() for r in rounds
+        )
+        return np.frombuffer(content, STEP_RECORD_DTYPE)
 
     async def _read_linked_steps(self, step_number: int, max_count: int) -> StepRecords:
         """Return a committed step and some of its device's preceding ones, newest first."""

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from splittune.protocol.control import LOST_OPTIMIZER_STATE
 from splittune.protocol.messages import RefusalCause
-from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind
+from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind, count_missing_steps
 from splittune.protocol.step_records import REHEARSAL_SITE
 from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberState
@@ -132,8 +132,7 @@ def _find_down_servers(status: PoolStatus, other_warnings: Sequence[PoolWarning]
 
 def _find_missing_data(status: PoolStatus, is_pin_changing: bool) -> Iterator[PoolWarning]:
     figures = [server.figures for server in status.servers if server.figures]
-    missing_counts = [entry.missing_step_count for entry in figures if entry.missing_step_count is not None]
-    if missing_count := min(missing_counts, default=0):
+    if missing_count := count_missing_steps(status):
         message = (
             f"no running server holds the records of {missing_count} steps, so their devices cannot be "
             "restored; start a server whose data directory has them"
