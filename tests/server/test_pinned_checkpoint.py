@@ -162,6 +162,7 @@ def test_pin_commits_only_with_a_copy_in_a_second_zone(tmp_path, is_other_zone_r
 
     member = SimpleNamespace(
         set_checkpoint_probe=lambda _: None,
+        check_directory=lambda: asyncio.sleep(0),
         get_status=lambda: SimpleNamespace(member_id="a0", members=servers, registered_members=servers),
         execute_command=lambda command: asyncio.sleep(0, commands.append(command)),
     )

@@ -22,6 +22,7 @@ from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 from splittune.protocol.status import PoolStatus, WarningKind
 from splittune.replication.interface import PoolUnavailableError
+from splittune.server.disk_calls import run_disk_call
 from splittune.server.monitoring.curves import has_first_point
 from splittune.server.monitoring.training_warnings import has_regressed
 from splittune.server.pin_comparison import PinComparison
@@ -73,12 +74,12 @@ class AutomaticPin:
         for path in list(self._directory.glob(".candidate-*")):
             if is_responsible and path.name.startswith(prefix):
                 if path.stat().st_mtime > time.time():  # The clock was set back.
-                    await asyncio.to_thread(os.utime, path, (time.time(), time.time()))
+                    await run_disk_call(self._member, os.utime, path, (time.time(), time.time()))
                 if time.time() - path.stat().st_mtime < self._interval_seconds:
                     return
                 await self._pin_candidate(path, path.name.removeprefix(prefix), after_version)
             await self._member.check_directory()
-            await asyncio.to_thread(path.unlink, missing_ok=True)
+            await run_disk_call(self._member, path.unlink, missing_ok=True)
         pinned = self._member.ledger.control.pinned_checkpoint
         # A pin is itself a version, so only the step count shows whether the weights have changed.
         if (
@@ -88,9 +89,9 @@ class AutomaticPin:
         ):
             async with self._services.checkpoints.export_latest([WeightKind.AVERAGE]) as (path, _):
                 await self._services.checkpoints.check_pin_space(0)
-                sha256 = await asyncio.to_thread(hash_file, path)
+                sha256 = await run_disk_call(self._member, hash_file, path)
                 await self._member.check_directory()
-                await asyncio.to_thread(commit_file, path, self._directory / (prefix + sha256))
+                await run_disk_call(self._member, commit_file, path, self._directory / (prefix + sha256))
 
     async def _is_blocked(self) -> bool:
         """Return whether the status warns about the model, and there is a pin to protect.
@@ -112,8 +113,8 @@ class AutomaticPin:
         if await self._is_blocked():
             return
         try:
-            await asyncio.to_thread(evict_cached_pages, path)
-            candidate = (await asyncio.to_thread(open_checkpoint, path, sha256)).pool_version
+            await run_disk_call(self._member, evict_cached_pages, path)
+            candidate = (await run_disk_call(self._member, open_checkpoint, path, sha256)).pool_version
         except (DamagedFileError, OSError) as error:
             _logger.warning("%s; saving a new candidate", error)
             return
@@ -149,7 +150,7 @@ class AutomaticPin:
 
     async def _fetch_pin(self, pinned: PinnedCheckpoint) -> tuple[Path, PoolVersion]:
         path = await self._services.checkpoints.fetch_verified_file(pinned.sha256)
-        return path, (await asyncio.to_thread(open_checkpoint, path, pinned.sha256)).pool_version
+        return path, (await run_disk_call(self._member, open_checkpoint, path, pinned.sha256)).pool_version
 
 
 def _has_warning(status: PoolStatus, kind: WarningKind) -> bool:

@@ -31,6 +31,7 @@ from splittune.replication.formats.round_log import parse_entry_names
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import is_damage_error
+from splittune.server.disk_calls import run_disk_call
 from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
 from splittune.server.reads import PoolReader
 
@@ -64,6 +65,7 @@ class CheckpointStore:
         self._fetch_lock = asyncio.Lock()
         self._pending_sha256s: list[str] = []  # Of this server's pins in progress; their files never expire.
         self._durable_sha256s: set[str] = set()
+        self._replacement_count = 0  # Of the data directory.
         with contextlib.suppress(OSError):  # The member reports a failed disk, and `_fetch_file` syncs later.
             directory.mkdir(exist_ok=True)
             for path in directory.glob(".tmp*"):
@@ -77,6 +79,7 @@ class CheckpointStore:
     def forget_files(self) -> None:
         """Count no file as a copy until `maintain_files` has found it in the replaced data directory."""
         self._durable_sha256s.clear()
+        self._replacement_count += 1
         self._signal.notify()
 
     def get_path(self, sha256: str) -> Path:
@@ -89,7 +92,7 @@ class CheckpointStore:
             async with self._export_lock, self._reader.hold_latest() as (pool_version, held):
                 weights = {kind: held.get_weights(kind) for kind in kinds}
                 self._check_free_space(len(weights))
-                await asyncio.to_thread(write_checkpoint, path, pool_version, held.shapes, weights)
+                await run_disk_call(self._member, write_checkpoint, path, pool_version, held.shapes, weights)
             yield path, pool_version
 
     @contextlib.asynccontextmanager
@@ -98,13 +101,13 @@ class CheckpointStore:
         async with self._create_temporary_path() as path:
             async with self._export_lock, self._member.hold_state() as state:
                 self._check_free_space(len(WeightKind))
-                await asyncio.to_thread(state.write_file, path)
+                await run_disk_call(self._member, state.write_file, path)
             yield path
 
     async def pin_latest(self, after_version: int, default_kind: WeightKind) -> None:
         """Pin the current version, unless a command has set or cleared the pin since after_version."""
         async with self.export_latest(WeightKind) as (path, pool_version):
-            sha256 = await asyncio.to_thread(hash_file, path)
+            sha256 = await run_disk_call(self._member, hash_file, path)
             await self.pin_file(
                 path, PinnedCheckpoint(pool_version.version, sha256, default_kind), after_version
             )
@@ -117,7 +120,7 @@ class CheckpointStore:
             self._pending_sha256s.append(sha256)
             stack.callback(self._pending_sha256s.remove, sha256)
             async with self._fetch_lock:
-                await asyncio.to_thread(self._publish_file, path, sha256)
+                await self._publish_file(path, sha256)
             peers = await self._replicate_file(sha256, [])
             # The first copies may have expired while later ones were sent. Confirming a copy renews it.
             peers = await self._replicate_file(sha256, peers)
@@ -136,7 +139,7 @@ class CheckpointStore:
                     log_bytes += (data_directory / entry.file_name).stat().st_size
             return shutil.disk_usage(self.directory).free - max(0, max_log_bytes - log_bytes)
 
-        if (missing_bytes := size_bytes - await asyncio.to_thread(measure_spare_bytes)) > 0:
+        if (missing_bytes := size_bytes - await run_disk_call(self._member, measure_spare_bytes)) > 0:
             raise PoolUnavailableError(
                 f"{self.directory} has {missing_bytes=} for a pinned checkpoint beside a full round log"
             )
@@ -160,7 +163,7 @@ class CheckpointStore:
             await self._member.check_directory()
             await self._discard_corrupt_file(sha256)
             path = await self._fetch_file(sha256)
-            await asyncio.to_thread(os.utime, path)
+            await run_disk_call(self._member, os.utime, path)
             return path
 
     async def maintain_files(self) -> None:
@@ -190,17 +193,17 @@ class CheckpointStore:
     async def _discard_corrupt_file(self, sha256: str) -> None:
         """Rename a local copy that is unreadable or does not match sha256. Needs _fetch_lock."""
         path = self.get_path(sha256)
-        if path.exists() and not await asyncio.to_thread(_is_file_intact, path, sha256):
+        if path.exists() and not await run_disk_call(self._member, _is_file_intact, path, sha256):
             _logger.warning("%s is corrupt; replacing it with another server's copy", path)
             self._durable_sha256s.discard(sha256)
-            await asyncio.to_thread(path.replace, path.with_suffix(".corrupt"))
+            await run_disk_call(self._member, path.replace, path.with_suffix(".corrupt"))
 
     async def _fetch_file(self, sha256: str) -> Path:
         """Return the path of a durable local copy, downloading it if necessary. Needs _fetch_lock."""
         path = self.get_path(sha256)
         if path.exists():
             if sha256 not in self._durable_sha256s:
-                await asyncio.to_thread(self._publish_file, path, sha256)
+                await self._publish_file(path, sha256)
             return path
         self._durable_sha256s.discard(sha256)
         status = self._member.get_status()
@@ -268,13 +271,12 @@ class CheckpointStore:
                 self._check_free_space(round(size_bytes / self._reader.weight_bytes))
             else:
                 await self.check_pin_space(size_bytes)
-            with await asyncio.to_thread(lambda: path.open("wb")) as file:
-                async for chunk in response.content.iter_any():
-                    await asyncio.to_thread(file.write, chunk)
-            if await asyncio.to_thread(hash_file, path) != sha256:
+            async for chunk in response.content.iter_any():
+                await run_disk_call(self._member, _append_chunk, path, chunk)
+            if await run_disk_call(self._member, hash_file, path) != sha256:
                 _logger.warning("member_id=%s has a corrupt copy of sha256=%s", peer.member_id, sha256)
                 return False
-            await asyncio.to_thread(self._publish_file, path, sha256)
+            await self._publish_file(path, sha256)
             return True
 
     @contextlib.asynccontextmanager
@@ -284,17 +286,20 @@ class CheckpointStore:
         try:
             yield path
         finally:
-            await asyncio.to_thread(path.unlink, missing_ok=True)
+            await run_disk_call(self._member, path.unlink, missing_ok=True)
 
     async def _create_directory(self) -> None:
         """It may have been deleted. The call would block the event loop if the file system is frozen."""
         await self._member.check_directory()
-        await asyncio.to_thread(self.directory.mkdir, exist_ok=True)
+        await run_disk_call(self._member, self.directory.mkdir, exist_ok=True)
 
-    def _publish_file(self, path: Path, sha256: str) -> None:
+    async def _publish_file(self, path: Path, sha256: str) -> None:
         self._durable_sha256s.discard(sha256)
-        commit_file(path, self.get_path(sha256))
-        sync_path(self.directory.parent)
+        replacement_count = self._replacement_count
+        await run_disk_call(self._member, commit_file, path, self.get_path(sha256))
+        await run_disk_call(self._member, sync_path, self.directory.parent)
+        if replacement_count != self._replacement_count:
+            raise OSError(f"{self.directory} was replaced while {sha256=} was synced")
         self._durable_sha256s.add(sha256)
 
     def _is_pinned_file_durable(self) -> bool:
@@ -308,7 +313,7 @@ class CheckpointStore:
             await self._member.check_directory()
             for path in self._list_expired_files()[:1]:  # The list is outdated after an await.
                 self._durable_sha256s.discard(path.name.removesuffix(".safetensors"))
-                await asyncio.to_thread(path.unlink)
+                await run_disk_call(self._member, path.unlink)
 
     def _list_expired_files(self) -> list[Path]:
         pinned = self._member.ledger.control.pinned_checkpoint
@@ -316,6 +321,12 @@ class CheckpointStore:
         expiry_time = time.time() - _UNPINNED_LIFETIME * self._timeout_seconds
         paths = (path for path in self.directory.glob("[!.]*") if path.stem not in retained_sha256s)
         return [path for path in paths if path.stat().st_mtime < expiry_time]
+
+
+def _append_chunk(path: Path, chunk: bytes) -> None:
+    """Closing a file that a hung thread writes to would block the event loop, so each call opens its own."""
+    with path.open("ab") as file:
+        file.write(chunk)
 
 
 def _is_file_intact(path: Path, sha256: str) -> bool:

@@ -21,6 +21,7 @@ from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.server.admission.rate_limits import TokenBucket
 from splittune.server.checkpoints import CheckpointStore
+from splittune.server.disk_calls import run_disk_call
 from splittune.server.interface import build_refusal, build_rejection
 from splittune.server.reads import PoolReader
 
@@ -80,7 +81,7 @@ class Predictor:
             )
         if token_id is None:  # A copy holds the version only while it is written.
             async with self._checkpoints.export_latest([kind]) as (path, pool_version):
-                checkpoint = await asyncio.to_thread(open_checkpoint, path)
+                checkpoint = await run_disk_call(self._member, open_checkpoint, path)
                 token_id = await self._run_model(checkpoint.get_weights(kind), activations)
         return Prediction(token_id=token_id, version=pool_version.version, weights=kind)
 
@@ -94,7 +95,7 @@ class Predictor:
     async def _predict_on_pin(self, activations: bytes, kind: WeightKind, sha256: str) -> int:
         async def run_file(path: Path) -> int:
             if self._pinned is None or self._pinned[0] != sha256:
-                self._pinned = sha256, await asyncio.to_thread(open_checkpoint, path, sha256)
+                self._pinned = sha256, await run_disk_call(self._member, open_checkpoint, path, sha256)
             return await self._run_model(self._pinned[1].get_weights(kind), activations)
 
         with contextlib.suppress(DamagedFileError, OSError):  # `open_checkpoint` verifies every byte itself.

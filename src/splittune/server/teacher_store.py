@@ -21,6 +21,7 @@ from splittune.job.settings import JobSettings
 from splittune.model.generation import estimate_generation_bytes
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
+from splittune.server.disk_calls import run_disk_call
 from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
@@ -91,7 +92,7 @@ class TeacherStore:
         await self._reader.check_directory()
         log_bytes = estimate_server_cost(self._settings).get_log_bytes(member_count)
         required_bytes = self._reader.weight_bytes + log_bytes
-        free_bytes = (await asyncio.to_thread(shutil.disk_usage, self._directory.parent)).free
+        free_bytes = (await run_disk_call(self._reader, shutil.disk_usage, self._directory.parent)).free
         if free_bytes < required_bytes:
             raise OSError(errno.ENOSPC, f"{self._directory} has {free_bytes=} of {required_bytes=}")
         self._index = None
@@ -99,7 +100,7 @@ class TeacherStore:
             pool_version, path = await self._write_held_version()
         else:
             pool_version, path = await self._write_copy()
-        path = await asyncio.to_thread(teacher_files.commit_teacher_file, path)
+        path = await run_disk_call(self._reader, teacher_files.commit_teacher_file, path)
         version, step_count = pool_version.version, pool_version.step_count
         self._teachers[version] = StoredTeacher(
             file_name=path.name,
@@ -114,8 +115,8 @@ class TeacherStore:
         """No commit waits for the disk."""
         back = await self._reader.read_weights()
         shapes = {name: tensor.shape for name, tensor in back.weights.items()}
-        path = await asyncio.to_thread(
-            teacher_files.write_teacher_file, self._directory, shapes, back.weights
+        path = await run_disk_call(
+            self._reader, teacher_files.write_teacher_file, self._directory, shapes, back.weights
         )
         return back.pool_version, path
 
@@ -124,7 +125,9 @@ class TeacherStore:
         timeout_seconds, has_progress = self._settings.pool.target_round_seconds, threading.Event()
         async with self._reader.hold_latest() as (pool_version, held):
             arguments = self._directory, held.shapes, held.get_weights(WeightKind.AVERAGE), has_progress.set
-            write = asyncio.create_task(asyncio.to_thread(teacher_files.write_teacher_file, *arguments))
+            write = asyncio.create_task(
+                run_disk_call(self._reader, teacher_files.write_teacher_file, *arguments)
+            )
             has_progress.set()
             while has_progress.is_set():
                 has_progress.clear()
@@ -161,6 +164,6 @@ class TeacherStore:
             self._index, self._teachers = index, {teacher.version: teacher for teacher in index}
             try:
                 await self._reader.check_directory()
-                await asyncio.to_thread(teacher_files.write_teacher_index, self._directory, index)
+                await run_disk_call(self._reader, teacher_files.write_teacher_index, self._directory, index)
             except OSError as error:
                 _logger.warning("cannot update %s: %s", self._directory, error)

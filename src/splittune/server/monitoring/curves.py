@@ -16,6 +16,7 @@ from splittune.protocol.step_records import StepRecords, is_uploaded
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
+from splittune.server.disk_calls import run_disk_call
 
 _MAX_POINT_COUNT = 128
 _MIN_STRIDE_STEPS = 32
@@ -146,7 +147,7 @@ class HeldoutCurve:
                     points = msgspec.msgpack.decode(value, type=_HeldoutState).points
                     if points != saved_points:
                         await member.check_directory()
-                        await asyncio.to_thread(save_heldout_points, data_directory, points)
+                        await run_disk_call(member, save_heldout_points, data_directory, points)
                         saved_points = points
             await asyncio.sleep(_MIRROR_INTERVAL_SECONDS)
 
