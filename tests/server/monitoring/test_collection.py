@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from types import SimpleNamespace
 from unittest import mock
 
@@ -14,6 +15,7 @@ from splittune.cli._status_text import format_pool_status
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
+from splittune.protocol.messages import Refusal, RefusalCause
 from splittune.replication.interface import MemberState
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.state.ledger import LedgerUpdate
@@ -22,7 +24,9 @@ from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.status import StatusCollector
 from splittune.server.statistics import ServerStatistics
+from tests.server.api.test_metrics import EXAMPLE_DIRECTORY, get_values
 from tests.simulation.event_loop import VirtualTimeLoop
+from tests.support.programs import run_program
 from tests.support.rounds import ScoredStep, commit_round
 
 INFOS = status_cost.INFOS[:3]
@@ -80,19 +84,91 @@ def run_with_server(monkeypatch):
     return run_scenario
 
 
-@pytest.mark.parametrize("is_pool_committing", [True, False])
+@pytest.mark.parametrize(
+    ("is_pool_committing", "is_store_reachable"),
+    [
+        (True, True),
+        pytest.param(
+            True, False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/0722")
+        ),
+        (False, True),
+    ],
+)
 def test_server_without_peers_warns_of_a_stall_only_if_the_store_shows_one(
-    run_with_server, is_pool_committing
+    run_with_server, is_pool_committing, is_store_reachable
 ):
     @run_with_server
     async def request_steps(server):
         server.lose_peers()
+        server.metadata.get.side_effect = None if is_store_reachable else MetadataUnavailableError
         for step_count in range(10):
             server.reporter.statistics.record_step_request()
-            if is_pool_committing:
+            if is_pool_committing and is_store_reachable:
                 server.member_status = replace(server.member_status, committed_step_count=step_count)
             await asyncio.sleep(4)
         assert ("stall" in await server.list_warning_kinds()) == (not is_pool_committing)
+
+
+@pytest.mark.parametrize("is_pool_committing", [True, False])
+def test_partitioned_server_fires_the_stall_alert_only_if_the_others_commit_nothing(
+    run_with_server, tmp_path, is_pool_committing
+):
+    """Evaluates the shipped rules on the metrics of both sides, at every scrape."""
+    series = defaultdict(list)
+
+    @run_with_server
+    async def scrape_servers(isolated):
+        servers = {"isolated": isolated, "other": Server()}
+        isolated.lose_peers()
+        isolated.metadata.get.side_effect = MetadataUnavailableError
+        for index in range(40):
+            next_scrape = asyncio.create_task(asyncio.sleep(15))
+            step_count = 100 + index * is_pool_committing
+            servers["other"].member_status = replace(
+                servers["other"].member_status, committed_step_count=step_count
+            )
+            isolated.reporter.statistics.record_step_request()
+            for name, server in servers.items():
+                status = await server.collector.collect_status()
+                for metric, labels in ("committed_steps", {}), ("warnings", {"kind": "stall"}):
+                    [value] = get_values(encode_metrics(status).decode(), metric, **labels)
+                    selector = ",".join(
+                        f'{key}="{text}"' for key, text in {"instance": name, **labels}.items()
+                    )
+                    series[f"splittune_{metric}{{{selector}}}"].append(str(value))
+                messages = [warning.message for warning in status.warnings if warning.kind == "stall"]
+                assert all("as far as this server can tell" in message for message in messages)
+            await next_scrape
+
+    firing_samples = [] if is_pool_committing else [{"labels": "{}", "value": 1}]
+    expression = 'count(ALERTS{alertname="SplittuneStalled",alertstate="firing"})'
+    test = {
+        "interval": "15s",
+        "input_series": [{"series": name, "values": " ".join(values)} for name, values in series.items()],
+        "promql_expr_test": [
+            {"expr": expression, "eval_time": f"{seconds}s", "exp_samples": firing_samples}
+            for seconds in range(0 if is_pool_committing else 180, 600, 15)
+        ],
+    }
+    document = {
+        "rule_files": [str(EXAMPLE_DIRECTORY / "alerts.yml")],
+        "evaluation_interval": "15s",
+        "tests": [test],
+    }
+    (tmp_path / "test.yml").write_bytes(msgspec.json.encode(document))
+    assert "SUCCESS" in run_program("promtool", "test", "rules", "test.yml", cwd=tmp_path)
+
+
+def test_many_refusals_ends_once_the_refusals_are_not_recent(run_with_server):
+    @run_with_server
+    async def refuse_steps(server):
+        statistics, has_warning = server.reporter.statistics, []
+        for _ in range(100):
+            statistics.record_failure(Refusal(cause=RefusalCause.OVERLOADED, retry_after_seconds=1), "site")
+        for _ in range(70):
+            has_warning.append("many_refusals" in await server.list_warning_kinds())
+            await asyncio.sleep(1)
+        assert all(has_warning[:50]) and not any(has_warning[61:])
 
 
 def test_stall_is_reported_although_one_device_asks_each_server_rarely(run_with_server):
@@ -178,7 +254,7 @@ def test_server_without_the_record_exports_no_copy_count(run_with_server):
 
 @pytest.mark.parametrize("running_count", [1, 2, 3])
 def test_stall_is_reported_when_the_store_and_half_of_the_servers_are_down(run_with_server, running_count):
-    """A partition looks the same. `alerts.test.yml` shows that no alert fires if its other side commits."""
+    """A partition whose other side commits looks the same to this server."""
 
     @run_with_server
     async def request_steps(server):
