@@ -2,15 +2,17 @@
 
 from collections import Counter
 
+import msgspec
 import pytest
 
 from splittune.device import StepStatus
-from splittune.protocol.messages import RefusalCause
+from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause, SubmitRequest
 from tests.device.fake_pool import refuse_request
 from tests.device.test_recovery import find_file, zero_file
 
 OLD_NOTES = [f"pallet {index} short" for index in range(40)]
 NEW_NOTES = [f"label {index} torn" for index in range(20)]
+SHORT_NOTES = [str(index) for index in range(40)]
 PASS_COUNT = 2
 
 
@@ -185,3 +187,37 @@ def test_replacement_continues_soon_after_a_change_of_the_file(pool, open_device
         device.train(1000)
 
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
+def train_with_a_rejected_note(pool, open_device, monkeypatch):
+    """The pool rejects every step that has the last note of the first step with several."""
+    invalid_notes, handle_submit = [], pool._handle_submit
+
+    def reject_note(body):
+        notes = list(count_uploads([msgspec.msgpack.decode(body, type=SubmitRequest).payload]))
+        if not invalid_notes and len(notes) > 1:
+            invalid_notes.append(notes[-1])
+        if set(invalid_notes) & set(notes):
+            return Rejection(cause=RejectionCause.INVALID_PAYLOAD, message="above max_activation")
+        return handle_submit(body)
+
+    with monkeypatch.context() as patch, open_device(notes=SHORT_NOTES) as device:
+        patch.setattr(pool, "_handle_submit", reject_note)
+        device.train(1000)
+
+
+def test_only_the_invalid_note_of_a_rejected_step_is_skipped(pool, open_device, monkeypatch):
+    train_with_a_rejected_note(pool, open_device, monkeypatch)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(SHORT_NOTES) - 1}
+
+
+@pytest.mark.parametrize("allows_repeats", [True, pytest.param(False, marks=_MARKER_IS_TOO_SMALL)])
+def test_replacement_gives_a_rejected_note_its_passes(pool, open_device, monkeypatch, allows_repeats):
+    train_with_a_rejected_note(pool, open_device, monkeypatch)
+    with open_device("replacement", SHORT_NOTES) as device:
+        device.train(1000)
+
+    counts = count_uploads(pool.payloads).values()
+    assert (len(counts), min(counts)) == (len(SHORT_NOTES), PASS_COUNT)
+    assert allows_repeats or max(counts) == PASS_COUNT

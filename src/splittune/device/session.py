@@ -412,7 +412,10 @@ class JobSession:
                 if self._pending.rejected_upload_count >= _MAX_REJECTED_UPLOADS_PER_STEP:
                     raise error
                 if error.cause is RejectionCause.INVALID_PAYLOAD:
-                    logger.warning("Skipping %d notes: %s", len(upload.step.segment_keys), error)
+                    is_single_note = len(upload.step.segment_keys) == 1
+                    logger.warning(
+                        "%s: %s", "Skipping a note" if is_single_note else "Splitting a step", error
+                    )
                     del self._pending.sent_steps[upload.payload_hash]
                     self.get_state().exclude_segments(upload.step.segment_keys)
             case _:

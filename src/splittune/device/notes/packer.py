@@ -107,6 +107,7 @@ class NotePacker:
         self._schedule = SegmentSchedule(settings.max_passes_per_note, settings.max_step_tokens)
         self._markers = PassMarkers(self._schedule, marker_secret)
         self._texts: Sequence[str] | TextList = ()
+        self._suspect_keys: set[int] = set()  # Each was in a rejected step with others.
         self.set_notes(list(texts))
 
     @property
@@ -138,6 +139,10 @@ class NotePacker:
             return None
         self._calibrate_target()
         target = random.Random(seed).lognormvariate(self._target_log_mean, self._settings.step_tokens_sigma)
+        for position, index in enumerate(indexes):
+            if self._schedule.keys[index] in self._suspect_keys:  # It gets a step of its own.
+                del indexes[max(position, 1) :]
+                break
         segments: list[TokenIds] = []
         token_count = 0
         for segment in map(self._load_segment, indexes):
@@ -175,8 +180,11 @@ class NotePacker:
         self._apply_markers()
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:
-        """Stop selecting the segments of a step that the pool rejected."""
-        self._schedule.exclude_segments(segment_keys)
+        """Stop selecting the segment of a step that the pool rejected. Of several, try each alone first."""
+        if len(keys := set(segment_keys)) == 1:
+            self._schedule.exclude_segments(keys)
+        else:
+            self._suspect_keys |= keys
 
     def _apply_markers(self) -> None:
         if len(segment_keys := self._markers.raise_pass_counts()):

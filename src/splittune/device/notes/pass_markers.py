@@ -106,7 +106,7 @@ class PassMarkers:
     def _select_prefix(self, taken_count: int) -> tuple[int, int]:
         """Return the key sum and the lowest priority of the segments that the next marker describes."""
         schedule = self._schedule
-        threshold = schedule.compute_threshold(taken_count)
+        threshold = schedule.limit_threshold(schedule.compute_threshold(taken_count))
         if self._last_acked_marker and not self._has_matching_marker:
             length, priority, implied_count = schedule.find_advanced_prefix(threshold)
             if implied_count > taken_count:

@@ -71,12 +71,17 @@ class SegmentSchedule:
         return self.get_priority(position) >> PASS_COUNT_SHIFT
 
     def compute_threshold(self, taken_count: int) -> int:
-        """Return a lower bound of every priority after a pass over the next taken_count segments."""
+        """Return a lower bound of the priorities after a pass over the next taken_count segments."""
         next_entry = self._queue[taken_count] if taken_count < len(self._queue) else self._last_entry
         priorities, indexes = zip(*self._queue[:taken_count], strict=True)
         keys = np.array([self.keys[index] for index in indexes], np.uint64)
         raised_priority = compute_priorities(keys, (np.array(priorities) >> PASS_COUNT_SHIFT) + 1).min()
         return int(min(next_entry[0], int(raised_priority), self.max_pass_count << PASS_COUNT_SHIFT))
+
+    def limit_threshold(self, threshold: int) -> int:
+        """Lower threshold to the priorities of the excluded segments, which `compute_threshold` ignores."""
+        keys = np.fromiter(self._excluded_keys, np.uint64)
+        return int(compute_priorities(keys, self._pass_counts.get_counts(keys)).min(initial=threshold))
 
     def find_advanced_prefix(self, threshold: int) -> tuple[int, int, int]:
         """Return the length and the lowest priority of the prefix that is furthest ahead of threshold.
