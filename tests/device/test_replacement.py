@@ -166,6 +166,22 @@ def test_reset_keeps_the_passes_of_the_acks_that_the_pool_still_has(pool, open_d
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
 
 
+@pytest.mark.parametrize("old_step_count", [3, 1000])
+def test_resets_keep_the_passes_that_a_replacement_had_recovered(pool, open_device, old_step_count):
+    for directory_name, step_count in (("state", old_step_count), ("replacement", 1000)):
+        with open_device(directory_name, OLD_NOTES) as device:
+            device.train(step_count)
+    step_count = len(pool.acks)
+    for new_note_count in (10, 15, 20):
+        del pool.acks[step_count:], pool.payloads[step_count:]
+        notes = OLD_NOTES[1:] + NEW_NOTES[:new_note_count]
+        with open_device("replacement", notes, reset_on_divergence=True) as device:
+            device.synchronize()
+            device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
 _MARKER_IS_TOO_SMALL = pytest.mark.xfail(strict=True, reason="a marker has one threshold (journal/0977)")
 
 

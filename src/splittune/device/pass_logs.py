@@ -51,11 +51,12 @@ class RecoveredPassLog:
 
     def __init__(self, path: Path, step_count: int, *, sync_writes: bool) -> None:
         """Drops the passes of steps that the ack log, which has step_count, no longer holds."""
-        bodies = itertools.takewhile(
-            lambda body: _decode_passes(body).step_count <= step_count, read_frames(path)
-        )
         self._path = path
-        self._file = FrameFile(path, bodies, sync_writes=sync_writes)
+        self._file = FrameFile(path, _read_pass_frames(path, step_count), sync_writes=sync_writes)
+
+    def copy_passes(self, path: Path, step_count: int) -> None:
+        """Append the passes that another such log has for its first step_count steps."""
+        self._file.append_frames([*map(_decode_passes, _read_pass_frames(path, step_count))])
 
     def read_keys(self) -> Iterator[int]:
         for body in read_frames(self._path, self._file.size_bytes):
@@ -63,3 +64,7 @@ class RecoveredPassLog:
 
     def append_keys(self, step_count: int, segment_keys: Keys) -> None:
         self._file.append_frames([_RecoveredPasses(step_count, segment_keys.astype("<u8").tobytes())])
+
+
+def _read_pass_frames(path: Path, step_count: int) -> Iterator[bytes]:
+    return itertools.takewhile(lambda body: _decode_passes(body).step_count <= step_count, read_frames(path))

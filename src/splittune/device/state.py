@@ -5,7 +5,7 @@ import itertools
 import logging
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -35,6 +35,7 @@ TICKET_FILE_NAME = "ticket"
 UPLOAD_LOG_FILE_NAME = "uploads.log"
 RECOVERED_PASS_LOG_FILE_NAME = "recovered-passes.log"
 _ARCHIVE_FILE_NAME = "acks.diverged-{}.log"
+_PASS_ARCHIVE_SUFFIX = ".passes"
 
 logger = logging.getLogger(__name__)
 
@@ -205,7 +206,7 @@ class FrontState(DeviceState):
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""
-        records = self._add_archived_keys(records)
+        records = self._restore_archived_passes(records)
         self._log.append_records(records)
         self._uploads.discard_uploads()
         super().commit_records(records)
@@ -248,18 +249,38 @@ class FrontState(DeviceState):
         """Rename the ack log, so that the directory next opens with no steps. Discard the object after."""
         path = self._directory / _ARCHIVE_FILE_NAME.format(self.chain_hash.hex())
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
+        commit_file(self._directory / RECOVERED_PASS_LOG_FILE_NAME, path.with_suffix(_PASS_ARCHIVE_SUFFIX))
         logger.warning("Moved the ack log to %s", path)
 
-    def _add_archived_keys(self, records: Sequence[AckRecord]) -> list[AckRecord]:
-        """Give each downloaded record the segment keys that a log from before a reset has for its step."""
-        records = list(records)
-        if not all(record.segment_keys for record in records):
-            for path in self._directory.glob(_ARCHIVE_FILE_NAME.format("*")):
-                archived_records = itertools.islice(read_records(path), self.step_count, None)
-                for index, (record, archived) in enumerate(zip(records, archived_records, strict=False)):
-                    if archived.segment_keys and _identify_step(archived) == _identify_step(record):
-                        records[index] = msgspec.structs.replace(record, segment_keys=archived.segment_keys)
-        return records
+    def _restore_archived_passes(self, records: Sequence[AckRecord]) -> Sequence[AckRecord]:
+        """Return downloaded records with the segment keys that a log from before a reset has for their steps.
+
+        For an empty log, also restore the passes that were recovered during those steps. Both come from one
+        archive, since another may count the same pass in the other way.
+        """
+        if all(record.segment_keys for record in records):
+            return records
+
+        def read_shared_records(path: Path) -> Iterator[AckRecord]:
+            archived_records = itertools.islice(read_records(path), self.step_count, None)
+            for record, archived in zip(records, archived_records, strict=False):
+                if _identify_step(archived) != _identify_step(record):
+                    return
+                yield msgspec.structs.replace(
+                    record, segment_keys=record.segment_keys or archived.segment_keys
+                )
+
+        def rank_archive(path: Path) -> tuple[int, int]:
+            has_keys = [bool(record.segment_keys) for record in read_shared_records(path)]
+            return sum(has_keys), len(has_keys)
+
+        path = max(self._directory.glob(_ARCHIVE_FILE_NAME.format("*")), key=rank_archive, default=None)
+        if path is None or not (shared_records := list(read_shared_records(path))):
+            return records
+        if self.step_count == 0:
+            self._recovered_passes.copy_passes(path.with_suffix(_PASS_ARCHIVE_SUFFIX), len(shared_records))
+            self.packer.record_passes(self._recovered_passes.read_keys())
+        return [*shared_records, *records[len(shared_records) :]]
 
     def _apply_records(self, records: Iterable[AckRecord]) -> None:
         self.front.apply_steps((record.seed, record.scalar) for record in records)
