@@ -12,7 +12,7 @@ covers more notes than the step has. Later markers describe the whole file again
 
 Still open, and no note loses a pass in any of these cases. A replacement right after that step repeats the step's own notes. If new notes were put
 before or among the old ones, a replacement repeats the passes by which the old ones are still ahead. Which notes are old then takes up to a bit for
-each, so no marker of a fixed size can say it. A marker also counts fewer than 256 passes; more bits would change the meaning of stored markers.
+each, so no marker of a fixed size can say it.
 
 **Test.** `test_replacement_continues_soon_after_a_change_of_the_file` in `tests/device/test_replacement.py`. Two of its cases are expected to fail.
 

@@ -90,3 +90,37 @@ def test_fingerprint_that_matches_by_chance_skips_no_pass(create_packer):
 @pytest.mark.xfail(strict=True, reason="8 bytes cannot rule out a match by chance (journal/0970)")
 def test_isolated_marker_that_a_pool_of_release_0_3_0_stored_counts_in_a_long_history(create_packer):
     assert restore_isolated_marker(create_packer, lambda marker: marker[-8:]) == ({3}, {4})
+
+
+@pytest.mark.parametrize(
+    ("max_pass_count", "step_count", "marker_size_bytes"),
+    [
+        (256, 1000, 11),
+        (600, 700, 11),
+        (2**31 - 1, 1200, 11),
+        pytest.param(600, 700, 8, marks=pytest.mark.xfail(strict=True, reason="8 bytes count 255 passes")),
+    ],
+)
+def test_replacement_continues_after_255_passes(tokenizer, max_pass_count, step_count, marker_size_bytes):  # noqa: F811
+    settings, texts = DeviceSettings(max_passes_per_note=max_pass_count), ["bin 1", "bin 2", "bin 3"]
+    packer, recovered_keys = NotePacker(tokenizer, settings, texts), []
+    steps = [step for seed in range(step_count) if (step := take_step(packer, seed))]
+    replacement = NotePacker(tokenizer, settings, texts, store_recovered_passes=recovered_keys.extend)
+
+    replacement.restore_passes(step.pass_marker[-marker_size_bytes:] for step in steps)
+
+    pass_counts = Counter(key for step in steps for key in step.segment_keys)
+    assert min(pass_counts.values()) > 255
+    assert Counter(map(int, recovered_keys)) == pass_counts
+
+
+def test_arbitrary_extension_skips_no_pass(tokenizer):  # noqa: F811
+    settings, texts = DeviceSettings(max_passes_per_note=2**31 - 1), ["bin 1"]
+    packer, recovered_keys = NotePacker(tokenizer, settings, texts), []
+    markers = [b"\x07\0\0" + take_step(packer, seed).pass_marker[-8:] for seed in range(300)]
+
+    NotePacker(tokenizer, settings, texts, store_recovered_passes=recovered_keys.extend).restore_passes(
+        markers
+    )
+
+    assert len(recovered_keys) == 255

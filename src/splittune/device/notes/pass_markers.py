@@ -8,6 +8,9 @@ marker. The counts are exact, because a step ends only where a threshold can des
 Those are the last 8 bytes. The first 3, the extension, are further bits of the hash. A pool of release 0.3.0
 or earlier stores no extension, and its history has arbitrary bytes there.
 
+The threshold has 8 bits for the pass count. From 256 passes on, the extension holds the count's upper bits
+instead, and they are added to the fingerprint, so that arbitrary bytes match nothing (journal/1097).
+
 n is the number of all segments, except in the first step after a trim. No earlier marker matches then, so
 that step's marker describes the old segments at the start, which are ahead of the others (journal/0977).
 """
@@ -65,10 +68,11 @@ class PassMarkers:
     def create_marker(self, taken_count: int) -> bytes:
         """Return the marker that holds after a pass over the schedule's next taken_count segments."""
         key_sum, priority = self._select_prefix(taken_count)
-        threshold = min(priority >> self._priority_shift, _THRESHOLD_MASK)
+        threshold = priority >> self._priority_shift
         segment_hash = self._hash_segments(key_sum)
-        marker = (segment_hash << _THRESHOLD_BIT_COUNT | threshold) & _MARKER_MASK
-        extended_marker = marker << _EXTENSION_BIT_COUNT | segment_hash >> _EXTENSION_SHIFT
+        marker = ((segment_hash << _THRESHOLD_BIT_COUNT) + threshold) & _MARKER_MASK
+        extension = threshold >> _THRESHOLD_BIT_COUNT or segment_hash >> _EXTENSION_SHIFT
+        extended_marker = marker << _EXTENSION_BIT_COUNT | extension
         self._created_marker = extended_marker.to_bytes(MAX_PASS_MARKER_SIZE_BYTES, "little")
         return self._created_marker
 
@@ -128,14 +132,21 @@ class PassMarkers:
             hashes[offset] = self._hash_segments(self._checked_key_sum)
         self._checked_count, match_count = len(keys), len(self._matches)
         markers = np.array(self._markers, np.uint64)
-        for fingerprints, mask, shift in (
-            (hashes << _THRESHOLD_BIT_COUNT | _THRESHOLD_MASK, _THRESHOLD_MASK, self._priority_shift),
-            (hashes | _FIRST_THRESHOLD_MASK, _FIRST_THRESHOLD_MASK, _FIRST_PRIORITY_SHIFT),
-        ):
+        # Each has the hashes as in a marker, the threshold's mask and shift, and each threshold's upper bits.
+        upper_bits = np.zeros_like(markers)
+        formats = [
+            (hashes << _THRESHOLD_BIT_COUNT, _THRESHOLD_MASK, self._priority_shift, upper_bits),
+            (hashes, _FIRST_THRESHOLD_MASK, _FIRST_PRIORITY_SHIFT, upper_bits),
+        ]
+        if self._schedule.max_pass_count >> _MAX_PASS_BIT_COUNT:
+            upper_bits = np.array(self._extensions, np.uint64) << np.uint64(_THRESHOLD_BIT_COUNT)
+            formats.append((*formats[0][:3], upper_bits))
+        for shifted_hashes, mask, shift, upper_bits in formats:
+            fingerprints, stored_fingerprints = shifted_hashes | mask, (markers - upper_bits) | mask
             order = fingerprints.argsort()
-            offsets = order[fingerprints.searchsorted(markers | mask, sorter=order) % len(order)]
-            for index in np.flatnonzero(fingerprints[offsets] == markers | mask).tolist():
-                threshold = (self._markers[index] & mask) << shift
+            offsets = order[fingerprints.searchsorted(stored_fingerprints, sorter=order) % len(order)]
+            for index in np.flatnonzero(fingerprints[offsets] == stored_fingerprints).tolist():
+                threshold = (int(upper_bits[index]) | self._markers[index] & mask) << shift
                 if threshold <= self._schedule.max_pass_count << PASS_COUNT_SHIFT:
                     offset, bit_count = int(offsets[index]), (_MARKER_MASK ^ mask).bit_count()
                     if int(hashes[offset]) >> _EXTENSION_SHIFT == self._extensions[index]:
