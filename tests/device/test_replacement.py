@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from splittune.device import StepStatus
+from splittune.device.notes.schedule import SegmentSchedule
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause, SubmitRequest
 from tests.device.fake_pool import refuse_request
 from tests.device.test_recovery import find_file, zero_file
@@ -237,3 +238,19 @@ def test_replacement_gives_a_rejected_note_its_passes(pool, open_device, monkeyp
     counts = count_uploads(pool.payloads).values()
     assert (len(counts), min(counts)) == (len(SHORT_NOTES), PASS_COUNT)
     assert allows_repeats or max(counts) == PASS_COUNT
+
+
+def test_interrupt_while_notes_are_indexed_repeats_no_pass(pool, open_device, monkeypatch):
+    def interrupt_once(*arguments):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(SegmentSchedule, "add_segments", interrupt_once)
+    with open_device(notes=OLD_NOTES) as device:
+        with pytest.raises(KeyboardInterrupt):
+            device.train(1000)
+        device.train(1000)
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}

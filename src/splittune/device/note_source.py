@@ -67,12 +67,18 @@ class NoteSource:
             except (InvalidInputError, OSError) as error:
                 logger.error("Keeping the notes read earlier until the file is corrected: %s", error)
                 if isinstance(error, OSError):  # It may end without a change of the file.
-                    self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
-                    self._reader, self._is_content_invalid = None, False
+                    self._schedule_reread()
+            except BaseException:  # Such as KeyboardInterrupt, after which the application may continue.
+                self._schedule_reread()
+                raise
         for text in self._added_texts[self._copied_count :]:
             self._texts.append_text(text)
             self._copied_count += 1
         return self._texts
+
+    def _schedule_reread(self) -> None:
+        self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
+        self._reader, self._is_content_invalid = None, False
 
     def _read_first_notes(self, path: Path) -> None:
         """Read the file. If its end may be half written, wait to see whether it changes."""

@@ -149,6 +149,7 @@ class FrontState(DeviceState):
             directory / RECOVERED_PASS_LOG_FILE_NAME, self.step_count, sync_writes=options.sync_writes
         )
         self._unstored_passes: list[Keys] = []
+        self._is_packer_intact = True
         self.packer = NotePacker(
             runtime.tokenizer, manifest.device, (), directory, marker_secret, self._unstored_passes.append
         )
@@ -160,23 +161,28 @@ class FrontState(DeviceState):
             self._save_snapshot()  # Replaces the ignored one, which an idle device would keep.
 
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
-        if (step := self.packer.pack_step(seed)) is None:
+        with self._update_packer() as packer:
+            step = packer.pack_step(seed)
+        if step is None:
             return None
         return ComputedStep(
             self._runtime.compute_payload(self.front, step, seed, encoding), step.segment_keys
         )
 
     def is_intact(self) -> bool:
-        return self.front.is_intact
+        return self.front.is_intact and self._is_packer_intact
 
     def has_notes(self) -> bool:
         """Read new notes, and return whether any note is below the pass limit."""
-        if self._notes is not None:
-            self.packer.set_notes(self._notes.get_texts())
+        texts = None if self._notes is None else self._notes.get_texts()
+        with self._update_packer() as packer:
+            if texts is not None:
+                packer.set_notes(texts)
+            has_notes = packer.has_notes
         while self._unstored_passes:
             self._recovered_passes.append_keys(self.step_count, self._unstored_passes[-1])
             self._unstored_passes.pop()
-        return self.packer.has_notes
+        return has_notes
 
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:
         self._uploads.record_upload(payload_hash, step)
@@ -186,11 +192,13 @@ class FrontState(DeviceState):
 
     def warm_up(self) -> None:
         if self.has_notes():
-            self.packer.pack_step(seed=0)
+            with self._update_packer() as packer:
+                packer.pack_step(seed=0)
         self._runtime.warm_up(self.front)
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:
-        self.packer.exclude_segments(segment_keys)
+        with self._update_packer() as packer:
+            packer.exclude_segments(segment_keys)
 
     def compute_digest(self) -> str:
         return self.front.compute_digest()
@@ -281,6 +289,13 @@ class FrontState(DeviceState):
             self._recovered_passes.copy_passes(path.with_suffix(_PASS_ARCHIVE_SUFFIX), len(shared_records))
             self.packer.record_passes(self._recovered_passes.read_keys())
         return [*shared_records, *records[len(shared_records) :]]
+
+    @contextlib.contextmanager
+    def _update_packer(self) -> Iterator[NotePacker]:
+        """An exception in the block, KeyboardInterrupt too, can leave the packer's indexes inconsistent."""
+        self._is_packer_intact = False
+        yield self.packer
+        self._is_packer_intact = True
 
     def _apply_records(self, records: Iterable[AckRecord]) -> None:
         self.front.apply_steps((record.seed, record.scalar) for record in records)
