@@ -1,5 +1,6 @@
 """Other calls and processes of an application that has a `Device`."""
 
+import gc
 import multiprocessing
 
 import pytest
@@ -32,6 +33,21 @@ def test_forked_child_does_not_release_the_directory(open_device):
         child.join()
         with pytest.raises(DirectoryLockedError):
             open_device()
+
+
+def test_child_keeps_the_directory_of_a_device_that_its_parent_never_closes(open_device):
+    is_finished = FORK_CONTEXT.Event()
+    child = FORK_CONTEXT.Process(target=is_finished.wait)
+    device = open_device()
+    child.start()
+    try:
+        del device
+        gc.collect()  # Finalizes the device, as the interpreter's exit does.
+        with pytest.raises(DirectoryLockedError):
+            open_device()
+    finally:
+        is_finished.set()
+        child.join()
 
 
 def test_step_counts_if_another_call_receives_its_ack(pool, open_device, monkeypatch):

@@ -25,8 +25,12 @@ def lock_directory(directory: Path) -> Iterator[None]:
                 f"data_directory={directory} is in use by another device process"
             ) from None
         owner_process_id = os.getpid()
+        is_abandoned = False
         try:
             yield
+        except GeneratorExit:  # The owner ends without closing, as the parent of a daemon does.
+            is_abandoned = True
+            raise
         finally:
-            if os.getpid() == owner_process_id:
+            if os.getpid() == owner_process_id and not is_abandoned:
                 fcntl.flock(file, fcntl.LOCK_UN)  # Closing the file would leave the lock to the children.
