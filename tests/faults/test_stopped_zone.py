@@ -1,10 +1,12 @@
 """The planned stop of one of two zones, under load."""
 
 from splittune.cli.main import main
+from tests.support.faults.deployment import TIMEOUT_SECONDS
 
 
 def test_removal_of_the_second_zone_suspends_training_until_a_shrink(create_deployment, capsys):
-    deployment = create_deployment()
+    # With these timeouts, a busy machine causes no eviction, which would count as a failure of the zone.
+    deployment = create_deployment(pool_settings={"peer_timeout_seconds": 8.0, "lag_timeout_seconds": 30.0})
     pool = deployment.pool
     for server, zone in zip(pool.servers, "abb", strict=True):
         server.zone = zone
@@ -17,13 +19,8 @@ def test_removal_of_the_second_zone_suspends_training_until_a_shrink(create_depl
 
     deployment.wait_until(lambda: check_removal(1, "their stop leaves only zone='b'"), "the warning")
 
-    def stop_member():
-        """On a busy machine it may be evicted first, which counts as a failure of its zone."""
-        deployment.start_servers()
-        assert pool.stop_server(0) == 0
-        return deployment.read_record().stopped_zone_member_ids
-
-    deployment.wait_until(stop_member, "a planned stop")
+    assert pool.stop_server(0, TIMEOUT_SECONDS) == 0
+    assert deployment.read_record().stopped_zone_member_ids == ("server-0",)
     step_count = deployment.read_record().step_count
     deployment.wait_until(lambda: check_removal(0, "`splittune shrink --server-count 2`"), "the removal")
 

@@ -122,6 +122,20 @@ def test_stopped_zone_keeps_a_copy_while_devices_send_steps_to_the_other_one(ser
         restart_without_disks(simulation, late_names)
 
 
+@pytest.mark.parametrize("delay_seconds", [0, 0.05, 0.2, 0.4])
+def test_stopped_zone_keeps_a_copy_if_the_other_one_changes_before_its_exit(delay_seconds):
+    simulation, early_names, late_names = create_pool(8, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_zone_and_one_more_server():
+        for name in early_names:
+            simulation.processes[name].member.leave()
+        await simulation.wait_until(lambda: simulation.record.stopped_zone_member_ids)
+        await asyncio.sleep(delay_seconds)
+        await stop_servers(simulation, [*early_names, late_names[-1]])
+        restart_without_disks(simulation, late_names)
+
+
 @pytest.mark.parametrize("remedy", ["restart", "new server", "same zone", "shrink"])
 def test_pool_acks_nothing_after_the_stop_of_its_second_zone_until_a_remedy(remedy):
     simulation, early_names, late_names = create_pool(6, has_zones=True)
@@ -155,3 +169,67 @@ def test_pool_continues_after_the_failure_of_a_zone_or_the_stop_of_a_third_one(z
         if is_planned:
             await stop_servers(simulation, simulation.names[::zone_count])
         simulation.cut_power(simulation.names[::zone_count])
+
+
+@pytest.mark.parametrize("restarts_rest", [False, True])
+@pytest.mark.parametrize("remedy", ["restart", "same zone", "shrink"])
+@pytest.mark.parametrize("server_count", [3, 5])
+def test_new_server_does_not_resume_a_zone_that_a_planned_stop_left_below_the_minimum(
+    server_count, remedy, restarts_rest
+):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_larger_zone():
+        await stop_servers(simulation, late_names)
+        await asyncio.sleep(2)
+        step_count = simulation.record.step_count
+        for name in early_names if restarts_rest else ():
+            simulation.kill_process(name)
+            simulation.start_server(name)
+        add_server(simulation, "t0", "zone0")
+        await asyncio.sleep(30)
+        member = simulation.processes["t0"].member
+        assert await member.wait_until_current() == simulation.record.version
+        assert simulation.record.step_count == step_count and "zone='zone0'" in member.stopped_zone_warning
+        if remedy == "shrink":
+            request = ShrinkRequest(server_count=len(early_names) + 1, epoch=simulation.record.epoch)
+            await member.shrink_pool(request)
+        elif remedy == "same zone":
+            simulation.zones[name := simulation.record.stopped_zone_member_ids[0]] = "zone0"
+            simulation.start_server(name)
+        else:
+            restart_without_disks(simulation, [*early_names, "t0"])
+
+
+@pytest.mark.parametrize("obstacle", ["restart", "store outage"])
+def test_stop_of_a_zone_counts_although_the_other_one_cannot_form_an_epoch_meanwhile(obstacle):
+    simulation, early_names, late_names = create_pool(6, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_zone():
+        if obstacle == "restart":
+            await stop_servers(simulation, late_names[-1:])
+        else:
+            simulation.cut_links.update((name, "metadata") for name in simulation.names)
+            await asyncio.sleep(6)
+        await stop_servers(simulation, early_names)
+        step_count = simulation.record.step_count
+        simulation.cut_links.clear()
+        simulation.start_server(late_names[-1])
+        await asyncio.sleep(30)
+        assert simulation.record.step_count == step_count
+        restart_without_disks(simulation, late_names)
+
+
+def test_shrink_resumes_a_zone_that_a_planned_stop_left_below_the_minimum():
+    simulation, early_names, late_names = create_pool(5, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_larger_zone():
+        await stop_servers(simulation, late_names)
+        await asyncio.sleep(2)
+        member = simulation.processes[early_names[0]].member
+        assert "zone='zone0'" in member.stopped_zone_warning and "count 2`" in member.stopped_zone_warning
+        await member.shrink_pool(ShrinkRequest(server_count=2, epoch=simulation.record.epoch))
+        simulation.peak_member_count = 2

@@ -290,9 +290,12 @@ def test_first_commit_of_an_epoch_counts_no_snapshot_below_its_watermark(monkeyp
         restart_without_disks(simulation, ["s1", "s2"])
 
 
-@pytest.mark.xfail(strict=True, reason="The first commit with new holders waits for their snapshots.")
-def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch):
-    simulation = Simulation(6, server_count=4, lag_timeout_seconds=60)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The first commit with new holders waits for their snapshots."
+)
+@pytest.mark.parametrize("server_count", [4, 6])
+def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch, server_count):
+    simulation = Simulation(6, server_count=server_count, lag_timeout_seconds=60)
 
     @run_after_warm_up(simulation)
     async def stop_member():

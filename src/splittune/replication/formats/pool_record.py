@@ -333,11 +333,28 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     ) -> tuple[str, ...]:
         """Return the stopped_zone_member_ids of the next epoch, which has members."""
         zones, stopped_ids = {member.zone for member in members}, self.stopped_zone_member_ids or ()
+        if members == self.members:
+            return stopped_ids
         if len(zones) != 1:
             return ()
         if zones == {member.zone for member in self.members}:  # A stopped server may return with that zone.
             return () if any(member.member_id in stopped_ids for member in members) else stopped_ids
         return tuple(m.member_id for m in self.members if m.zone not in zones and m.member_id in leaving_ids)
+
+    def mark_stopped_zone(self, member_ids: tuple[str, ...]) -> "PoolRecord":
+        """Record the planned stop of members that have exited before an epoch without them could start."""
+        return msgspec.structs.replace(self, epoch=self.epoch + 1, stopped_zone_member_ids=member_ids)
+
+    def excludes_stopped_zone(self, members: Sequence[MemberInfo]) -> bool:
+        """Return whether any commit of members would outdate the only logs of a second zone."""
+        stopped = [m for m in self.members if m.member_id in (self.stopped_zone_member_ids or ())]
+        return (
+            bool(stopped)
+            and len({member.zone for member in members}) == 1
+            and not any(
+                m.zone == other.zone or m.member_id == other.member_id for m in members for other in stopped
+            )
+        )
 
     def request_rollback(self, evidence: str, timeline: int = 0) -> "PoolRecord":
         """End the epoch, and make the members start a later timeline. With evidence, they also stop."""

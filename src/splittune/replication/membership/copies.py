@@ -63,13 +63,28 @@ def reduces_copies(record: PoolRecord, members: Sequence[MemberInfo]) -> bool:
     )
 
 
+def list_unrecorded_stops(context: MemberContext) -> tuple[str, ...]:
+    """Return the members whose planned stop has left only this member's zone, unless the record says so."""
+    record, zone = context.view.record, context.info.zone
+    if (
+        record.stopped_zone_member_ids
+        or context.info not in record.members
+        or any(peer.info.zone != zone for peer in context.peers.get_heartbeats().values())
+    ):
+        return ()
+    # A later epoch with the same members is that of `shrink`, which accepts one zone.
+    infos = {peer.info for peer in context.peers.leaving_heartbeats.values() if peer.epoch == record.epoch}
+    return tuple(member.member_id for member in record.members if member.zone != zone and member in infos)
+
+
 def describe_stopped_zone(record: PoolRecord) -> str:
     """Return why record's members commit no step and no command, or an empty string (journal/0881)."""
     if not record.stopped_zone_member_ids:
         return ""
+    members = [member for member in record.members if member.member_id not in record.stopped_zone_member_ids]
     return (
         f"the planned stop of {', '.join(record.stopped_zone_member_ids)} has left only "
-        f"zone={record.members[0].zone!r}, so {describe_zone_remedy(len(record.members))}"
+        f"zone={members[0].zone!r}, so {describe_zone_remedy(len(members))}"
     )
 
 
@@ -88,7 +103,8 @@ async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSiz
     if not context.view.has_grace_period_elapsed:  # Running peers may not have sent a heartbeat yet.
         raise PoolUnavailableError("this server has only just reached the metadata store")
     while (record := await context.view.read_record()).get_peak_member_count() > request.server_count or (
-        record.stopped_zone_member_ids and record.get_peak_member_count() == request.server_count
+        record.stopped_zone_member_ids
+        and request.server_count in (record.get_peak_member_count(), len(context.peers.get_heartbeats()) + 1)
     ):
         if record.epoch != request.epoch:
             raise InvalidInputError(

@@ -92,7 +92,8 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
     # A member outside the epoch only asks to join, unless nobody is left to admit it.
     can_decide = not incumbent_ids or own_id in incumbent_ids
     change = _decide_change(observation, connected_ids, joiner_ids) if can_decide else None
-    return change or _replace_unreachable_members(observation, connected_ids, joiner_ids)
+    change = change or _replace_unreachable_members(observation, connected_ids, joiner_ids)
+    return None if change and record.excludes_stopped_zone(change.members) else change
 
 
 def _decide_change(

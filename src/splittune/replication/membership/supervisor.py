@@ -14,7 +14,7 @@ from splittune.replication.cluster.history_repair import HistoryRepair
 from splittune.replication.cluster.pool_view import Connectivity
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import Heartbeat
-from splittune.replication.membership.copies import reduces_copies
+from splittune.replication.membership.copies import list_unrecorded_stops, reduces_copies
 from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
 from splittune.replication.membership.lifecycle import Lifecycle
 from splittune.replication.ports import MetadataUnavailableError
@@ -145,7 +145,10 @@ class Supervisor:
                 if failure_epoch != record.epoch:
                     failure_epoch, failure_time = record.epoch, get_time()
                 is_due = get_time() - failure_time >= self._get_delay_seconds(change)
-            if change is not None and is_due:
+            if not self._lifecycle.state.is_leaving and (stopped_ids := list_unrecorded_stops(context)):
+                with suppress(MetadataUnavailableError):
+                    await context.view.swap_record(record, record.mark_stopped_zone(stopped_ids))
+            elif change is not None and is_due:
                 heartbeats = self.build_heartbeat(), *context.peers.get_heartbeats().values()
                 leaving_ids = {peer.info.member_id for peer in heartbeats if peer.is_leaving}
                 with suppress(MetadataUnavailableError):

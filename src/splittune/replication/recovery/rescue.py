@@ -96,9 +96,10 @@ class VersionRescue:
         It also applies if the remaining holders are fewer or in one zone, since they may be about to stop.
         """
         context = self._context
-        # A peer that is leaving too needs this member's heartbeats, even if this member has nothing to write.
-        has_leaving_peer = any(peer.is_leaving for peer in context.peers.get_heartbeats().values())
-        if has_leaving_peer or self._select_entry(self._find_last_record(), 0):
+        # Even with nothing to write, a leaving peer needs these heartbeats, and any peer those of a holder.
+        is_holder = context.view.record.has_holder(context.info.member_id)
+        is_awaited = any(is_holder or peer.is_leaving for peer in context.peers.get_heartbeats().values())
+        if is_awaited or self._select_entry(self._find_last_record(), 0):
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             copy_count = self._count_copies(heartbeats)

@@ -1,0 +1,18 @@
+# A zone acked alone if a planned stop had left it below the minimum
+
+**Found by.** Two independent, model-labelled tests of the fix in [0881](0881-stopped-zone-leaves-one-zone.md).
+
+**Symptom.** Three servers of one zone stopped as planned, and two of another stayed. With one new server, that zone acked alone and without a warning.
+Its loss then lost those steps. The same happened if the staying zone could not form an epoch during the stop, because one server was restarting.
+
+**Cause.** The stop was recorded only by an epoch that started while the leaving servers still ran. Two members cannot form that epoch, so the next one
+took the stop for a failure.
+
+**Fix.** A member remembers which peers stopped as planned in its epoch. Once only its zone runs, it records them in `stopped_zone_member_ids`, with
+the same members and a higher epoch. No epoch of that zone alone may follow, since even an empty commit would outdate the stopped servers' logs.
+If all staying members end before they have recorded the stop, it counts as one of the whole pool. A zone that
+then starts alone continues, because that is how the pool survives the loss of the other zone.
+
+**Test.** The last three tests of `tests/simulation/test_planned_stops.py`.
+
+**Cost.** A new server of the remaining zone joins only after `shrink`. A holder sends heartbeats for 0.4 peer timeouts before it exits.
