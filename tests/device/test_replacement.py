@@ -1,6 +1,7 @@
 """Pass counts of a device that starts in an empty directory with an existing credential."""
 
 from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -254,3 +255,23 @@ def test_interrupt_while_notes_are_indexed_repeats_no_pass(pool, open_device, mo
         device.train(1000)
 
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
+
+
+def test_replacement_waits_for_the_last_line_of_a_file_that_arrives_later(
+    pool, open_device, tmp_path, monkeypatch
+):
+    clock = SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr("splittune.device.note_source.time", clock)
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+    (path := tmp_path / "notes.txt").touch()
+    with open_device("replacement", path) as device:
+        device.synchronize()
+        path.write_text("\n".join(OLD_NOTES))
+        assert device.train(1000) == 0
+        clock.monotonic = lambda: 3.0
+        assert device.train(1000) == 0
+        path.write_text("\n".join(OLD_NOTES + NEW_NOTES))
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES) - 1}

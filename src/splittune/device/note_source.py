@@ -16,6 +16,7 @@ from splittune.device.notes.text_files import LineExtendedError, open_input_file
 
 # A last line with no newline may be half written. It is read once the file is unchanged for this long.
 UNTERMINATED_LINE_DELAY_SECONDS = 2.0
+_MAX_PENDING_DELAY_COUNT = 3  # A writer may leave an unterminated line after each of many appends.
 _CHECKSUM_CHUNK_BYTES = 2**18
 
 logger = logging.getLogger(__name__)
@@ -39,6 +40,7 @@ class NoteSource:
         self._offset = self._fingerprint = 0  # The size and fingerprint of the content that was read.
         self._is_content_invalid = False  # No append can correct it.
         self._completion_time: float | None = None
+        self._pending_deadline = 0.0
         if isinstance(notes, str | os.PathLike):
             self._path = path = Path(notes)
             self._file_state = _get_file_state(path)
@@ -47,6 +49,12 @@ class NoteSource:
                 logger.warning("%s has no notes yet", path)
         else:
             self.add_texts(notes)
+
+    @property
+    def is_last_line_pending(self) -> bool:
+        """Whether the texts lack a last line that will probably follow. It is never true for long."""
+        has_held_line = self._reader is not None and self._reader.has_held_line
+        return has_held_line and time.monotonic() < self._pending_deadline
 
     def add_texts(self, texts: Iterable[str]) -> None:
         """Add notes that are not in the file. Thread-safe."""
@@ -111,6 +119,9 @@ class NoteSource:
             self._completion_time = None
             may_be_appended = True
         else:
+            if self._completion_time is None:
+                max_seconds = _MAX_PENDING_DELAY_COUNT * UNTERMINATED_LINE_DELAY_SECONDS
+                self._pending_deadline = time.monotonic() + max_seconds
             self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
             (inode, size_bytes, _), (previous_inode, previous_bytes, _) = self._file_state, previous_state
             may_be_appended = inode == previous_inode and size_bytes > previous_bytes

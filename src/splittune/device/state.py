@@ -182,7 +182,8 @@ class FrontState(DeviceState):
         while self._unstored_passes:
             self._recovered_passes.append_keys(self.step_count, self._unstored_passes[-1])
             self._unstored_passes.pop()
-        return has_notes
+        is_line_pending = self._notes is not None and self._notes.is_last_line_pending
+        return has_notes and not (is_line_pending and self.packer.has_unmatched_marker)
 
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:
         self._uploads.record_upload(payload_hash, step)

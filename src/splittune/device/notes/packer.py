@@ -115,6 +115,10 @@ class NotePacker:
         """Whether any note is below the pass limit."""
         return bool(self._schedule.get_next_indexes())
 
+    @property
+    def has_unmatched_marker(self) -> bool:
+        return self._markers.has_unmatched_marker
+
     def set_notes(self, texts: Sequence[str] | TextList) -> None:
         """Replace the notes. Keeps a reference to texts: after appending to it, pass it again."""
         if texts is not self._texts:

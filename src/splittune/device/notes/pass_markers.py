@@ -58,6 +58,12 @@ class PassMarkers:
         self._extensions = array("I")  # By index in _markers.
         self.reset_progress()
 
+    @property
+    def has_unmatched_marker(self) -> bool:
+        """Whether the latest added marker matches no prefix yet, so further segments may raise the counts."""
+        last_index = len(self._markers) - 1
+        return last_index >= 0 and last_index not in self._matches and not self._has_matching_marker
+
     def reset_progress(self) -> None:
         """Call after the schedule's segments were cleared."""
         self._checked_count = self._checked_key_sum = 0

@@ -91,6 +91,11 @@ class NotesReader:
         """Whether the last line that was used has no line ending."""
         return self._text_reader.has_unterminated_line
 
+    @property
+    def has_held_line(self) -> bool:
+        """Whether a last line without a line ending was held back."""
+        return self._text_reader.has_held_line
+
     def read_notes(self, file: BinaryIO, *, is_complete: bool) -> Iterator[Note]:
         """Yield the notes after file's position. Unless is_complete, an unfinished row is held back."""
         chunks = self._text_reader.read_chunks(file, is_complete=is_complete)

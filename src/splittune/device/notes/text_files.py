@@ -71,6 +71,10 @@ class TextReader:
         return self._has_returned_partial_line
 
     @property
+    def has_held_line(self) -> bool:
+        return bool(self._partial_line)
+
+    @property
     def is_utf16(self) -> bool:
         return codecs.lookup(self._encoding).name.startswith("utf-16")
 
