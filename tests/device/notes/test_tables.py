@@ -62,5 +62,38 @@ def test_quoted_prose_whose_lines_do_not_fit_the_columns_is_one_note(parse_texts
     assert parse_texts(template.format(text)) == [text]
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "text;device_id;site\nbin empty;h1;north\npallet damaged,h1,north\n",
+        "text;site\nbin empty;north\ntext,site\npallet damaged,north\n",
+        "id,text,comment\n1,ok,\n2,bin 4 empty, picked from reserve,\n",
+        pytest.param(
+            "id,text,site\n1,line one\nline two,north\n",
+            marks=pytest.mark.xfail(strict=True, reason="rows may omit their last fields (journal/1101)"),
+        ),
+    ],
+)
+def test_row_that_is_split_wrongly_is_an_error(parse_texts, content):
+    with pytest.raises(InvalidInputError, match=r"line 3: the row has \d fields"):
+        parse_texts(content)
+
+
+@pytest.mark.parametrize(
+    ("template", "text"),
+    [
+        ("text;site\n{}\n", "wet, torn"),
+        ("text;device_id;site\n{}\n", "2,5 kg missing"),
+        ('text;site\n"{}"\n', "bins A1,A2"),
+        ("id,text,comment\n1,{},ok,,\n", "torn"),
+        ("id, text, comment\n1, {}, ok,\n", "torn"),
+        ("text,site,\n{}, north,\n", "torn"),
+        ('id,text,comment\n1,"{}", ok,\n', "wet, torn"),
+    ],
+)
+def test_row_may_omit_or_add_empty_fields(parse_texts, template, text):
+    assert parse_texts(template.format(text)) == [text]
+
+
 def test_unused_column_may_fill_the_limit_of_a_row(parse_texts):
     assert parse_texts(f"photo,text\n{'A' * 1_000_000},bin empty\n") == ["bin empty"]

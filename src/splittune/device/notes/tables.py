@@ -59,7 +59,7 @@ class CsvParser:
         self._title_lines: list[Line] = []
         self._directives: set[str] = set()
         self._names: list[str] = []
-        self._delimiter = ""
+        self._delimiter = self._header_line = ""
         self._row_lines: list[Line] = []  # Of the row that is being parsed.
         self._has_data_row = False
         self._has_name_as_value = False  # Another column had the value required_column, as a type may.
@@ -104,10 +104,10 @@ class CsvParser:
                 if not any(values) or line in titles:
                     continue
                 if name_prefix in line.lower() and self._is_repeated_header(line_number, line):
-                    self._set_header(line_number, split_field_names(line, self._delimiter))
+                    self._set_header(line_number, line, split_field_names(line, self._delimiter))
                 else:
                     self._has_data_row = True
-                    yield line_number, self._build_row(line_number, values)
+                    yield line_number, self._build_row(line_number, line, values)
         except csv.Error as error:
             if is_complete or not has_ended:
                 detail = str(error).replace(f"'{_UNUSED_DELIMITER}'", "end of line")
@@ -142,15 +142,34 @@ class CsvParser:
             if name != self._required_column
         )
 
-    def _build_row(self, line_number: int, values: list[str]) -> dict[str, str]:
+    def _build_row(self, line_number: int, line: str, values: list[str]) -> dict[str, str]:
         names = self._names
         if len(values) != len(names):
-            if any(values[len(names) :]) or len(values) <= names.index(self._required_column):
+            index = names.index(self._required_column)
+            if (
+                any(values[len(names) :])
+                or len(values) <= index
+                or self._is_split_wrongly(line, values, index)
+            ):
                 cause = f"the row has {len(values)} fields but the header has {len(names)}"
                 hint = f"separate fields with {self._delimiter!r} and quote values that contain it"
                 raise build_line_error(self._path, line_number, f"{cause}; {hint}")
             values += [""] * (len(names) - len(values))
         return dict(zip(names, values, strict=False))
+
+    def _is_split_wrongly(self, line: str, values: list[str], index: int) -> bool:
+        """Return whether a row of another width has more than omitted or added empty fields.
+
+        index is that of required_column.
+        """
+        delimiter, names = self._delimiter, self._names
+        if len(values) > self._header_line.count(delimiter) + 1:
+            is_prose = delimiter != "\t" and f"{delimiter} " not in self._header_line
+            return is_prose and any(values[index + 1 :]) and f"{values[index]}{delimiter} " in line
+        return len(values) == 1 and any(
+            f"{other} " not in line and len(next(csv.reader([line], delimiter=other))) == len(names)
+            for other in CSV_DELIMITERS.replace(delimiter, "")
+        )
 
     def _find_header(self, lines: Iterator[Line]) -> bool:
         for line_number, line in lines:
@@ -163,7 +182,7 @@ class CsvParser:
                     self._reject_data_row(len(names), delimiter)
                     # A file with one column has no delimiter, so its commas are part of the values.
                     self._delimiter = delimiter if delimiter in line else _UNUSED_DELIMITER
-                    self._set_header(line_number, names)
+                    self._set_header(line_number, line, names)
                     return True
             self._title_lines.append((line_number, line))
             if line_number >= MAX_HEADER_LINE_NUMBER:
@@ -197,11 +216,11 @@ class CsvParser:
         hint = "give all headers the same names, or rename the column that is also a value"
         raise build_line_error(self._path, line_number, f"{cause}; {hint}")
 
-    def _set_header(self, line_number: int, names: list[str]) -> None:
+    def _set_header(self, line_number: int, line: str, names: list[str]) -> None:
         for column in (self._required_column, *self._optional_columns):
             if names.count(column) > 1:
                 raise build_line_error(self._path, line_number, f"the header repeats the {column!r} column")
-        self._names = names
+        self._names, self._header_line = names, line
 
     def _build_header_error(self) -> InvalidInputError:
         rows = [
