@@ -47,6 +47,7 @@ from splittune.replication.ports import (
     Network,
 )
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
+from splittune.replication.recovery.lost_commits import has_ancestor_round
 from splittune.replication.recovery.report_checks import wait_until_reports_checked
 from splittune.replication.recovery.rescue import VersionRescue
 from splittune.replication.recovery.roll_forward import roll_record_forward
@@ -405,10 +406,15 @@ class Member:
         context = self._context
 
         async def check_directory(disk: Disk) -> None:
-            record = context.view.record
-            await open_pool(
-                record.job_id, record.base_digest, self._metadata, RoundLog(disk), HistoryFiles(disk)
-            )
+            record, log, files = context.view.record, RoundLog(disk), HistoryFiles(disk)
+            record = await open_pool(record.job_id, record.base_digest, self._metadata, log, files)
+            if not (
+                await self.history.compare_last_records(files, accepts_absence=True)
+                or await has_ancestor_round(log, record, await files.get_last_step_number())
+            ):
+                raise OSError(
+                    "no peer can confirm the step history in the new data directory; use an empty one"
+                )
 
         def update_files(lost_names: Collection[str], found_names: Collection[str]) -> None:
             context.committed_log.update_files(lost_names, found_names)

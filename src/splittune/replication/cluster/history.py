@@ -107,12 +107,11 @@ class StepHistory:
             if self.store.coverage.checked_count < step_count:
                 self.needs_backfill.set()
 
-    async def compare_last_records(self, *, accepts_absence: bool) -> bool:
-        """Return whether a peer has this disk's last records, or, with accepts_absence, none has them.
+    async def compare_last_records(self, files: HistoryFiles, *, accepts_absence: bool) -> bool:
+        """Return whether a peer has the last records of files, or, with accepts_absence, none has them.
 
         Raises DivergedStepsError if the peer has other records with the same step numbers.
         """
-        files = self.store.files
         first = max(1, await files.get_last_step_number() - _COMPARED_RECORD_COUNT + 1)
         if not len(records := await files.read_records(first, _COMPARED_RECORD_COUNT)):
             return True

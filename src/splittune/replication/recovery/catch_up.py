@@ -158,7 +158,7 @@ class StateTransfer:
                 context.info in record.members
                 or context.committed_log.has_last_manifest(record)
                 or await context.history.compare_last_records(
-                    accepts_absence=context.view.has_grace_period_elapsed
+                    context.history.store.files, accepts_absence=context.view.has_grace_period_elapsed
                 )
                 # No peer can confirm another if every disk has only a snapshot, or if those of the
                 # caught-up peers have failed.
