@@ -16,6 +16,15 @@ It does not exit, and a test restore at one reused address is no majority.
 survivor of its pool. That one must answer, since `backup` depends on it. No rule can treat the two differently. The probe also does not reach a
 successor job, whose handshake refuses it, and two old servers with their store can form an epoch before they are told.
 
+These options were considered later, and not built:
+
+| Option | Why not |
+|---|---|
+| Refuse reads unless the state was confirmed recently | Every read already confirms it, with the server's own store, which is valid and does not know its successor. |
+| Refuse reads without a majority of the last members | The last survivor could then not be backed up or exported, which loses the model. Two old servers of three still have a majority, and are the case of [0370](0370-the-window-after-a-rollback.md). |
+| Exempt only `backup` from that refusal | It would still save the abandoned pool, which was this bug's symptom. |
+| At each start, retire the job's records that have an earlier timeline, for restores by 0.3.0 | That release allowed a test restore under another prefix of the same etcd. It leaves the same two records, so this would stop the real pool. |
+
 **Test.** `tests/operations/recovery/test_documented_procedures.py`, and `test_running_server_does_not_follow_a_recovered_record` and
 `test_server_whose_store_no_recovery_has_reached_answers_no_read` in `tests/simulation/test_histories.py`. Its unreachable case is expected to fail.
 

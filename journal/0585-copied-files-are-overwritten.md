@@ -9,10 +9,16 @@
 **Fix.** Every write, link, rename and deletion first reads the marker. A log entry that the server has neither found at its start nor written
 also counts as a replacement, since a copy may bring the marker last, or none. Replaced contents are checked only once two probes list the same sizes.
 
-A check cannot be atomic with another program's copy. If the open history segment is the first file to be copied, the server can append to it
-until the marker or a log entry follows.
+**Still open.** If a history segment is copied alone or first, the server serves its records and appends to it, until the marker or a log entry
+follows. No check can prevent the append, since it is not atomic with another program's copy. These options were not built:
+
+| Option | Why not |
+|---|---|
+| Check the last row or the size before each append | It misses an idle pool and every sealed segment, and `cp` first empties the file, which looks like a loss that must be repaired. |
+| Treat a changed modification time as a replacement | It would narrow the case to that race, sealed segments and stopped servers. But any outside write would take the whole disk out of the pool, where now only the damaged rows are repaired. |
+| Name the history in each row's checksum | A rollback forks the history before anybody knows, so rows would need their branch. Those of earlier releases and of a backup have none. |
 
 **Test.** `test_files_copied_into_a_running_servers_directory_are_not_overwritten` and `test_server_changes_no_file_during_a_slow_copy_that_has_no_marker`
-in `tests/simulation/test_disk_defects.py`.
+in `tests/simulation/test_disk_defects.py`. The last test of `tests/simulation/test_foreign_history.py` is expected to fail.
 
 **Cost.** One read from the page cache before each change. Its effect on the step rate was not measured.

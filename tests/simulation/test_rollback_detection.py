@@ -83,6 +83,19 @@ async def show_ticket(simulation, timeline, version):
     return bool(member.get_rollback_evidence()), await process.create_task(read_ticket_position(metadata))
 
 
+@pytest.mark.xfail(reason="it equals a ticket of a real restore (journal/0853)", strict=True)
+def test_ticket_of_a_test_restore_does_not_stop_the_original_pool():
+    simulation = Simulation(66)
+
+    async def return_device():
+        await simulation.wait_for_acks()
+        timeline = simulation.record.timeline + 1  # Every restore starts a later one.
+        is_stopped, _ = await show_ticket(simulation, timeline, simulation.record.version)
+        assert not is_stopped
+
+    simulation.run(return_device)
+
+
 async def remedy_with_outdated_disks(simulation):
     """Return the (timeline, version) of the last commit, which stays lost."""
     snapshots, positions = [], []
