@@ -58,3 +58,20 @@ def test_calls_on_a_hung_directory_neither_block_nor_change_its_replacement(tmp_
         asyncio.run(replace_hung_directory(disk))
 
     assert (tmp_path / "data" / "file").read_bytes() == b"new"
+
+
+def test_call_that_overlaps_the_reopening_of_its_directory_raises_os_error(tmp_path, monkeypatch):
+    path, stat_path = tmp_path / "data", os.stat
+
+    def stat_during_reopening(*arguments):
+        monkeypatch.undo()
+        with pytest.raises(InvalidInputError, match="in use"):
+            asyncio.run(disk.reopen_directory())
+        return stat_path(*arguments)
+
+    with closing(DirectoryDisk(path)) as disk:
+        path.rename(tmp_path / "old")
+        with closing(DirectoryDisk(path)):
+            monkeypatch.setattr(os, "stat", stat_during_reopening)
+            with pytest.raises(OSError, match="was replaced"):
+                asyncio.run(disk.read("file", 0, 1))

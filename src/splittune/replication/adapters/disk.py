@@ -170,9 +170,8 @@ class DirectoryDisk:
             os.close(descriptor)
 
     def _has_same_directory(self) -> bool:
-        return self._directory_stat is not None and os.path.samestat(
-            os.stat(self._path), self._directory_stat
-        )
+        directory_stat = self._directory_stat  # Another thread may clear it during `os.stat`.
+        return directory_stat is not None and os.path.samestat(os.stat(self._path), directory_stat)
 
     async def _run_ordered(self, name: str, call: Callable[[], _Result]) -> _Result:
         directory_stat = self._directory_stat
