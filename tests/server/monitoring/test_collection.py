@@ -39,6 +39,7 @@ class Server:
         self.reporter = status_cost.build_reporter(status_cost.Server(1))
         self.reporter.statistics = ServerStatistics(PoolSettings(), asyncio.get_running_loop().time)
         self.member, self.silent_ids = self.reporter.member, set()
+        self.peer_fields = {}  # In which the others' reports differ.
         self.member_status = replace(self.member.get_status(), members=INFOS, registered_members=INFOS)
         self.member.get_status = lambda: self.member_status
         self.metadata = mock.AsyncMock(**{"get.return_value": None, "get_prefix.return_value": {}})
@@ -57,7 +58,8 @@ class Server:
         if info.member_id in self.silent_ids:
             await asyncio.sleep(timeout_seconds)
             raise TimeoutError
-        body = msgspec.msgpack.encode(replace(self.reporter.build_report(), member_id=info.member_id))
+        report = replace(self.reporter.build_report(), member_id=info.member_id, **self.peer_fields)
+        body = msgspec.msgpack.encode(report)
         yield SimpleNamespace(read=lambda: asyncio.sleep(0, body))
 
     def lose_peers(self):
@@ -201,6 +203,22 @@ def test_pin_that_commits_during_a_collection_is_not_missing(run_with_server):
         command = SetPinnedCheckpoint(PinnedCheckpoint(0, "0" * 64))
         ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", [command])))
         assert "missing_checkpoint" not in await kinds
+        assert "missing_checkpoint" in await server.list_warning_kinds()
+
+
+@pytest.mark.parametrize("is_serving", [False, True])
+def test_pin_is_not_missing_while_a_restarted_pool_loads_its_ledgers(run_with_server, is_serving):
+    """A server that cannot catch up must not hide the warning of a serving pool."""
+
+    @run_with_server
+    async def restart_pool(server):
+        command = SetPinnedCheckpoint(PinnedCheckpoint(0, "0" * 64))
+        server.member.ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", [command])))
+        server.member_status = replace(server.member_status, committed_version=server.member.ledger.version)
+        server.member.is_serving, server.member.history_repair.has_starting_peer = is_serving, True
+        server.peer_fields = {"state": MemberState.CATCHING_UP, "pinned_checkpoint": None}
+        assert ("missing_checkpoint" in await server.list_warning_kinds()) == is_serving
+        server.peer_fields = {"state": MemberState.JOINING}
         assert "missing_checkpoint" in await server.list_warning_kinds()
 
 

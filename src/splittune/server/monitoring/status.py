@@ -190,10 +190,13 @@ class StatusCollector:
             stalled_seconds=self._compute_stalled_seconds(reports),
             is_isolated=not (is_store_reachable or self._has_majority(reports)),
             stall_timeout_seconds=self.reporter.statistics.stall_timeout_seconds,
+            # A report describes only the pin of its own ledger, which a starting server has yet to load.
             is_pin_changing=any(
                 report.pinned_checkpoint != status.pinned_checkpoint
                 for report in reports
-                if report.state == MemberState.SERVING or report.member_id == self._info.member_id
+                if state is JobState.UNAVAILABLE
+                or report.state == MemberState.SERVING
+                or report.member_id == self._info.member_id
             ),
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
             conflict_counts=sum(
