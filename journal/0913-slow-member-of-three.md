@@ -1,4 +1,4 @@
-# One slow server of three delayed every round
+# One slow server of three delayed every round (partly open)
 
 **Found by.** A model-labelled review of the journal (0611).
 
@@ -15,4 +15,9 @@ more than two target rounds. Such a delay costs far more than a third of the cap
 **Cost.** That of 0611, now also for small pools.
 
 **Open.** Three copies on three servers need every server. So rounds must wait for one whose disk, downlink or votes are slow. A pool of two also
-waits for a slow uplink: only one member sees the delay, and its own downlink could be the cause. The test is expected to fail for two members.
+waits for a slow uplink: only one member sees the delay, and its own downlink could be the cause.
+
+A delay below two target rounds is tolerated, since taking a third of the capacity can cost more. With six closed-loop devices on real
+processes, an uplink of 150 kB/s first caused several evictions. The server then stayed at `NO_TILES`, and the pool acked 8 steps/s instead of 58,
+in rounds of 0.7 s. A larger pool also waits for such delays if its devices cannot follow redirects, as behind a load balancer.
+The test is expected to fail in these three cases.

@@ -192,22 +192,27 @@ def delay_tiles(patch, simulation, name, delay_seconds):
     patch.setattr(network, "send", send_later)
 
 
+WAITS_FOR_SLOW_MEMBER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/0913")
+
+
 @pytest.mark.parametrize(
-    "server_count",
+    ("server_count", "delay_seconds"),
     [
-        5,
-        3,
-        pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/0913")),
+        (5, 1.5),
+        (3, 1.5),
+        pytest.param(2, 1.5, marks=WAITS_FOR_SLOW_MEMBER),
+        pytest.param(3, 0.3, marks=WAITS_FOR_SLOW_MEMBER),  # Less than two target rounds.
+        pytest.param(5, 0.3, marks=WAITS_FOR_SLOW_MEMBER),  # These devices ignore redirects.
     ],
 )
-def test_member_with_a_slow_uplink_is_rarely_tried_again(monkeypatch, server_count):
+def test_member_with_a_slow_uplink_is_rarely_tried_again(monkeypatch, server_count, delay_seconds):
     simulation = create_busy_pool(8, server_count)
 
     @run_after_warm_up(simulation)
     async def slow_down_uplink():
         normal_period = await measure_period(simulation, 20)
         with monkeypatch.context() as patch:
-            delay_tiles(patch, simulation, simulation.names[:3][-1], 1.5)
+            delay_tiles(patch, simulation, simulation.names[:3][-1], delay_seconds)
             await measure_period(simulation, 20)
             version = simulation.record.version
             await asyncio.sleep(25)
