@@ -39,15 +39,15 @@ class CheckedFile:
         weakref.finalize(self, os.close, self._descriptor)
         self.sha256 = digest.hexdigest()
 
-    def read_range(self, start: int, end: int) -> memoryview:
-        """Return a writable copy of bytes start to end - 1."""
+    def read_range(self, start: int, end: int, descriptor: int | None = None) -> memoryview:
+        """Return a writable copy of bytes start to end - 1. descriptor selects a copy of the file."""
         if not 0 <= start <= end <= self.size_bytes:
             self._raise_damage(f"it has {self.size_bytes} bytes; expected bytes {start} to {end}")
         first_index, end_index = start // _BLOCK_BYTES, -(-end // _BLOCK_BYTES)
         offset = first_index * _BLOCK_BYTES
         content = memoryview(bytearray(min(end_index * _BLOCK_BYTES, self.size_bytes) - offset))
         try:
-            read_bytes = os.preadv(self._descriptor, [content], offset)
+            read_bytes = os.preadv(self._descriptor if descriptor is None else descriptor, [content], offset)
         except OSError as error:
             self._raise_damage(str(error))
         if _compute_checksums(content[:read_bytes]) != self._checksums[first_index:end_index]:

@@ -14,6 +14,7 @@ from splittune.common.secrets import create_secrets
 from splittune.protocol.control import SetPaused, SetRevoked, SetSiteLimit
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import Ack, Grant, HistoryRequest, PredictRequest, Rejection, SubmitRequest
+from tests.device.test_recovery import flip_middle_bit, truncate_file
 from tests.support.raw_devices import TIMEOUT_SECONDS, build_payload, retry_refusals
 
 
@@ -246,3 +247,21 @@ def test_bundle_file_supports_ranges(pool, device, byte_range, expected_status, 
     )
     assert response.status == expected_status
     assert response.body == (pool.job.bundle_directory / "front.onnx").read_bytes()[expected_slice]
+
+
+@pytest.mark.parametrize("damage_file", [flip_middle_bit, truncate_file])
+def test_damaged_range_of_a_bundle_file_is_refused_until_its_repair(pool, device, tmp_path, damage_file):
+    def read_range():
+        return device.connection.send_request(
+            "GET", f"/v1/bundle/{path.name}", timeout_seconds=TIMEOUT_SECONDS, headers={"Range": "bytes=100-"}
+        )
+
+    path = pool.job.bundle_directory / "front.onnx"
+    (intact_path := tmp_path / "intact").write_bytes(path.read_bytes())
+    try:
+        damage_file(path)
+        assert read_range().status == 503
+    finally:
+        intact_path.replace(path)
+
+    assert read_range().body == path.read_bytes()[100:]

@@ -2,13 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from splittune.common.checked_file import CheckedFile
 from splittune.common.credentials import Role
-from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
 from splittune.job.bundle import list_file_names
 from splittune.protocol.messages import (
@@ -41,17 +40,11 @@ _ACCESS_CHECK_INTERVAL_SECONDS = 0.1  # Limits the reads of etcd while many devi
 _HISTORY_ACKS_PER_SECOND = 25_000  # Shared by all readers; about a tenth of the event loop.
 
 
-def describe_bundle(directory: Path) -> list[BundleFile]:
-    paths = [directory / name for name in list_file_names(directory)]
-    return [
-        BundleFile(name=path.name, size_bytes=path.stat().st_size, sha256=hash_file(path)) for path in paths
-    ]
-
-
 class DeviceApi:
     def __init__(self, services: Services) -> None:
         self._services = services
-        self._bundle_files = describe_bundle(services.job.bundle_directory)
+        directory = services.job.bundle_directory
+        self._bundle_files = {name: CheckedFile(directory / name) for name in list_file_names(directory)}
         self._validator = PayloadValidator(services.settings)
         self._history_readers: set[int] = set()
         self._current_ledger = SharedCall(services.member.wait_until_current, _ACCESS_CHECK_INTERVAL_SECONDS)
@@ -68,7 +61,10 @@ class DeviceApi:
         return JobDescription(
             protocol_version=PROTOCOL_VERSION,
             job_id=self._services.settings.job_id,
-            bundle_files=self._bundle_files,
+            bundle_files=[
+                BundleFile(name=name, size_bytes=file.size_bytes, sha256=file.sha256)
+                for name, file in self._bundle_files.items()
+            ],
             server_urls=self._services.steps.list_server_urls(),
         )
 
@@ -97,11 +93,12 @@ class DeviceApi:
         return handle_request
 
     async def _get_bundle_file(self, request: web.Request, caller: Caller) -> web.StreamResponse:
-        names = [file.name for file in self._bundle_files]
+        names = list(self._bundle_files)
         if (name := request.match_info["name"]) not in names:
             raise InvalidInputError(f"name={name!r:.100} must be one of {', '.join(names)}")
         await self._check_current_access(caller)
-        return await stream_file(request, self._services.job.bundle_directory / name, accepts_range=True)
+        file = self._bundle_files[name]
+        return await stream_file(request, file.path, content=file)
 
     async def _read_history(self, request: web.Request, caller: Caller) -> web.Response:
         message = decode_message(

@@ -16,6 +16,7 @@ from typing import BinaryIO, TypeVar
 from aiohttp import web
 
 from splittune.common.buffers import Buffer
+from splittune.common.checked_file import CheckedFile, DamagedFileError
 from splittune.common.concurrency import run_until_first
 from splittune.protocol.messages import RefusalCause
 from splittune.server.interface import build_refusal
@@ -23,6 +24,7 @@ from splittune.server.interface import build_refusal
 _logger = logging.getLogger(__name__)
 _Export = TypeVar("_Export")
 _CHUNK_SIZE_BYTES = 1 << 17
+_VERIFIED_PART_BYTES = 1 << 22
 _MAX_EXPORT_COUNT = 8
 _PART_SECONDS = 0.1  # A client occupies a thread for no longer at a time.
 _MAX_WAIT_SECONDS = 0.003  # The event loop waits for a slower client.
@@ -51,14 +53,21 @@ class ExportQueue:
             yield result
 
 
-async def stream_file(request: web.Request, path: Path, *, accepts_range: bool = False) -> web.StreamResponse:
+async def stream_file(
+    request: web.Request, path: Path, *, content: CheckedFile | None = None
+) -> web.StreamResponse:
     """Send the file to the front end before returning, so that the caller may delete it.
 
     The kernel copies it on a thread. `web.FileResponse` would pass every chunk through the event loop,
-    because uvloop has no `sendfile`. Set accepts_range only if every request gets the same file.
+    because uvloop has no `sendfile`. With content, which the file must always have, it accepts ranges.
+
+    A client's checksum cannot tell which server has sent a damaged range, so that raises OSError.
     """
     with path.open("rb") as file:
-        response, offset, stop = _build_response(request, os.fstat(file.fileno()).st_size, accepts_range)
+        size_bytes = os.fstat(file.fileno()).st_size if content is None else content.size_bytes
+        response, offset, stop = _build_response(request, size_bytes, accepts_range=content is not None)
+        if content is not None and response.status == HTTPStatus.PARTIAL_CONTENT:
+            await _verify_range(content, file, offset, stop)
         with _abort_on_error(request):
             await response.prepare(request)
             while offset < stop and request.method != "HEAD":
@@ -129,6 +138,17 @@ async def _send_next_part(request: web.Request, file: BinaryIO, offset: int, sto
         arguments = connection, os.fdopen(os.dup(file.fileno()), "rb"), offset, stop
         stack.pop_all()
     return await asyncio.shield(asyncio.get_running_loop().run_in_executor(_EXECUTOR, _send_part, *arguments))
+
+
+async def _verify_range(content: CheckedFile, file: BinaryIO, offset: int, stop: int) -> None:
+    def verify_part(start: int) -> None:
+        content.read_range(start, min(start + _VERIFIED_PART_BYTES, stop), file.fileno())
+
+    try:
+        for start in range(offset, stop, _VERIFIED_PART_BYTES):
+            await asyncio.get_running_loop().run_in_executor(_EXECUTOR, verify_part, start)
+    except DamagedFileError as error:  # It would be taken for the client's mistake.
+        raise OSError(f"{error}; restore it from another copy of the job") from error
 
 
 def _build_response(
