@@ -17,11 +17,8 @@ def list_removal_blockers(
         return ["the pool is not serving, so it may need their data"]
     if history_holders.has_unconfirmed_rollback:
         return ["the pool has lost acked steps in a rollback, and they may hold those"]
-    blockers = [
-        f"{server.member_id} is still running"
-        for server in status.servers
-        if server.member_id in member_ids and server.figures
-    ]
+    running_ids = {s.member_id for s in status.servers if s.figures} | {*history_holders.answering_member_ids}
+    blockers = [f"{member_id} is still running" for member_id in sorted(running_ids & {*member_ids})]
     others = [server for server in status.servers if server.member_id not in member_ids and server.figures]
     expected_count = max(1, min(COPY_COUNT, len(others)))
     members = [(s.zone, s.figures) for s in others if s.figures and s.state == MemberState.SERVING]
@@ -33,8 +30,10 @@ def list_removal_blockers(
         )
     if status.pinned_checkpoint:
         holder_zones["pinned checkpoint"] = [zone for zone, f in members if f.has_pinned_checkpoint]
-    if status.copy_count < expected_count:
-        blockers.append(f"the last round has copy_count={status.copy_count}; expected {expected_count}")
+    # The status also counts the servers that have been silent for less than the peer timeout.
+    copy_count = min(count for count in (status.copy_count, history_holders.copy_count) if count is not None)
+    if copy_count < expected_count:
+        blockers.append(f"the last round has {copy_count=}; expected {expected_count}")
     for name, zones in holder_zones.items():
         if len(zones) < expected_count:
             blockers.append(f"the {name} has copy_count={len(zones)}; expected {expected_count}")

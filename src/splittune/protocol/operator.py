@@ -68,6 +68,8 @@ class HistoryHolders(msgspec.Struct, frozen=True, kw_only=True):
     groups: list[list[str]]  # Each distinct set of reachable servers that holds some step's record.
     missing_step_count: int = 0  # Of the steps that none of them holds.
     has_unconfirmed_rollback: bool = False
+    answering_member_ids: list[str] = []  # The servers that answered during this request.
+    copy_count: int | None = None  # Of the last round, on their disks. None before release 0.3.1.
 
 
 class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):

@@ -237,6 +237,11 @@ class Member:
             aborted_round_count=runner.aborted_round_count,
         )
 
+    def count_copies_on(self, servers: Collection[MemberInfo]) -> int:
+        """Return the copy count of the last round, on the disks of this member and of servers."""
+        heartbeats = self._context.peers.get_heartbeats()
+        return self._count_copies({key: peer for key, peer in heartbeats.items() if peer.info in servers})
+
     def get_member_urls(self) -> list[str]:
         """Return the distinct URLs of the epoch's members, in rank order."""
         return list(dict.fromkeys(info.url for info in self._context.view.record.members))

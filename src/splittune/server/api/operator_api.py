@@ -278,6 +278,8 @@ class OperatorApi:
             groups=survey.list_holder_groups(),
             missing_step_count=sum(last + 1 - first for first, last in survey.find_missing_ranges()),
             has_unconfirmed_rollback=bool(member.get_rollback_evidence()),
+            answering_member_ids=sorted(info.member_id for info in survey.inventories),
+            copy_count=member.count_copies_on(survey.inventories),
         )
         return encode_response(holders, is_json=True)
 
