@@ -1,8 +1,8 @@
 """The choice of the last round, for every set of members that may have logged it."""
 
 import asyncio
-from contextlib import nullcontext
-from itertools import combinations
+from contextlib import nullcontext, suppress
+from itertools import combinations, count
 
 import msgspec
 import pytest
@@ -29,6 +29,8 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.formats.ticket_evidence import store_ticket_position
+from splittune.replication.interface import PoolMismatchError
+from splittune.replication.ports import MetadataUnavailableError
 
 MEMBER_IDS = "abcdef"
 TILE_SIZES = [1] * 6
@@ -76,7 +78,7 @@ def build_reports(writer_ids, lost_ids="", last_step_number=10):
 @pytest.mark.parametrize("lost_ids", ["", *MEMBER_IDS])
 def test_latest_round_is_discarded_only_if_it_cannot_have_committed(lost_ids):
     tile_holder_ids = [{MEMBER_IDS[rank] for rank in ranks} for ranks in PLACEMENT]
-    for writer_ids in (set(ids) for count in range(7) for ids in combinations(MEMBER_IDS, count)):
+    for writer_ids in (set(ids) for size in range(7) for ids in combinations(MEMBER_IDS, size)):
         is_complete = all(holder_ids & writer_ids - set(lost_ids) for holder_ids in tile_holder_ids)
         selected = select_last_round(build_reports(writer_ids, lost_ids), TILE_SIZES, list(lost_ids))
         assert selected == (LATEST if is_complete else PARENT), writer_ids
@@ -160,6 +162,50 @@ def test_pool_from_before_a_restore_is_not_recovered_beside_the_restored_one(tmp
         assert record.pending_rollback.suspends_access
 
     asyncio.run(recover_pool())
+
+
+@pytest.mark.parametrize("write_count", range(4))
+def test_repetition_of_an_interrupted_recovery_still_needs_a_confirmation(tmp_path, monkeypatch, write_count):
+    lost_round = msgspec.structs.replace(LATEST, parent_hash=LATEST.compute_hash(), version=3, step_count=30)
+    previous = PoolRecord(pool_id="pool", job_id="job", base_digest=b"").commit_round(lost_round)
+    compare_and_swap, counter = SqliteMetadataStore.compare_and_swap, count()
+
+    async def swap_or_fail(store, *arguments):
+        if next(counter) == write_count:
+            raise MetadataUnavailableError("simulated failure")
+        return await compare_and_swap(store, *arguments)
+
+    async def recover_pool(old_store, store):
+        old = decode_record(await old_store.get(POOL_KEY))
+        pools = [] if old.replaced_by else [PreviousPool("/old/", old_store, old)]
+        reports = build_reports(MEMBER_IDS)
+        return await recover_record(
+            store, reports, LATEST, b"", TILE_SIZES, allows_loss=True, previous_pools=pools
+        )
+
+    async def recover_twice():
+        async with (
+            SqliteMetadataStore(tmp_path / "old") as old_store,
+            SqliteMetadataStore(tmp_path / "new") as store,
+        ):
+            await old_store.put(POOL_KEY, encode_record(previous))
+            monkeypatch.setattr(SqliteMetadataStore, "compare_and_swap", swap_or_fail)
+            with suppress(MetadataUnavailableError):
+                await recover_pool(old_store, store)
+            monkeypatch.undo()
+            if not decode_record(await old_store.get(POOL_KEY)).replaced_by and (
+                value := await store.get(POOL_KEY)
+            ):
+                with pytest.raises(PoolMismatchError, match="interrupted"):
+                    decode_record(value).check_not_fenced()
+
+            record = await recover_pool(old_store, store)
+
+            assert record.pending_rollback.suspends_access and record.recovery.is_deliberate
+            assert decode_record(await old_store.get(POOL_KEY)).replaced_by
+            decode_record(await store.get(POOL_KEY)).check_not_fenced()
+
+    asyncio.run(recover_twice())
 
 
 async def recover_into_new_store(directory, previous, ticket_version=0, *, allows_loss=False):

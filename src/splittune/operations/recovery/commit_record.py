@@ -67,7 +67,7 @@ async def recover_record(
     default_settings become the pool's shared settings if neither the reports nor the store have any.
     """
     stored = decode_intact_record(value := await metadata.get(POOL_KEY))
-    if stored and stored.pool_id == reports[0].pool_id and not stored.replaced_by:
+    if stored and stored.pool_id == reports[0].pool_id and not (stored.replaced_by or stored.is_incomplete):
         # A restore with an earlier release has left the previous pool's record, which this does not concern.
         timeline = (manifest and manifest.timeline) or 0
         previous_pools = [
@@ -123,13 +123,25 @@ async def recover_record(
         unchecked = {member_id: positions.get(member_id) for member_id in sorted(member_ids)}
         record = msgspec.structs.replace(record, unchecked_reports=unchecked)
     await check_pools_stopped(previous_pools)
-    await retire_pools(previous_pools, record.history_id)
     settings = max((report.shared_settings for report in reports), key=len)
     if settings := settings or (b"" if stored else default_settings):
         await store_shared_settings(record.job_id, settings, metadata)
-    if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
-        raise SplittuneError("the pool record changed during the recovery; stop every server first")
+    if previous_pools:
+        # A repetition no longer sees the retired records, so it takes their consequences from this one.
+        # It finds successor jobs through replaced_by.
+        replaced_by = stored.replaced_by if stored else msgspec.UNSET
+        incomplete = msgspec.structs.replace(record, is_incomplete=True, replaced_by=replaced_by)
+        value = await _replace_record(metadata, value, incomplete)
+        await retire_pools(previous_pools, record.history_id)
+    await _replace_record(metadata, value, record)
     return record
+
+
+async def _replace_record(metadata: MetadataStore, expected_value: bytes | None, record: PoolRecord) -> bytes:
+    """Return the stored value."""
+    if not await metadata.compare_and_swap(POOL_KEY, expected_value, value := encode_record(record)):
+        raise SplittuneError("the pool record changed during the recovery; stop every server first")
+    return value
 
 
 def _commit_logged_rounds(

@@ -175,6 +175,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # The last (epoch, version) in each server's report, or None for a lost member. See `report_checks`.
     unchecked_reports: dict[str, tuple[int, int] | None] | msgspec.UnsetType = msgspec.UNSET
+    # Set while a recovery retires the job's other records. No server uses this one meanwhile.
+    is_incomplete: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def ticket_limit(self) -> TicketLimit | None:
@@ -256,6 +258,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.ancestry.start_branch(branch_id, is_deliberate=is_deliberate)
 
     def check_not_fenced(self) -> None:
+        if self.is_incomplete:
+            raise PoolMismatchError("`splittune recover-metadata` was interrupted; repeat that command")
         if self.replaced_by:
             raise PoolMismatchError(
                 f"history_id={self.replaced_by} has replaced this pool, by a restore, a recovery or a "
