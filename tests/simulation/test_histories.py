@@ -16,11 +16,13 @@ from splittune.operations.recovery.commit_record import (
 )
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import RecordRollback, SetAccessConfirmed, SetPaused, SetRevoked
+from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.formats.peer_messages import FetchManifest
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from splittune.replication.recovery.startup import check_member_id_unused
 from tests.operations.recovery.test_simulated_recovery import TILE_SIZES, build_reports
+from tests.simulation.copy_checks import list_real_copies
 from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.ports import SimulatedDisk, SimulatedMetadata
 from tests.simulation.rollbacks import (
@@ -627,6 +629,49 @@ def test_outdated_reports_are_noticed_if_only_former_members_continued():
         await simulation.check_promises()
 
     simulation.run(reuse_reports)
+
+
+def test_snapshot_that_follows_a_passed_check_does_not_make_the_report_outdated():
+    simulation = Simulation(97)
+
+    @run_after_warm_up(simulation)
+    async def restart_before_first_epoch():
+        simulation.cut_power(["s2"])
+        await simulation.wait_for_acks()
+        await recover_store(simulation, ["s1"])
+        simulation.max_swap_bytes |= dict.fromkeys(simulation.names, 400)  # So no epoch starts.
+        start_servers(simulation, ["s0", "s2"])
+        await simulation.wait_until(lambda: all("s2" in names for names in list_real_copies(simulation)))
+        assert simulation.record.unchecked_reports
+        simulation.cut_power(simulation.names)
+        simulation.max_swap_bytes.clear()
+        start_servers(simulation, simulation.names)
+
+
+@pytest.mark.parametrize("remedy", ["restart", "shrink"])
+def test_recovery_keeps_the_pause_after_the_stop_of_a_zone(remedy):
+    simulation = Simulation(98, server_count=4, zone_count=2)
+
+    @run_after_warm_up(simulation)
+    async def recover_remaining_zone():
+        await stop_servers(simulation, ["s1", "s3"])
+        simulation.cut_power(simulation.names)
+        await recover_store(
+            simulation, reports=await build_reports(simulation, ["s1", "s3"]), allows_loss=True
+        )
+        step_count = simulation.record.step_count
+        start_servers(simulation, ["s0", "s2"])
+        await asyncio.sleep(0.5)
+        member = simulation.processes["s0"].member
+        assert "planned stop of s" in member.stopped_zone_warning and not simulation.record.members
+
+        await asyncio.sleep(20)
+
+        assert simulation.record.members and simulation.record.step_count == step_count
+        if remedy == "shrink":
+            await member.shrink_pool(ShrinkRequest(server_count=2, epoch=simulation.record.epoch))
+        else:
+            start_servers(simulation, simulation.names)
 
 
 @pytest.mark.parametrize("allows_loss", [False, True])

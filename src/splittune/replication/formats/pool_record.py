@@ -112,6 +112,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     timeline: int | msgspec.UnsetType = msgspec.UNSET
     is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
     ticket_limit: TicketLimit | msgspec.UnsetType = msgspec.UNSET  # The record's, for the next recovery.
+    stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # Likewise.
 
     @property
     def ancestry(self) -> Ancestry:
@@ -311,6 +312,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             branches=manifest.branches,
             timeline=manifest.timeline,
             is_rolled_back=manifest.is_rolled_back,
+            stopped_zone_member_ids=manifest.stopped_zone_member_ids,
             pending_rollback=pending if is_still_pending else msgspec.UNSET,
         )
 
@@ -341,7 +343,8 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             return stopped_ids
         if len(zones) != 1:
             return ()
-        if zones == {member.zone for member in self.members}:  # A stopped server may return with that zone.
+        # A recovered record has no members. A stopped server may return with the remaining zone.
+        if zones == {server.zone for server in self.members or self.holders}:
             return () if any(member.member_id in stopped_ids for member in members) else stopped_ids
         return tuple(m.member_id for m in self.members if m.zone not in zones and m.member_id in leaving_ids)
 

@@ -81,7 +81,9 @@ def describe_stopped_zone(record: PoolRecord) -> str:
     """Return why record's members commit no step and no command, or an empty string (journal/0881)."""
     if not record.stopped_zone_member_ids:
         return ""
-    members = [member for member in record.members if member.member_id not in record.stopped_zone_member_ids]
+    members = [
+        m for m in record.members or record.holders if m.member_id not in record.stopped_zone_member_ids
+    ]
     return (
         f"the planned stop of {', '.join(record.stopped_zone_member_ids)} has left only "
         f"zone={members[0].zone!r}, so {describe_zone_remedy(len(members))}"

@@ -38,8 +38,14 @@ async def wait_until_reports_checked(
     while (value := await metadata.get(POOL_KEY)) and (record := decode_record(value)).unchecked_reports:
         record.check_not_fenced()
         reports, history_id = record.unchecked_reports, record.history_id.encode()
-        position = find_last_position(await log.list_entries())
+        position = find_last_position(entries := await log.list_entries())
         reported_position = reports.get(member_id) if await log.read_pool_id() == record.pool_id else None
+        if (
+            reported_position
+            and position > reported_position
+            and await metadata.get(_CHECK_PREFIX + member_id) == history_id
+        ):  # After its check, this server may have written a snapshot of the recovered version.
+            position = find_last_position(entry for entry in entries if not record.is_entry_needed(entry))
         if reported_position and position > reported_position:
             _logger.error("the report of member_id=%s was outdated; make new reports", member_id)
             version = (await read_commit_evidence(log, history_files, record)).find_proven_version(record)

@@ -161,6 +161,7 @@ class RoundCommit:
             timeline=control.timeline,
             is_rolled_back=is_rolled_back,
             ticket_limit=record.ticket_limit or msgspec.UNSET,
+            stopped_zone_member_ids=record.stopped_zone_member_ids,
             is_empty=result.updates[LEDGER_PART] == EMPTY_LEDGER_UPDATE or msgspec.UNSET,
             earlier_epochs=tuple(
                 (e, last) for e, last in epochs if e < record.epoch and last + 1 >= watermark
