@@ -13,5 +13,4 @@ never be used.
 **Test.** `test_device_keeps_the_site_of_its_first_credential`.
 
 **Cost.** A device that moves needs a new id, and so starts with the base front. Two credentials that an earlier release issued for one id
-stay valid until that id is revoked. An earlier release's id can still get another known site if its credential is not in the output
-directory.
+stay valid until that id is revoked. [0724](0724-old-id-can-get-a-second-site.md) covers an earlier release's id whose credential is not in the output directory.

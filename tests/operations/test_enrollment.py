@@ -3,6 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from splittune.cli.main import main
 from splittune.common.credentials import Role, read_credential
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import create_secrets
@@ -101,17 +102,38 @@ def test_device_keeps_the_site_of_its_first_credential(
         enroll_devices(secrets, {"c": "north", "a": new_site}, tmp_path / directory_name)
 
     assert (read_credential(path).site, read_enrolled_device_ids(secrets)) == ("north", ["a", "b"])
-    assert enroll_devices(secrets, device_sites, tmp_path / "third")["a"].read_bytes() == path.read_bytes()
+    paths = enroll_devices(
+        secrets, device_sites, tmp_path / "third", are_sites_confirmed=bool(missing_fields)
+    )
+    assert paths["a"].read_bytes() == path.read_bytes()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="release 0.3.0 did not record the site of each id"
-)
-def test_id_without_a_recorded_site_cannot_move_to_another_known_site(secrets, tmp_path):
-    enroll_devices(secrets, {"a": "north", "b": "south"}, tmp_path / "first")
+def remove_device_sites(secrets):
     content = json.loads(secrets.enrolled_devices_path.read_text())
     del content["device_sites"]
     secrets.enrolled_devices_path.write_text(json.dumps(content))
 
+
+def test_id_without_a_recorded_site_cannot_move_to_another_known_site(secrets, tmp_path):
+    enroll_devices(secrets, {"a": "north", "b": "south"}, tmp_path / "first")
+    remove_device_sites(secrets)
+
     with pytest.raises(InvalidInputError, match="device_id='a'"):
         enroll_devices(secrets, {"a": "south"}, tmp_path / "second")
+
+    command = ["enroll", f"--job-directory={tmp_path}", "--device-id=a", "--confirm-sites"]
+    command += [f"--output-directory={tmp_path / 'third'}"]
+    assert main([*command, "--site=north"]) == 0
+    with pytest.raises(InvalidInputError, match="is enrolled at site='north'"):
+        enroll_devices(secrets, {"a": "south"}, tmp_path / "fourth", are_sites_confirmed=True)
+
+
+@pytest.mark.parametrize(("other_site", "directory_name"), [("north", "second"), ("south", "first")])
+def test_id_whose_site_is_evident_needs_no_confirmation(secrets, tmp_path, other_site, directory_name):
+    enroll_devices(secrets, {"a": "north", "b": other_site}, tmp_path / "first")
+    remove_device_sites(secrets)
+
+    assert (
+        read_credential(enroll_devices(secrets, {"a": "north"}, tmp_path / directory_name)["a"]).site
+        == "north"
+    )

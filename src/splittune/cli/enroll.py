@@ -22,6 +22,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--output-directory", type=Path, required=True, help="receives one DEVICE_ID.json per device"
     )
+    parser.add_argument(
+        "--confirm-sites",
+        action="store_true",
+        help="state that the ids from release 0.3.0 or earlier keep the sites of their old credentials",
+    )
     parser.add_argument("--json", action="store_true", help="print the summary and all paths as JSON")
     add_device_list_arguments(parser, uses_sites=True)
 
@@ -37,7 +42,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         device_sites = read_device_sites(arguments.csv, get_notes_format(arguments), arguments.site or "")
     else:
         device_sites = dict.fromkeys(arguments.device_id, arguments.site or "")
-    paths = enroll_devices(secrets, device_sites, arguments.output_directory)
+    paths = enroll_devices(
+        secrets, device_sites, arguments.output_directory, are_sites_confirmed=arguments.confirm_sites
+    )
 
     site_counts = Counter(device_sites.values())
     if arguments.json:

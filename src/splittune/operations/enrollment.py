@@ -31,12 +31,17 @@ def get_credential_path(directory: Path, device_id: str) -> Path:
 
 
 def enroll_devices(
-    secrets: SecretsDirectory, device_sites: Mapping[str, str], output_directory: Path
+    secrets: SecretsDirectory,
+    device_sites: Mapping[str, str],
+    output_directory: Path,
+    *,
+    are_sites_confirmed: bool = False,
 ) -> dict[str, Path]:
     """Write a credential file for each (device id, site) and return the files by device id.
 
     Invalid input raises InvalidInputError before anything is written. Repeating a call rewrites the same
-    content, so an interrupted enrolment can simply be run again.
+    content, so an interrupted enrolment can simply be run again. are_sites_confirmed states that each id
+    whose site an earlier release did not record keeps that site.
     """
     for device_id, site in device_sites.items():
         if site in (REHEARSAL_SITE, OTHER_SITES):
@@ -53,14 +58,17 @@ def enroll_devices(
             if existing.ca_certificate == credential.ca_certificate:
                 file_sites[credential.id] = existing.site
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    _register_devices(secrets, device_sites, file_sites)
+    _register_devices(secrets, device_sites, file_sites, are_sites_confirmed)
     for credential in credentials:
         write_credential(paths[credential.id], credential)
     return paths
 
 
 def _register_devices(
-    secrets: SecretsDirectory, device_sites: Mapping[str, str], file_sites: Mapping[str, str]
+    secrets: SecretsDirectory,
+    device_sites: Mapping[str, str],
+    file_sites: Mapping[str, str],
+    are_sites_confirmed: bool,
 ) -> None:
     """Record the device ids and sites, unless two ids would share a device key and so a step history."""
     lock_descriptor = os.open(secrets.path, os.O_RDONLY)
@@ -68,7 +76,7 @@ def _register_devices(
         fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
         ids_by_key: dict[int, str] = {}
         previous = _read_enrolled_devices(secrets)
-        _check_sites_unchanged(previous, device_sites, file_sites)
+        _check_sites_unchanged(previous, device_sites, file_sites, are_sites_confirmed)
         for device_id in (*previous.device_ids, *device_sites):
             other_id = ids_by_key.setdefault(derive_device_key(device_id), device_id)
             if other_id != device_id:
@@ -88,7 +96,10 @@ def _register_devices(
 
 
 def _check_sites_unchanged(
-    previous: _EnrolledDevices, device_sites: Mapping[str, str], file_sites: Mapping[str, str]
+    previous: _EnrolledDevices,
+    device_sites: Mapping[str, str],
+    file_sites: Mapping[str, str],
+    are_sites_confirmed: bool,
 ) -> None:
     """Tokens do not expire, so a device with those of two sites could escape either site's pause or limit."""
     known_sites = {**file_sites, **previous.device_sites}
@@ -107,6 +118,13 @@ def _check_sites_unchanged(
             raise InvalidInputError(
                 f"{device_id=} is enrolled at {old_description}, and that credential would escape the limits "
                 f"of {site=}; keep its site, or enroll the device under a new id and revoke the old id"
+            )
+        is_site_unknown = old_site is None and previous_sites != {normalize_name(site)}
+        if device_id in previous_ids and is_site_unknown and not are_sites_confirmed:
+            raise InvalidInputError(
+                f"{device_id=} was enrolled by a release that did not record its site, and a second site "
+                "would escape limits; put its old credential into the output directory, or pass "
+                f"--confirm-sites if that credential has {site=}"
             )
 
 
