@@ -15,4 +15,8 @@ a `GET /v1/job`, which has no `Content-Length`; it is no part of a step, and a s
 **Test.** `test_device_of_release_0_2_0_trains_through_nginx_that_adds_no_header` in `tests/server/test_reverse_proxies.py` runs that release and nginx. It
 replaces an expected failure whose request had only `Prefer`, which no device sends and which must get heartbeats.
 
+**Still open.** A proxy that keeps the order, adds nothing and cannot forward `102`, such as nginx with `proxy_set_header Accept-Encoding`. Its requests equal
+direct ones. Withholding heartbeats from both would make every direct device of 0.2.0 leave a dead server after 5 s instead of 1 s, for a configuration that
+the manual rules out. That case of the test is expected to fail.
+
 **Cost.** Another direct client with those two headers in nginx's order gets heartbeats only if it sends `Sent-Connection`.

@@ -1,9 +1,7 @@
 """Devices and operators behind nginx and HAProxy, with acks that take longer than the heartbeat timeout."""
 
 import contextlib
-import json
 import socket
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -61,6 +59,12 @@ NGINX_SITES = {
     "keep-alive": NGINX_SITE.format(options='proxy_http_version 1.1; proxy_set_header Connection "";'),
     "deploy": (DEPLOY_DIRECTORY / "nginx.conf").read_text(),
 }
+# nginx sends the headers that its configuration sets first, which restores the order of release 0.2.0.
+OTHER_NGINX_SITES = {
+    "header-order": NGINX_SITES["keep-alive"].replace(
+        "proxy_http_version", "proxy_set_header Accept-Encoding $http_accept_encoding; proxy_http_version"
+    )
+}
 
 
 @pytest.fixture(scope="module")
@@ -100,7 +104,9 @@ def run_proxy(command, configuration, pool, path, port):
 
 
 def run_nginx(pool, directory, site, port):
-    configuration = NGINX_CONFIGURATION.format(directory=directory, site=NGINX_SITES[site])
+    configuration = NGINX_CONFIGURATION.format(
+        directory=directory, site=(NGINX_SITES | OTHER_NGINX_SITES)[site]
+    )
     configuration = configuration.replace("listen 443", f"listen 127.0.0.1:{port}")
     return run_proxy(["nginx", "-e", "stderr", "-c"], configuration, pool, directory / "nginx.conf", port)
 
@@ -134,16 +140,32 @@ def test_device_and_operator_work_through_nginx(pool, ports, tmp_path, site):
         assert main(["backup", *arguments, f"--output-directory={tmp_path / 'backup'}"]) == 0
 
 
-def test_device_of_release_0_2_0_trains_through_nginx_that_adds_no_header(pool, ports, tmp_path):
-    write_credential(tmp_path / "device.json", pool.secrets.issue_credential("released"))
-    (tmp_path / "notes.txt").write_text("pallet is short\n" * 50)
-    command = [*get_released_launcher("0.2.0"), "device", f"--url=https://127.0.0.1:{ports[0]}", "--steps=2"]
-    command += ["--credential=device.json", "--notes=notes.txt", "--data-directory=state"]
-    with run_nginx(pool, tmp_path, "keep-alive", ports[0]):
-        subprocess.run([*command, "--event-file=events.jsonl"], cwd=tmp_path, check=True, timeout=300)
+@pytest.mark.parametrize(
+    "site",
+    [
+        "keep-alive",
+        pytest.param(
+            "header-order",
+            marks=pytest.mark.xfail(strict=True, reason="the request equals a direct one (journal/0799)"),
+        ),
+    ],
+)
+def test_device_of_release_0_2_0_trains_through_nginx_that_adds_no_header(pool, ports, tmp_path, site):
+    def count_events(event_type):
+        return event_path.read_text().count(f'"event":"{event_type}"')
 
-    event_types = [json.loads(line)["event"] for line in (tmp_path / "events.jsonl").read_text().splitlines()]
-    assert (event_types.count("submit"), event_types.count("timeout")) == (2, 0)
+    write_credential(tmp_path / "device.json", pool.secrets.issue_credential(f"released-{site}"))
+    (tmp_path / "notes.txt").write_text("pallet is short\n" * 50)
+    (event_path := tmp_path / "events.jsonl").touch()
+    command = [*get_released_launcher("0.2.0"), "device", f"--url=https://127.0.0.1:{ports[0]}", "--steps=2"]
+    command += [f"--credential={tmp_path / 'device.json'}", f"--notes={tmp_path / 'notes.txt'}"]
+    command += [f"--data-directory={tmp_path / 'state'}", f"--event-file={event_path}"]
+    with run_nginx(pool, tmp_path, site, ports[0]), ProcessGroup() as group:
+        process = group.start_process(command)
+        deadline = time.monotonic() + 300
+        while process.poll() is None and not count_events("timeout") and time.monotonic() < deadline:
+            time.sleep(0.2)
+        assert (count_events("submit"), count_events("timeout"), process.poll()) == (2, 0, 0)
 
 
 def test_device_trains_through_terminating_haproxy(pool, ports, tmp_path):
