@@ -2,7 +2,8 @@ import contextlib
 
 import pytest
 
-from splittune.device import Device, StepStatus
+from splittune.device import Device, FrontRuntime, StepStatus
+from splittune.emulation.fleet.load_generator import _PrecomputedState, precompute_payloads
 from splittune.protocol.messages import Refusal, RefusalCause
 from tests.device.conftest import NOTES
 from tests.device.fake_pool import FakePool, drop_request, refuse_request
@@ -29,6 +30,19 @@ def test_device_learns_an_added_server_and_uses_it_after_a_restart(tmp_path):
         with Device(original_url, pool.credential, tmp_path / "state", NOTES) as device:
             assert device.run_step(timeout_seconds=60).status is StepStatus.ACKED
         assert pool.requests[-3:] == [(added_url, name) for name in ("begin", "submit", "job")]
+
+
+def test_load_generator_device_can_leave_its_only_url_before_its_first_ack(pool, tmp_path):
+    runtime = FrontRuntime(pool.job.bundle_directory)
+    state = _PrecomputedState(precompute_payloads(runtime, NOTES, 1, seed=0))
+    pool.faults["begin"].append(refuse_request(RefusalCause.UNAVAILABLE))
+    with (
+        pool.run_server(),
+        Device(pool.urls[0], pool.credential, tmp_path / "state", runtime=runtime, state=state) as device,
+    ):
+        assert device.run_step(timeout_seconds=60).status is StepStatus.ACKED
+
+    assert [url for url, name in pool.requests if name == "begin"] == pool.urls
 
 
 def test_replaced_servers_are_forgotten_and_configured_ones_stay(pool, open_device):

@@ -109,6 +109,7 @@ class Device:
                 if runtime is None and not find_missing_files(job, bundle_directory):
                     runtime = FrontRuntime(bundle_directory)
             self._saves_job = state is None
+            self._needs_server_list = state is not None  # Other devices load or fetch it with the job.
             if runtime is not None:
                 # A given bundle is compared with the pool's before its first use.
                 self._has_job_changed = state is None and not (job and runtime.has_bundle(job))
@@ -334,6 +335,9 @@ class Device:
             if self._has_job_changed or self._session is None or self._session.runtime.is_damaged:
                 self._follow_job()
                 client.sequence, self._has_job_changed = self.step_count + 1, False
+            if self._needs_server_list:
+                client.get_job()
+                self._needs_server_list = False
             assert self._session is not None
             try:
                 return operation(self._session)
