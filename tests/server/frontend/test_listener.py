@@ -70,6 +70,16 @@ async def serve_uploads(tmp_path, uploads=None):
         server.socket.close()
 
 
+@contextlib.contextmanager
+def disable_garbage_collection():
+    gc.collect()
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
+
+
 async def read_status(reader):
     return int((await reader.readuntil(b"\r\n\r\n")).split()[1])
 
@@ -251,13 +261,9 @@ def test_closed_connections_are_freed_without_automatic_collections(tmp_path, mo
 
     monkeypatch.setattr("splittune.server.frontend.listener._SWEEP_INTERVAL_SECONDS", 0.05)
     monkeypatch.setattr("splittune.server.frontend.listener._MIN_COLLECTED_CONNECTION_COUNT", 4)
-    gc.collect()
-    gc.disable()
-    try:
+    with disable_garbage_collection():
         initial_count = count_tls_objects()
         uvloop.run(run_test())
-    finally:
-        gc.enable()
 
 
 @pytest.mark.parametrize("behavior", ["displaced", "closed", "invalid"])
@@ -284,13 +290,9 @@ def test_failed_handshake_frees_its_buffers_at_once(tmp_path, monkeypatch, behav
 
     monkeypatch.setattr("splittune.server.frontend.listener._HANDSHAKE_TIMEOUT_SECONDS", 1000.0)
     monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_COUNT", 4)
-    gc.collect()
-    gc.disable()
-    try:
+    with disable_garbage_collection():
         initial_count = count_transports()
         uvloop.run(run_test())
-    finally:
-        gc.enable()
 
 
 def test_anonymous_headers_share_one_memory_limit(tmp_path, monkeypatch):

@@ -167,6 +167,13 @@ def test_server_that_cannot_catch_up_reports_the_totals_of_the_pool(tmp_path):
         assert [(site.site, site.acked_step_count) for site in status.sites] == [("dock", 1)]
 
 
+def set_space_alarm(etcd, action):
+    member_id = etcd.post_request(0, "/v3/maintenance/status", {})["header"]["member_id"]
+    etcd.post_request(
+        0, "/v3/maintenance/alarm", {"memberID": member_id, "alarm": "NOSPACE", "action": action}
+    )
+
+
 def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_pool(tmp_path):
     with (
         EtcdCluster(tmp_path / "etcd", member_count=3) as etcd,
@@ -177,18 +184,16 @@ def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_p
     ):
         pool.servers[0].etcd_endpoints = etcd.endpoints[:1]
         pool.start_servers()
-        member_id = etcd.post_request(0, "/v3/maintenance/status", {})["header"]["member_id"]
-        alarm = {"memberID": member_id, "alarm": "NOSPACE"}
         device = RawDevice(pool.job, pool.urls[1], "device")
         with contextlib.closing(device.connection):
             ticket = device.obtain_grant().ticket
-            etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "ACTIVATE"})
+            set_space_alarm(etcd, "ACTIVATE")
             assert device.submit_step(ticket).cause == "unavailable"
         wait_until(lambda: client.get_status().pool_state == "unavailable")
         message = get_warnings(client)["server_down"]
         assert "NOSPACE" in message and "etcdctl alarm disarm" in message
 
-        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        set_space_alarm(etcd, "DEACTIVATE")
         wait_until(lambda: "server_down" not in get_warnings(client))
 
         etcd.kill_member(0)
@@ -198,18 +203,15 @@ def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_p
 
 
 def test_servers_that_restart_with_a_full_etcd_are_listed_with_its_alarm(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
     with (
         EtcdCluster(tmp_path / "etcd", member_count=1) as etcd,
-        LocalPool(
-            copy_tiny_job(tmp_path / "job"), tmp_path / "pool", thread_count=1, etcd_endpoints=etcd.endpoints
-        ) as pool,
+        LocalPool(job, tmp_path / "pool", thread_count=1, etcd_endpoints=etcd.endpoints) as pool,
         pool.create_client() as client,
     ):
         pool.start_servers()
         wait_until(lambda: set(get_states(client).values()) == {"serving"})
-        member_id = etcd.post_request(0, "/v3/maintenance/status", {})["header"]["member_id"]
-        alarm = {"memberID": member_id, "alarm": "NOSPACE"}
-        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "ACTIVATE"})
+        set_space_alarm(etcd, "ACTIVATE")
         for index in range(3):
             pool.kill_server(index)
         for index in (0, 1):
@@ -221,6 +223,6 @@ def test_servers_that_restart_with_a_full_etcd_are_listed_with_its_alarm(tmp_pat
         assert list(get_states(client).values()) == ["catching_up", "catching_up", "unreachable"]
         assert any("etcdctl alarm disarm" in warning.message for warning in client.get_status().warnings)
 
-        etcd.post_request(0, "/v3/maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        set_space_alarm(etcd, "DEACTIVATE")
         pool.start_server(2)
         wait_until(lambda: set(get_states(client).values()) == {"serving"})
