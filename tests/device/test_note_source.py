@@ -180,3 +180,21 @@ def test_fields_that_a_device_does_not_use_may_have_any_value(tmp_path):
 def test_only_a_byte_order_mark_overrides_the_encoding(tmp_path):
     (path := tmp_path / "notes.txt").write_text("退货\n空箱\n", encoding="utf-16-le")
     assert list_texts(NoteSource(path, NotesFormat(encoding="utf-16-le"))) == ["退货", "空箱"]
+
+
+@pytest.mark.parametrize(
+    ("start", "rest"),
+    [
+        (b"Export\n", b"site\ttext\nnorth\tbin empty\n"),
+        (b"\xff", b"\xfe" + "bin empty\n".encode("utf-16-le")),
+    ],
+)
+def test_file_whose_start_hides_its_format_is_read_once_it_has_grown(tmp_path, start, rest):
+    (path := tmp_path / "notes.txt").touch()
+    source = NoteSource(path)
+    path.write_bytes(start)
+    source.get_texts()
+    with path.open("ab") as file:
+        file.write(rest)
+
+    assert list_texts(source) == ["bin empty"]

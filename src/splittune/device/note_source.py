@@ -1,5 +1,6 @@
 """A device's notes: a file that another program appends to, and texts passed through the API."""
 
+import codecs
 import logging
 import os
 import time
@@ -137,7 +138,7 @@ class NoteSource:
                         file.seek(self._offset)
                         self._read_notes(self._reader, file, self._texts, is_complete=is_complete)
                         return
-                    except LineExtendedError:
+                    except (LineExtendedError, InvalidInputError):  # A late header changes the format.
                         file.seek(0)
             self._read_whole_file(path, file, is_complete=is_complete)
 
@@ -154,7 +155,8 @@ class NoteSource:
                 texts.append_text(note.text)
             self._reader = reader
         except InvalidInputError:
-            self._is_content_invalid = reader.is_appendable and not is_complete
+            is_encoding_known = not file.seekable() or file.tell() >= len(codecs.BOM_UTF32)
+            self._is_content_invalid = reader.is_appendable and not is_complete and is_encoding_known
             raise
         finally:
             if file.seekable():
