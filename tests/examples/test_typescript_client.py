@@ -206,6 +206,19 @@ def test_each_note_gets_its_passes_when_the_file_changes(fake_pool, tmp_path):
     assert count_passes(fake_pool.payloads) == {4: 30}
 
 
+def test_upload_that_commits_after_a_restart_counts_for_its_own_notes(fake_pool, tmp_path):
+    def delay_commit(execute):
+        delayed_commits.append(execute)
+        return refuse_request(RefusalCause.FINISHED)(execute)
+
+    delayed_commits = []
+    fake_pool.faults["submit"].extend([delay_commit, lambda _: delayed_commits[0]()])
+    for indexes in (range(10), range(19, -1, -1)):
+        (tmp_path / "notes.txt").write_text("".join(f"pallet {index} short\n" for index in indexes))
+        run_client(*fake_pool.arguments, "--steps=100")
+    assert count_passes(fake_pool.payloads) == {4: 20}
+
+
 def test_log_of_another_device_is_refused_and_kept(fake_pool, tmp_path):
     run_client(*fake_pool.arguments, "--steps=2")
     (log_path,) = tmp_path.glob("state/*/acks.log")

@@ -31,11 +31,13 @@ interface Grant {
   ack_timeout_seconds?: number;
 }
 
+export type PoolAck = Ack & { payload_hash: Uint8Array };
+
 export type Message =
   | ({ type: "job" } & Job)
-  | ({ type: "ack"; payload_hash: Uint8Array } & Ack)
+  | ({ type: "ack" } & PoolAck)
   | ({ type: "grant" } & Grant)
-  | { type: "history"; acks: Ack[]; next_cursor?: number | null; chain_hash?: Uint8Array | null }
+  | { type: "history"; acks: PoolAck[]; next_cursor?: number | null; chain_hash?: Uint8Array | null }
   | { type: "refusal"; cause: string; retry_after_seconds: number }
   | { type: "rejection"; cause: string; message: string };
 

@@ -5,8 +5,8 @@ import { join } from "node:path";
 import { AckLog } from "./ack-log.js";
 import { loadBundle } from "./bundle.js";
 import { type Batch, computePayload, createSession, packBatches, tokenizeNotes } from "./forward.js";
-import { createResponseError, type Job, type Pool } from "./pool.js";
-import { type Ack, computePayloadHash, deriveSeed, extendChainHash, Front } from "./replay.js";
+import { createResponseError, type Job, type Pool, type PoolAck } from "./pool.js";
+import { computePayloadHash, deriveSeed, extendChainHash, Front } from "./replay.js";
 import { UploadLog } from "./upload-log.js";
 
 /** Takes up to `stepCount` steps. Stops early if the token budget or the notes' passes are exhausted. */
@@ -29,12 +29,16 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   let lastTicket: Uint8Array = existsSync(ticketPath) ? readFileSync(ticketPath) : new Uint8Array();
 
   let submittedSequence = 0;
-  function commitAcks(acks: Ack[]): void {
+  let submittedHash: Buffer | undefined;
+  function commitAcks(acks: PoolAck[]): void {
+    // An earlier attempt, such as one from before a restart, may have committed with other notes.
+    const isLastUpload = acks.length === 1 && acks[0].sequence === submittedSequence && submittedHash?.equals(acks[0].payload_hash);
+    if (!isLastUpload) uploads.confirmUploads(acks);
     log.appendAcks(acks);
     for (const ack of acks) front.applyAck(ack);
     // A refused submit may have committed; its ack then comes from `begin` or `history`.
     if (acks.some((ack) => ack.sequence === submittedSequence)) stepCount--;
-    if (acks.length === 1 && acks[0].sequence === submittedSequence) batches.shift();
+    if (isLastUpload) batches.shift();
     else batches = [];
   }
 
@@ -50,12 +54,13 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
       lastTicket = response.ticket;
       writeFileSync(ticketPath, lastTicket);
       const [batch] = batches;
-      uploads.appendUpload({ sequence: step.sequence, keys: batch.map((note) => note.key) });
       const encoding = response.encodings?.includes("int8") ? "int8" : "float16";
       const payload = await computePayload(session, bundle, front, batch, response.seed, encoding);
+      submittedHash = computePayloadHash(payload);
+      uploads.appendUpload({ sequence: step.sequence, keys: batch.map((note) => note.key), payloadHash: submittedHash.toString("hex") });
       response = await pool.sendMessage("submit", { ticket: response.ticket, payload });
       submittedSequence = step.sequence;
-      if (response.type === "ack" && !computePayloadHash(payload).equals(response.payload_hash)) {
+      if (response.type === "ack" && !submittedHash.equals(response.payload_hash)) {
         console.error(`sequence=${step.sequence} committed with the payload of an earlier attempt`);
       }
     }
@@ -96,8 +101,8 @@ async function fetchJob(pool: Pool): Promise<Job> {
 }
 
 /** Returns the acks that `front` lacks, once they are shown to continue its list. */
-async function fetchHistory(pool: Pool, jobId: string, front: Front): Promise<Ack[]> {
-  let acks: Ack[] = [];
+async function fetchHistory(pool: Pool, jobId: string, front: Front): Promise<PoolAck[]> {
+  let acks: PoolAck[] = [];
   let cursor: number | null = null;
   let poolChainHash: Uint8Array | null | undefined;
   for (;;) {
