@@ -58,6 +58,27 @@ def test_server_with_a_frozen_disk_exits_on_sigterm(deployment: Deployment) -> N
     deployment.assert_promises_hold()
 
 
+@pytest.mark.parametrize(
+    ("has_directory", "expected_message"), [(True, "the disk failed"), (False, "waiting for data_directory")]
+)
+def test_server_reports_a_frozen_disk_at_its_start_and_joins_after_the_thaw(
+    deployment: Deployment, has_directory: bool, expected_message: str
+) -> None:
+    log_path = deployment.pool.servers[0].log_path
+    deployment.pool.kill_server(0)
+    if not has_directory:
+        shutil.rmtree(deployment.get_data_directory(0))
+    log_length = len(log_path.read_text())
+    deployment.server_faults[0].set_faults(is_disk_frozen=True)
+
+    deployment.pool.start_server(0)
+
+    deployment.wait_until(lambda: expected_message in log_path.read_text()[log_length:], "a warning")
+    deployment.clear_faults()
+    deployment.wait_for_members(range(3))
+    deployment.assert_promises_hold()
+
+
 def test_slow_disk_of_the_coordinator_delays_no_round(create_deployment) -> None:
     deployment = create_deployment(server_count=4, pool_settings={"lag_timeout_seconds": 30.0})
     deployment.start_training()

@@ -129,7 +129,7 @@ def test_files_expire_only_in_the_own_data_directory(tmp_path, is_replaced):
         store = CheckpointStore(path.parent, member, None, None, 1.0, None)
         if is_replaced:
             (tmp_path / "data").rename(tmp_path / "own")
-            path.parent.mkdir(parents=True)
+        path.parent.mkdir(parents=True)
         path.touch()
         os.utime(path, (0, 0))
 
@@ -141,12 +141,15 @@ def test_files_expire_only_in_the_own_data_directory(tmp_path, is_replaced):
 
 def test_pin_is_no_copy_after_the_replacement_of_its_directory(tmp_path):
     probes, control = [], SimpleNamespace(pinned_checkpoint=PinnedCheckpoint(1, "0" * 64))
-    member = SimpleNamespace(set_checkpoint_probe=probes.append, ledger=SimpleNamespace(control=control))
+    member = SimpleNamespace(
+        set_checkpoint_probe=probes.append, replacement_observers=[], ledger=SimpleNamespace(control=control)
+    )
     (tmp_path / f"{control.pinned_checkpoint.sha256}.safetensors").touch()
-    store = CheckpointStore(tmp_path, member, None, None, 1.0, None)
+    asyncio.run(CheckpointStore(tmp_path, member, None, None, 60.0, None).load_files())
     assert probes[0]()
 
-    store.forget_files()
+    for notify_observer in member.replacement_observers:
+        notify_observer()
 
     assert not probes[0]()
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from splittune.protocol.control import SetPaused
 from splittune.replication.recovery.rescue import VersionRescue
 from tests.simulation.copy_checks import count_real_copies
 from tests.simulation.harness import Simulation
@@ -105,3 +106,31 @@ def test_last_server_of_a_zone_writes_its_version_although_an_empty_round_follow
         await stop_servers(simulation, ["s4"])
         assert not simulation.processes["s3"].is_alive
         restart_without_disks(simulation, simulation.names[:4])
+
+
+@pytest.mark.parametrize(
+    "is_paused",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="Two members continue alone (journal/1038)."
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize("server_count", [3, 4])
+def test_small_pool_survives_the_loss_of_two_disks_after_planned_stops(server_count, is_paused):
+    simulation = Simulation(6, server_count=server_count)
+
+    async def stop_all_but_two():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        await simulation.processes["s0"].member.execute_command(SetPaused(is_paused))
+        await stop_servers(simulation, simulation.names[2:])
+        await asyncio.sleep(5)
+        restart_without_disks(simulation, simulation.names[:2])
+        await simulation.wait_until(lambda: simulation.processes["s0"].member.is_serving, 20)
+
+    simulation.run(stop_all_but_two)

@@ -66,15 +66,26 @@ class CheckpointStore:
         self._pending_sha256s: list[str] = []  # Of this server's pins in progress; their files never expire.
         self._durable_sha256s: set[str] = set()
         self._replacement_count = 0  # Of the data directory.
-        with contextlib.suppress(OSError):  # The member reports a failed disk, and `_fetch_file` syncs later.
-            directory.mkdir(exist_ok=True)
-            for path in directory.glob(".tmp*"):
+        member.set_checkpoint_probe(self._is_pinned_file_durable)
+
+    async def load_files(self) -> None:
+        """Count the files of earlier processes as copies. Call it once, before the member runs."""
+
+        def prepare_directory() -> set[str]:
+            temporary_paths = list(self.directory.glob(".tmp*"))  # The next calls may outlast the timeout.
+            self.directory.mkdir(exist_ok=True)
+            for path in temporary_paths:
                 path.unlink()
             # Content is synced before its rename, but a file can exist although that rename's sync failed.
-            sync_path(directory)
-            sync_path(directory.parent)
-            self._durable_sha256s = {path.stem for path in directory.glob("*.safetensors")}
-        member.set_checkpoint_probe(self._is_pinned_file_durable)
+            sync_path(self.directory)
+            sync_path(self.directory.parent)
+            return {path.stem for path in self.directory.glob("*.safetensors")}
+
+        # The member reports a failed or frozen disk, and `_fetch_file` syncs later.
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(self._timeout_seconds):
+                self._durable_sha256s = await asyncio.to_thread(prepare_directory)
+        self._member.replacement_observers.append(self.forget_files)
 
     def forget_files(self) -> None:
         """Count no file as a copy until `maintain_files` has found it in the replaced data directory."""

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import logging
 import random
 import uuid
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 
 from splittune.common.secrets import SecretsDirectory
 from splittune.engine.trainer import EngineTrainer, load_engine
@@ -39,6 +41,7 @@ from splittune.server.statistics import ServerStatistics
 from splittune.server.warm_up import warm_up_trainer
 
 CHECKPOINT_DIRECTORY_NAME = "checkpoints"
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -69,7 +72,7 @@ async def open_services(
 ) -> AsyncIterator[Services]:
     """Yield the components. The caller runs the member and the background tasks."""
     async with contextlib.AsyncExitStack() as stack:
-        disk = DirectoryDisk(config.data_directory)
+        disk = await _open_disk(config.data_directory, settings.pool.get_request_timeout_seconds())
         stack.callback(disk.close)
         metadata = open_metadata_store(config.metadata)
         stack.push_async_callback(metadata.close)
@@ -131,7 +134,7 @@ async def open_services(
             pool.get_request_timeout_seconds(),
             estimate_server_cost(settings),
         )
-        member.replacement_observers.append(checkpoints.forget_files)
+        await checkpoints.load_files()
         registry = ServerRegistry(metadata)
         reporter = ServerReporter(
             release=registry.release,
@@ -162,6 +165,14 @@ async def open_services(
             status=StatusCollector(settings, info, reporter, peers, heldout_curve, registry),
             tile_count=len(trainer.tile_sizes),
         )
+
+
+async def _open_disk(data_directory: Path, log_interval_seconds: float) -> DirectoryDisk:
+    """An exit would not end a blocked call either, so the start waits for it."""
+    task = asyncio.create_task(asyncio.to_thread(DirectoryDisk, data_directory))
+    while not (await asyncio.wait([task], timeout=log_interval_seconds))[0]:
+        _logger.warning("waiting for data_directory=%s; its file system may be frozen", data_directory)
+    return task.result()
 
 
 def _build_member_settings(config: ServerConfig, settings: JobSettings) -> MemberSettings:

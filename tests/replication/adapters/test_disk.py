@@ -1,11 +1,27 @@
 import asyncio
 import os
-from contextlib import closing
+import subprocess
+import sys
+from contextlib import ExitStack, closing
 
 import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.replication.adapters.disk import DirectoryDisk
+
+# Exits as `splittune serve` does after its exit timeout, while a write is blocked.
+WRITE_AND_EXIT = """
+import asyncio, os, pathlib, sys
+from splittune.replication.adapters.disk import DirectoryDisk
+
+async def write_and_exit():
+    write = asyncio.create_task(DirectoryDisk(pathlib.Path(sys.argv[1])).write("file", 0, [b"a"]))
+    await asyncio.wait([write], timeout=3)
+    print(flush=True)
+    os._exit(1)
+
+asyncio.run(write_and_exit())
+"""
 
 
 def test_replaced_directory_is_used_only_once_it_is_reopened_and_locked(tmp_path):
@@ -75,3 +91,33 @@ def test_call_that_overlaps_the_reopening_of_its_directory_raises_os_error(tmp_p
             monkeypatch.setattr(os, "stat", stat_during_reopening)
             with pytest.raises(OSError, match="was replaced"):
                 asyncio.run(disk.read("file", 0, 1))
+
+
+@pytest.fixture
+def frozen_directory(tmp_path):
+    image_path, directory = tmp_path / "image", tmp_path / "mount"
+    image_path.write_bytes(bytes(8 << 20))
+    directory.mkdir()
+    with ExitStack() as stack:
+        try:
+            subprocess.run(["mkfs.ext4", "-q", image_path], check=True)
+            subprocess.run(["mount", "-o", "loop", image_path, directory], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+            subprocess.run(["fsfreeze", "--freeze", directory], check=True)
+            stack.callback(subprocess.run, ["fsfreeze", "--unfreeze", directory], check=True)
+        except (OSError, subprocess.CalledProcessError) as error:
+            pytest.skip(f"cannot mount and freeze a file system: {error}")
+        yield directory
+
+
+@pytest.mark.xfail(
+    raises=subprocess.TimeoutExpired, reason="The kernel keeps a process with a blocked write (journal/0582)."
+)
+def test_process_ends_although_its_file_system_is_frozen(frozen_directory):
+    process = subprocess.Popen(
+        [sys.executable, "-c", WRITE_AND_EXIT, frozen_directory], stdout=subprocess.PIPE
+    )
+    with process.stdout:
+        assert process.stdout.readline()
+
+    assert process.wait(3) == 1

@@ -6,7 +6,7 @@ import os
 import shutil
 import socket
 import sys
-import threading
+import time
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
@@ -82,12 +82,24 @@ def inject_disk_faults(injector: Injector) -> None:
         injector.record_occurrence("full_disk")
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
-    @wrap_function(os, "pwritev")
-    def write_buffers(original, *arguments):
+    def wait_for_thaw() -> None:
         if injector.faults.is_disk_frozen:
             injector.record_occurrence("frozen_disk")
-            threading.Event().wait()
+        while injector.faults.is_disk_frozen:
+            time.sleep(0.1)
+
+    @wrap_function(os, "pwritev")
+    def write_buffers(original, *arguments):
+        wait_for_thaw()
         return original(*arguments)
+
+    @wrap_function(os, "mkdir")  # A frozen file system blocks it even if the directory exists.
+    def create_directory(original, path, *arguments, **options):
+        if any(
+            argument == f"--data-directory={p}" for argument in sys.argv for p in (path, Path(path).parent)
+        ):
+            wait_for_thaw()
+        return original(path, *arguments, **options)
 
     written_version = 0
 

@@ -53,7 +53,8 @@ class DirectoryDisk:
     """Runs blocking file calls on threads. Holds an exclusive lock on the directory until `close`."""
 
     def __init__(self, path: Path) -> None:
-        path.mkdir(parents=True, exist_ok=True, mode=0o700)
+        if not path.is_dir():  # A frozen file system blocks mkdir even for an existing directory.
+            path.mkdir(parents=True, exist_ok=True, mode=0o700)
         self._path = path
         self._descriptor = _lock_directory(path)
         self._directory_stat: os.stat_result | None = os.fstat(self._descriptor)
