@@ -73,7 +73,7 @@ def validate_addresses(arguments: argparse.Namespace) -> str:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.common.secrets import validate_name
+    from splittune.common.secrets import SecretsDirectory, validate_name
     from splittune.job.checksums import verify_job_files
     from splittune.job.settings import JobDirectory
     from splittune.operations.graph_check import verify_front_graph
@@ -84,6 +84,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     validate_addresses(arguments)
     job = JobDirectory(arguments.job_directory)
     metadata = build_metadata_settings(arguments, job.load_settings().job_id)
+    SecretsDirectory(job.secrets_directory).verify_files()
     verify_job_files(job)
     verify_front_graph(job)
     require_server_resources(

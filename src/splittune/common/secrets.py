@@ -19,7 +19,7 @@ import shutil
 import ssl
 import tempfile
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
@@ -27,6 +27,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 
 from splittune.common.certificates import (
     SERVER_VALIDITY_DAYS,
@@ -38,16 +39,18 @@ from splittune.common.credentials import (
     Credential,
     Role,
     create_client_context,
+    read_credential,
     write_credential,
     write_private_file,
 )
 from splittune.common.durability import sync_path
 from splittune.common.errors import InvalidInputError
 from splittune.common.names import is_printable_name, normalize_name
-from splittune.common.signing import SIGNING_KEY_SIZE_BYTES, Identity, Signer
+from splittune.common.signing import SIGNING_KEY_SIZE_BYTES, Identity, InvalidTokenError, Signer
 
 # Percent-encoding triples a byte at most, so an id always fits in a 255-byte file name.
 MAX_NAME_SIZE_BYTES = 80
+_VERIFICATION_ERRORS = InvalidSignature, InvalidTokenError, UnsupportedAlgorithm, x509.InvalidVersion
 
 
 class _SigningKeyFile(msgspec.Struct, frozen=True):
@@ -107,6 +110,32 @@ class SecretsDirectory:
             validate_name("site", site)
         token = self.signer.sign_token(Identity(role=role, id=holder_id, site=site))
         return Credential(id=holder_id, site=site, role=role, token=token, ca_certificate=self.ca_certificate)
+
+    def verify_files(self, accepted_credential: Credential | None = None) -> None:
+        """Check keys, certificates and credentials against each other. Raises InvalidInputError or OSError.
+
+        Only `ca.crt` and `signing.json` must exist. accepted_credential is one that the pool has accepted.
+        """
+        with _report_mismatch(self.ca_certificate_path, "its own signature"):
+            authority = x509.load_pem_x509_certificate(self.ca_certificate.encode())
+            authority.verify_directly_issued_by(authority)
+        if self.ca_key_path.exists():
+            with _report_mismatch(self.ca_key_path, self.ca_certificate_path):
+                decode_certified_key(self.ca_certificate.encode(), self.ca_key_path.read_bytes())
+        if self.server_certificate_path.exists():
+            with _report_mismatch(self.server_certificate_path, self.ca_certificate_path):
+                content = self.server_certificate_path.read_bytes()
+                decode_certified_key(content, content).certificate.verify_directly_issued_by(authority)
+        signer, paths = self.signer, (self.operator_credential_path, self.monitor_credential_path)
+        credentials = {str(path): read_credential(path) for path in paths if path.exists()}
+        if accepted_credential:
+            credentials["the credential that the pool accepts"] = accepted_credential
+        for name, credential in credentials.items():
+            with _report_mismatch(self.signing_key_path, name):
+                signer.verify_token(credential.token)
+            with _report_mismatch(self.ca_certificate_path, name):
+                if x509.load_pem_x509_certificate(credential.ca_certificate.encode()) != authority:
+                    raise ValueError("the certificates differ")
 
     def write_monitor_credential(self) -> None:
         write_credential(self.monitor_credential_path, self.issue_credential("monitor", role=Role.MONITOR))
@@ -173,6 +202,17 @@ class SecretsDirectory:
         content = server.encode_certificate() + server.encode_private_key()
         write_private_file(path, content, is_durable=True)
         sync_path(path.parent)
+
+
+@contextlib.contextmanager
+def _report_mismatch(path: Path, reference: Path | str) -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, TypeError, *_VERIFICATION_ERRORS) as error:
+        raise InvalidInputError(
+            f"{path} does not match {reference} ({str(error) or type(error).__name__}); "
+            "restore the damaged file from another copy of the job"
+        ) from error
 
 
 def create_secrets(path: Path) -> SecretsDirectory:

@@ -2,7 +2,7 @@
 
 `base_digest` covers the front's weights, the embedding and the tokenizer. checksums.json, which jobs from
 before release 0.3.1 lack, maps the path of each other file that `prepare` derives from the model
-to its SHA-256.
+or from the previous job to its SHA-256.
 """
 
 from pathlib import Path
@@ -14,6 +14,7 @@ from splittune.common.checked_file import DamagedFileError
 from splittune.common.durability import hash_file
 from splittune.job import bundle
 from splittune.job.settings import JobDirectory
+from splittune.protocol.access import ACCESS_RULES_FILE_NAME, read_access_rules
 
 _FILE_NAME = "checksums.json"
 REMEDY = "restore it from another copy of the job"
@@ -40,9 +41,10 @@ def verify_job_files(job: JobDirectory) -> None:
         lambda name: hash_file(job.bundle_directory / name),
     )
     checksums = _read_checksums(job.path / _FILE_NAME)
-    for path in (job.path / name for name in checksums):
+    for path in (job.path / name for name in (*checksums, ACCESS_RULES_FILE_NAME)):
         if not path.exists() and path.name != bundle.INT8_GRAPH_FILE_NAME:
             raise DamagedFileError(f"{path} is missing; {REMEDY}")
+    read_access_rules(job.path)
     for name, path in _list_files(job, has_export_files=True).items():
         if (sha256 := hash_file(path)) != checksums.get(name, sha256):
             raise DamagedFileError(f"{path} is damaged: it lacks sha256={checksums[name]}; {REMEDY}")
@@ -58,6 +60,7 @@ def _list_files(job: JobDirectory, *, has_export_files: bool = False) -> dict[st
     paths += job.bundle_directory.glob(bundle.INT8_GRAPH_FILE_NAME)  # An operator may delete it.
     if has_export_files:
         paths += filter(Path.is_file, job.huggingface_directory.rglob("*"))
+        paths.append(job.path / ACCESS_RULES_FILE_NAME)
     if job.load_settings().architecture.has_learned_positions:
         paths.append(job.position_weights_path)
     return {path.relative_to(job.path).as_posix(): path for path in paths}

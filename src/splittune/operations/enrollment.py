@@ -46,6 +46,7 @@ def enroll_devices(
     for device_id, site in device_sites.items():
         if site in (REHEARSAL_SITE, OTHER_SITES):
             raise InvalidInputError(f"{device_id=} has {site=}, which is reserved; choose another site name")
+    secrets.verify_files()
     credentials = [secrets.issue_credential(device_id, site) for device_id, site in device_sites.items()]
     paths = {device_id: get_credential_path(output_directory, device_id) for device_id in device_sites}
     file_sites: dict[str, str] = {}  # Of this pool's credentials in output_directory, by device id.

@@ -28,7 +28,6 @@ from splittune.job.checksums import verify_job_files
 from splittune.job.server_cost import LARGE_POOL_SERVER_COUNT, estimate_server_cost
 from splittune.job.settings import JobDirectory
 from splittune.operations.graph_check import verify_front_graph
-from splittune.protocol.access import read_access_rules
 from splittune.replication.adapters.metadata.etcd import EtcdSettings, create_tls_context
 from splittune.replication.adapters.metadata.stores import open_metadata_store
 from splittune.replication.adapters.transport.sockets import parse_address
@@ -66,9 +65,8 @@ def run_check(name: str, check: Callable[[], Finding]) -> CheckResult:
 
 def check_job(job: JobDirectory) -> Finding:
     secrets = SecretsDirectory(job.secrets_directory)
-    secrets.issue_credential("preflight")
+    secrets.verify_files()
     secrets.create_peer_contexts()
-    read_access_rules(job.path)
     verify_job_files(job)
     verify_front_graph(job)
     if all(path.stat().st_mode & stat.S_IRWXO for path in (secrets.path, secrets.signing_key_path)):

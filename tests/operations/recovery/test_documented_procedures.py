@@ -16,6 +16,7 @@ from splittune.cli.main import main
 from splittune.common.errors import SplittuneError
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.job.bundle import INT8_GRAPH_FILE_NAME
+from splittune.job.checksums import write_checksums
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.preparation.settings_files import write_settings
 from splittune.operations.client import OperatorClient
@@ -310,6 +311,7 @@ def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tm
     job = copy_tiny_job(tmp_path / "job-2", job_id="successor")
     source_job_id = machines.pool.job.load_settings().job_id
     write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
+    write_checksums(job)
     options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
     with LocalPool(job, tmp_path / "pool-2", **options) as pool, pool.create_client() as client:
         pool.start_servers()

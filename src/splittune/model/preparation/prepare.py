@@ -61,6 +61,8 @@ class PrepareOptions:
 def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     """Create a job in job_directory, which must be absent or empty. A failure leaves no file in it."""
     check_directory_is_empty("job_directory", job_directory)
+    if options.previous_job:
+        SecretsDirectory(options.previous_job.secrets_directory).verify_files()
     previous = (
         None if options.previous_job is None else _load_previous_settings(options.previous_job, options.model)
     )

@@ -22,6 +22,7 @@ import msgspec
 from splittune.common.credentials import Credential
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.secrets import SecretsDirectory
 from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.job.checksums import has_checksums, verify_job_files
 from splittune.job.settings import JobDirectory
@@ -32,6 +33,7 @@ from splittune.operations.client import (
     select_history,
 )
 from splittune.operations.downloads import download_file
+from splittune.operations.enrollment import read_enrolled_device_ids
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
 from splittune.protocol.status import HeldoutPoint, WarningKind, count_missing_steps
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
@@ -106,7 +108,7 @@ def create_backup(
             )
             heldout_curve = client.get_status().health.heldout_curve
             shutil.copytree(job.path, directory / JOB_NAME)
-            _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client)
+            _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client, credential)
             manifest = BackupManifest(
                 job_id=header.job_id,
                 version=header.version,
@@ -147,12 +149,14 @@ def verify_backup(directory: Path) -> BackupManifest:
     return manifest
 
 
-def _verify_job_copy(copy: JobDirectory, source: JobDirectory, client: OperatorClient) -> None:
+def _verify_job_copy(
+    copy: JobDirectory, source: JobDirectory, client: OperatorClient, credential: Credential
+) -> None:
     """A job from before release 0.3.1 has no checksums, so compare it with a server's copy."""
     try:
-        verify_job_files(copy)
-    except SplittuneError:
-        verify_job_files(source)  # Its error names the file that the operator must replace.
+        _verify_job(copy, credential)
+    except (SplittuneError, OSError):
+        _verify_job(source, credential)  # Its error names the file that the operator must replace.
         raise
     if client.history_id and not has_checksums(copy):
         for name, sha256 in client.get_job_checksums().items():
@@ -160,6 +164,14 @@ def _verify_job_copy(copy: JobDirectory, source: JobDirectory, client: OperatorC
                 raise InvalidInputError(
                     f"{source.path / name} differs from a server's copy, which has {sha256=}; one is damaged"
                 )
+
+
+def _verify_job(job: JobDirectory, credential: Credential) -> None:
+    verify_job_files(job)
+    secrets = SecretsDirectory(job.secrets_directory)
+    secrets.verify_files(credential)
+    secrets.create_peer_contexts()
+    read_enrolled_device_ids(secrets)
 
 
 def _download_history(
