@@ -8,10 +8,12 @@ Its loss then lost those steps. The same happened if the staying zone could not 
 **Cause.** The stop was recorded only by an epoch that started while the leaving servers still ran. Two members cannot form that epoch, so the next one
 took the stop for a failure.
 
-**Fix.** A member remembers which peers stopped as planned in its epoch. Once only its zone runs, it records them in `stopped_zone_member_ids`, with
+**Fix.** A member remembers which peers stopped as planned in its epoch. Once only its zone has working members, it records them in `stopped_zone_member_ids`, with
 the same members and a higher epoch. No epoch of that zone alone may follow, since even an empty commit would outdate the stopped servers' logs.
 If all staying members end before they have recorded the stop, it counts as one of the whole pool. A zone that
 then starts alone continues, because that is how the pool survives the loss of the other zone.
+
+At first any running server of the other zone prevented that record, even one with a failed disk. A further independent test found that.
 
 **Test.** The last three tests of `tests/simulation/test_planned_stops.py`.
 

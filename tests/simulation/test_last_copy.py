@@ -65,24 +65,52 @@ def test_server_with_a_failed_disk_exits_after_the_planned_stop_of_the_holders(s
         restart_without_disks(simulation, ["s0"])
 
 
-def test_stop_does_not_count_the_disk_of_a_server_that_the_pool_has_released():
-    simulation = Simulation(4)
+@pytest.mark.parametrize("server_count", [2, 3])  # In a pool of two, the stopped server remains a holder.
+def test_stop_does_not_count_the_disk_of_a_server_that_stopped_earlier(server_count):
+    simulation = Simulation(4, server_count=server_count)
+    *names, stopped_name = simulation.names
 
     @run_after_warm_up(simulation)
     async def erase_then_fail_disks():
         await become_idle(simulation)
-        await stop_servers(simulation, ["s2"])
-        simulation.replace_disk("s2")
-        for name in ("s0", "s1"):
+        await stop_servers(simulation, [stopped_name])
+        simulation.replace_disk(stopped_name)
+        for name in names:
             break_disk(simulation, name, "fail")
-        await asyncio.sleep(3)
-        for name in ("s0", "s1"):
+        await asyncio.sleep(4)
+        for name in names:
             simulation.processes[name].member.leave()
         await asyncio.sleep(60)
         assert simulation.processes["s0"].is_alive
         simulation.disks["s0"].is_failed = False
-        await stop_servers(simulation, ["s0", "s1"])
-        restart_without_disks(simulation, ["s1"])
+        await stop_servers(simulation, names)
+        restart_without_disks(simulation, names[1:])
+
+
+@pytest.mark.parametrize("stop_delay_seconds", [None, 0, 5])
+def test_server_with_a_failed_disk_saves_the_model_although_it_missed_an_empty_round(stop_delay_seconds):
+    simulation = Simulation(7)
+
+    @run_after_warm_up(simulation)
+    async def lose_other_servers():
+        await become_idle(simulation)
+        process, version = simulation.processes["s0"], simulation.record.version
+        break_disk(simulation, "s0", "fail")
+        await asyncio.sleep(5)
+        assert process.member.ledger.version == version < simulation.record.version
+        for name in ("s1", "s2"):
+            simulation.replace_disk(name)
+        if stop_delay_seconds is not None:
+            await asyncio.sleep(stop_delay_seconds)
+            process.member.leave()
+        await asyncio.sleep(30)
+        assert process.is_alive
+        async with process.member.hold_state() as state:
+            assert state.header.version == simulation.record.version
+        simulation.disks["s0"].is_failed = False
+        await simulation.wait_until(lambda: count_real_copies(simulation))
+        await stop_servers(simulation, ["s0"])
+        restart_without_disks(simulation, [])
 
 
 @pytest.mark.parametrize("next_method_name", ["secure_version", "_fetch_manifest"])

@@ -11,7 +11,7 @@ from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.interface import PoolUnavailableError
 from tests.operations.recovery.test_simulated_recovery import TILE_SIZES, build_reports, build_store
 from tests.simulation.harness import Simulation
-from tests.simulation.test_disk_monitoring import become_idle, restart_without_disks
+from tests.simulation.test_disk_monitoring import become_idle, break_disk, restart_without_disks
 from tests.simulation.test_history_handover import stop_servers
 from tests.simulation.test_history_shares import add_server
 from tests.simulation.test_scenarios import run_after_warm_up
@@ -202,13 +202,16 @@ def test_new_server_does_not_resume_a_zone_that_a_planned_stop_left_below_the_mi
             restart_without_disks(simulation, [*early_names, "t0"])
 
 
-@pytest.mark.parametrize("obstacle", ["restart", "store outage"])
+@pytest.mark.parametrize("obstacle", ["restart", "restart and failed disk", "store outage"])
 def test_stop_of_a_zone_counts_although_the_other_one_cannot_form_an_epoch_meanwhile(obstacle):
     simulation, early_names, late_names = create_pool(6, has_zones=True)
 
     @run_after_warm_up(simulation)
     async def stop_zone():
-        if obstacle == "restart":
+        if obstacle == "restart and failed disk":  # That server keeps running outside the epoch.
+            break_disk(simulation, early_names.pop(), "fail")
+            await simulation.wait_until(lambda: len(simulation.record.holders) == 5)
+        if obstacle.startswith("restart"):
             await stop_servers(simulation, late_names[-1:])
         else:
             simulation.cut_links.update((name, "metadata") for name in simulation.names)
@@ -219,7 +222,7 @@ def test_stop_of_a_zone_counts_although_the_other_one_cannot_form_an_epoch_meanw
         simulation.start_server(late_names[-1])
         await asyncio.sleep(30)
         assert simulation.record.step_count == step_count
-        restart_without_disks(simulation, late_names)
+        restart_without_disks(simulation, [name for name in simulation.names if name not in early_names])
 
 
 def test_shrink_resumes_a_zone_that_a_planned_stop_left_below_the_minimum():

@@ -526,10 +526,11 @@ class Member:
         context = self._context
         timeout_seconds = _LEAVE_TIMEOUT_FACTOR * context.settings.lag_timeout_seconds
         await context.signal.wait_until(lambda: self._lifecycle.state.is_leaving)
+        pool_stop_time = get_time() - STOP_SIGNAL_SKEW_SECONDS
         await wait_until_history_checked(context, timeout_seconds)
         await self._wait_until_released(timeout_seconds + STOP_SIGNAL_SKEW_SECONDS)
         # A server that starts during this wait then receives the history too.
-        await self._rescue.wait_for_durable_copy()
+        await self._rescue.wait_for_durable_copy(pool_stop_time)
         await hand_over_history(
             context,
             self.history_repair.settled_server_count,
@@ -542,7 +543,7 @@ class Member:
                 if self.stopped_zone_warning and not self._is_holder()
                 else context.settings.peer_timeout_seconds,
             )
-        await self._rescue.wait_for_durable_copy()
+        await self._rescue.wait_for_durable_copy(pool_stop_time)
 
     async def _wait_until_released(self, timeout_seconds: float) -> None:
         """Return once the pool no longer needs this member, or cannot continue without it."""

@@ -82,7 +82,6 @@ class Peers:
         self.links = LinkMonitor(
             settings.lag_timeout_seconds / 3
         )  # It ends before a round counts as stalled.
-        self.leaving_heartbeats: dict[str, Heartbeat] = {}  # A peer's last one, also after its planned stop.
         self._network = network
         self._info = info
         self._settings = settings
@@ -90,6 +89,7 @@ class Peers:
         self._activity = activity
         self._signal = signal
         self._heartbeats: dict[str, tuple[float, Heartbeat]] = {}
+        self._leaving_heartbeats: dict[str, tuple[float, Heartbeat]] = {}
         self._mailboxes: dict[tuple[int, int], Mailbox] = {}
         self._oldest_position = (0, 0)
         self._requests: asyncio.Queue[Request] = asyncio.Queue(_REQUEST_QUEUE_SIZE)
@@ -110,6 +110,10 @@ class Peers:
         """Return the last heartbeat of each peer heard within timeout_fraction of the peer timeout."""
         oldest_time = get_time() - timeout_fraction * self._settings.peer_timeout_seconds
         return {key: heartbeat for key, (time, heartbeat) in self._heartbeats.items() if time > oldest_time}
+
+    def get_leaving_heartbeats(self, oldest_time: float = -math.inf) -> dict[str, Heartbeat]:
+        """Return the last heartbeat of each peer heard in a planned stop after oldest_time."""
+        return {key: peer for key, (time, peer) in self._leaving_heartbeats.items() if time > oldest_time}
 
     def get_next_expiry_time(self) -> float:
         """Return when the next peer counts as failed unless it is heard again."""
@@ -223,9 +227,9 @@ class Peers:
             return  # It is from a replaced process that has not exited yet.
         self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
         if heartbeat.is_leaving:
-            self.leaving_heartbeats[heartbeat.info.member_id] = heartbeat
+            self._leaving_heartbeats[heartbeat.info.member_id] = (now, heartbeat)
         else:
-            self.leaving_heartbeats.pop(heartbeat.info.member_id, None)
+            self._leaving_heartbeats.pop(heartbeat.info.member_id, None)
         if (
             is_new
             or heartbeat.reachable_member_ids != previous.reachable_member_ids

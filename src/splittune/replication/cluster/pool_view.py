@@ -162,6 +162,10 @@ class PoolView:
             if self._poll_count - entry.changed_at_poll_count < _EXPIRY_POLL_COUNT
         )
 
+    def is_version_current(self, version: int | None) -> bool:
+        """Return whether only empty rounds are known to have followed version."""
+        return version is not None and version >= next(iter(self.equivalent_records), self.record).version
+
     def observe_record(self, record: PoolRecord) -> None:
         """Accept a record that the store is known to have held. Raises PoolMismatchError."""
         record.check_not_fenced()

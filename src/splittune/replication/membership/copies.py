@@ -66,14 +66,16 @@ def reduces_copies(record: PoolRecord, members: Sequence[MemberInfo]) -> bool:
 def list_unrecorded_stops(context: MemberContext) -> tuple[str, ...]:
     """Return the members whose planned stop has left only this member's zone, unless the record says so."""
     record, zone = context.view.record, context.info.zone
-    if (
-        record.stopped_zone_member_ids
-        or context.info not in record.members
-        or any(peer.info.zone != zone for peer in context.peers.get_heartbeats().values())
-    ):
+    has_other_zone = any(
+        peer.info.zone != zone and peer.info in record.members and (peer.is_eligible or peer.is_leaving)
+        for peer in context.peers.get_heartbeats().values()
+    )
+    if has_other_zone or record.stopped_zone_member_ids or context.info not in record.members:
         return ()
     # A later epoch with the same members is that of `shrink`, which accepts one zone.
-    infos = {peer.info for peer in context.peers.leaving_heartbeats.values() if peer.epoch == record.epoch}
+    infos = {
+        peer.info for peer in context.peers.get_leaving_heartbeats().values() if peer.epoch == record.epoch
+    }
     return tuple(member.member_id for member in record.members if member.zone != zone and member in infos)
 
 

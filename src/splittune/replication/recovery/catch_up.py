@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import starmap
 
 import msgspec
 
@@ -28,6 +29,7 @@ from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
 from splittune.replication.interface import MemberInfo
 from splittune.replication.recovery.lost_commits import has_ancestor_round
 from splittune.replication.recovery.stored_optimizer_state import StoredOptimizerState
+from splittune.replication.state.committed_log import build_empty_updates
 from splittune.replication.state.replica import is_replay_cheaper
 
 RETRY_INTERVAL_SECONDS = 0.2
@@ -61,6 +63,8 @@ class StateTransfer:
         if not record.has_separate_optimizer_state:
             self._optimizer_state.discard_states()
         await context.committed_log.load_entries(record)
+        if context.history.is_verified.is_set() and not context.history.list_current_peers():
+            await self._apply_empty_rounds()
 
         async def advance_part(part: int, source: MemberInfo) -> bool:
             has_advanced = False
@@ -135,6 +139,16 @@ class StateTransfer:
             case FetchPart():
                 delta = await self._read_delta(query)
                 return None if delta is None else msgspec.msgpack.encode(delta)
+
+    async def _apply_empty_rounds(self) -> None:
+        """They need no source, and add no record to the history. Every disk that logged them may be lost."""
+        view, replica = self._context.view, self._context.replica
+        deltas = {
+            part: PartDelta(version, None, build_empty_updates(part, view.record.version - version))
+            for part, version in replica.part_versions.items()
+            if version and version < view.record.version and view.is_version_current(version)
+        }
+        await run_all(starmap(replica.apply_delta, deltas.items()))
 
     async def _read_delta(self, query: FetchPart) -> PartDelta | None:
         context, part, held_version, delta = self._context, query.part, query.held_version, None

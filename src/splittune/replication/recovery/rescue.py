@@ -66,17 +66,19 @@ class VersionRescue:
                     await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                 exposure = None
 
-    async def wait_for_durable_copy(self) -> None:
-        """Delay a planned stop while this member's memory may have the last copy of the committed version."""
+    async def wait_for_durable_copy(self, pool_stop_time: float) -> None:
+        """Delay a planned stop while this member's memory may have the last copy of the committed version.
+
+        Servers that have stopped as planned after pool_stop_time count with their last heartbeats.
+        """
         context = self._context
         if not context.disk.holds_copies:  # The heartbeats of peers that have just failed must expire first.
             await asyncio.sleep(context.settings.peer_timeout_seconds)
         next_log_time = get_time() + context.settings.lag_timeout_seconds
-        while 0 < (record := context.view.record).version <= (context.replica.readable_version or 0):
+        while self._has_current_content():
+            record, heartbeats = context.view.record, context.peers.get_leaving_heartbeats(pool_stop_time)
             # A holder's disk outlasts a planned stop: `check-removal` refuses until a commit replaces it.
-            heartbeats = {
-                key: peer for key, peer in context.peers.leaving_heartbeats.items() if record.has_holder(key)
-            }
+            heartbeats = {key: peer for key, peer in heartbeats.items() if record.has_holder(key)}
             if self._count_copies(heartbeats | context.peers.get_heartbeats()):
                 return
             if get_time() >= next_log_time:
@@ -105,6 +107,11 @@ class VersionRescue:
             copy_count = self._count_copies(heartbeats)
             if copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
                 await self._write_version(self._find_last_record(), copy_count)
+
+    def _has_current_content(self) -> bool:
+        replica = self._context.replica
+        version = replica.readable_version or min(version or 0 for version in replica.part_versions.values())
+        return version > 0 and self._context.view.is_version_current(version)
 
     def _find_last_record(self) -> PoolRecord:
         """Return the current record, or an equivalent one of the version that a former holder has reached."""

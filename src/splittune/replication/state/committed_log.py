@@ -38,6 +38,10 @@ _MAX_DELTA_SIZE_BYTES = 4 << 20
 _logger = logging.getLogger(__name__)
 
 
+def build_empty_updates(part: int, round_count: int) -> list[memoryview]:
+    return [memoryview(EMPTY_LEDGER_UPDATE if part == LEDGER_PART else b"")] * round_count
+
+
 class DeletionScope(Flag):
     OBSOLETE = 0  # Entries below the watermark, and those of aborted rounds.
     SUPERSEDED = auto()  # Torn files, and what the latest snapshot with a confirmed digest stands for.
@@ -227,8 +231,8 @@ class CommittedLog:
                     and (state := await self._read_blob(entry, file, blob_name))
                 ):
                     if is_retained:
-                        update = memoryview(EMPTY_LEDGER_UPDATE if part == LEDGER_PART else b"")
-                        return PartDelta(version, memoryview(state), [update] * (record.version - version))
+                        updates = build_empty_updates(part, record.version - version)
+                        return PartDelta(version, memoryview(state), updates)
                     return PartDelta(version, memoryview(state), await read_updates(version))
             return None
 
