@@ -113,6 +113,32 @@ def test_server_with_a_failed_disk_saves_the_model_although_it_missed_an_empty_r
         restart_without_disks(simulation, [])
 
 
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_only_an_empty_new_disk_takes_the_last_copy_without_the_metadata_store(is_empty):
+    simulation = Simulation(8)
+
+    @run_after_warm_up(simulation)
+    async def replace_disks_during_outage():
+        old_files = {
+            name: content for name, content in simulation.disks["s0"].files.items() if name != "identity"
+        }
+        await simulation.wait_for_acks()
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        await asyncio.sleep(6)
+        for name in simulation.names:
+            break_disk(simulation, name, "fail")
+        await asyncio.sleep(3)
+        break_disk(simulation, "s0", "empty")
+        simulation.disks["s0"].replace_files({} if is_empty else old_files)
+        simulation.disks["s0"].directory_id += 1
+        await asyncio.sleep(8)
+        assert simulation.processes["s0"].member.holds_copies == is_empty
+        assert count_real_copies(simulation) == is_empty
+        simulation.cut_links.clear()
+        for disk in simulation.disks.values():
+            disk.is_failed = False
+
+
 @pytest.mark.parametrize("next_method_name", ["secure_version", "_fetch_manifest"])
 def test_last_server_of_a_zone_writes_its_version_although_an_empty_round_follows(
     monkeypatch, next_method_name

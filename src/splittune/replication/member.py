@@ -412,7 +412,12 @@ class Member:
 
         async def check_directory(disk: Disk) -> None:
             record, log, files = context.view.record, RoundLog(disk), HistoryFiles(disk)
-            record = await open_pool(record.job_id, record.base_digest, self._metadata, log, files)
+            try:
+                record = await open_pool(record.job_id, record.base_digest, self._metadata, log, files)
+            except MetadataUnavailableError:  # The write from memory must not need the store.
+                if await log.has_pool_id() or await log.list_entries() or await files.list_segments():
+                    raise
+                await log.write_pool_id(record.pool_id, record.job_id, record.base_digest)
             if not (
                 await self.history.compare_last_records(files, accepts_absence=True)
                 or await has_ancestor_round(log, record, await files.get_last_step_number())
