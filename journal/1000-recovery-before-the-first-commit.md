@@ -8,7 +8,8 @@ round". If etcd was lost too, the job could not run at all, since `create-pool` 
 **Cause.** A recovery always needed a logged round. And a server was ready as soon as the first epoch had formed, before its first round.
 
 **Fix.** A recovery returns to version 0 if no disk proves a commit. Logs without a round name no members, so etcd's record must be at version 0 and
-every member in it must have a report; otherwise it takes `--allow-possible-loss`. `/readyz` fails until the pool's first commit.
+every member in it must have a report; otherwise it takes `--allow-possible-loss`. A record without members confirms nothing: an
+independent, model-labelled test returned a trained pool to version 0 with a copy of etcd from just after `create-pool`. `/readyz` fails until the pool's first commit.
 
 **Test.** `tests/simulation/test_first_commit.py`.
 

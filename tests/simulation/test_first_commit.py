@@ -4,8 +4,10 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from splittune.operations.recovery.commit_record import InsufficientEvidenceError
+from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.server.api.operator_api import OperatorApi
 from tests.operations.recovery.test_simulated_recovery import build_reports
 from tests.simulation.harness import Simulation
@@ -74,6 +76,19 @@ def test_recovery_without_a_round_needs_the_report_of_every_member(lost_names):
             await recover_store(simulation, lost_names, reports=reports, is_erased=False)
 
     simulation.run(omit_report)
+
+
+def test_record_from_before_the_first_epoch_does_not_confirm_version_0():
+    simulation = Simulation(6, server_count=2)
+
+    async def restore_first_record():
+        await cut_power_before_first_commit(simulation)
+        simulation.metadata_values[POOL_KEY] = encode_record(replace(simulation.record, epoch=0, members=()))
+
+        with pytest.raises(InsufficientEvidenceError, match="no report contains an intact round"):
+            await recover_store(simulation, is_erased=False)
+
+    simulation.run(restore_first_record)
 
 
 def test_servers_refuse_a_recovery_from_reports_that_precede_the_first_commit():

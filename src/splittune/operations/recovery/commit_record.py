@@ -407,12 +407,10 @@ def _check_no_commit(
 ) -> None:
     """Raise unless the pool is at version 0. Without a round, only stored names the pool's members."""
     _check_no_later_commit(reports, version=0, step_count=0)
-    is_confirmed = (
-        stored is not None
-        and (stored.pool_id, stored.version) == (reports[0].pool_id, 0)
-        and {member.member_id for member in stored.members} <= {report.member_id for report in reports}
-        and not lost_member_ids
-    )
+    member_ids: set[str] = set()  # A record from before the first epoch names none, and so confirms nothing.
+    if stored and (stored.pool_id, stored.version) == (reports[0].pool_id, 0) and not lost_member_ids:
+        member_ids = {member.member_id for member in stored.members} or set(stored.unchecked_reports or ())
+    is_confirmed = member_ids and member_ids <= {report.member_id for report in reports}
     if not (is_confirmed or allows_loss):
         raise InsufficientEvidenceError(
             "no report contains an intact round; add the reports of the pool's members, or pass "
