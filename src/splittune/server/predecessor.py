@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from pathlib import Path
 
 from splittune.common.errors import InvalidInputError
@@ -20,6 +21,7 @@ from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
 _POLL_INTERVAL_SECONDS = 0.2
 _DONE_KEY = "predecessor/retired"  # An operator may restore that job afterwards.
+_JOB_KEY = "predecessor/job-id"  # A successor of this job retires that one too, unless _DONE_KEY is set.
 _UPGRADE_KEY = "predecessor/upgrade-version"  # The last version that an earlier release committed.
 _FIRST_FORMAT_VERSION_WITH_DONE_KEY = 4
 _logger = logging.getLogger(__name__)
@@ -44,8 +46,15 @@ async def mark_upgraded_pool(metadata: MetadataStore) -> None:
 async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdSettings | Path) -> None:
     """Run until cancelled. Until the operator confirms access, the servers can still return to job_id."""
     upgrade_version: int | None = None
+    is_job_stored = False
     while job_id and isinstance(settings, EtcdSettings):
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        if member.is_serving and not is_job_stored:
+            with suppress(MetadataUnavailableError):
+                async with open_metadata_store(settings) as metadata:
+                    if await metadata.get(_UPGRADE_KEY) is None:
+                        await metadata.put(_JOB_KEY, job_id.encode())
+                is_job_stored = True
         if member.is_serving and _is_confirmed_after(member.ledger.control, upgrade_version):
             try:
                 async with open_metadata_store(settings) as metadata:
@@ -56,12 +65,23 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
                             continue
                         async with open_previous_pools(settings, job_id) as pools:
                             if upgrade_version is None or await _are_pools_stopped(pools):
-                                await retire_pools(pools, member.history_id)
+                                await _retire_with_predecessors(pools, settings, member.history_id)
                         await metadata.put(_DONE_KEY, job_id.encode())
                 break
             except (InvalidInputError, MetadataUnavailableError) as error:
                 _logger.info("cannot retire job_id=%s yet: %s", job_id, error)
     await asyncio.Future()
+
+
+async def _retire_with_predecessors(
+    pools: list[PreviousPool], settings: EtcdSettings, history_id: str
+) -> None:
+    """The predecessors are first, because a repetition cannot find them through a retired pool."""
+    for pool in pools:
+        if await pool.metadata.get(_DONE_KEY) is None and (job_id := await pool.metadata.get(_JOB_KEY)):
+            async with open_previous_pools(settings, job_id.decode()) as earlier_pools:
+                await _retire_with_predecessors(earlier_pools, settings, history_id)
+    await retire_pools(pools, history_id)
 
 
 def _is_confirmed_after(control: JobControl, version: int | None) -> bool:

@@ -23,10 +23,11 @@ from splittune.operations.client import OperatorClient
 from splittune.protocol.access import AccessRules, write_access_rules
 from splittune.protocol.control import SetAccessConfirmed, SetPaused
 from splittune.protocol.messages import Grant
-from splittune.replication.adapters.metadata.etcd import EtcdSettings
+from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings, build_default_prefix
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
 from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.formats.ticket_evidence import read_ticket_position
+from tests.server.test_process import wait_until
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
@@ -98,6 +99,11 @@ class Machines:
         settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix="/unused/")
         async with open_previous_pools(settings, self.pool.job.load_settings().job_id) as [pool]:
             return await read_ticket_position(pool.metadata)
+
+    async def read_key(self, job_id, key):
+        settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix=build_default_prefix(job_id))
+        async with EtcdMetadataStore(settings) as metadata:
+            return await metadata.get(key)
 
     async def wait_until_retired(self):
         settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix="/unused/")
@@ -333,6 +339,25 @@ def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tm
         assert retry_refusals(machines.device.begin_step, "paused").cause == "paused"
         machines.client.execute_command(SetAccessConfirmed())
         machines.device.take_step()
+
+
+def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor(machines, tmp_path):
+    machines.stop_servers()
+    source_job_id = machines.pool.job.load_settings().job_id
+    options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
+    for job_id in ("unconfirmed", "confirmed"):
+        job = copy_tiny_job(tmp_path / f"{job_id}-job", job_id=job_id)
+        write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
+        with LocalPool(job, tmp_path / f"{job_id}-pool", **options) as pool, pool.create_client() as client:
+            pool.start_servers()
+            if job_id == "confirmed":
+                client.execute_command(SetAccessConfirmed())
+                asyncio.run(machines.wait_until_retired())
+            else:
+                wait_until(lambda: asyncio.run(machines.read_key("unconfirmed", "predecessor/job-id")))
+        source_job_id = job_id
+
+    assert "has replaced this pool" in machines.run_refused_server()
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])

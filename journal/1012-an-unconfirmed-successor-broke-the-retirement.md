@@ -1,0 +1,15 @@
+# An unconfirmed successor kept the first job from being retired
+
+**Found by.** An independent, model-labelled test of the operator's tools.
+
+**Symptom.** A third job replaced the second before that was confirmed. Two servers returned with the first job, served the old model, and acked steps
+of a device that the third had revoked.
+
+**Cause.** A confirmation retired only the direct predecessor ([0517](0517-retiring-the-predecessor.md)), which had retired nothing.
+
+**Fix.** A successor's servers name its predecessor in etcd. A confirmation follows those names through every job that was never confirmed. Two
+successors of one job still do not retire each other, since neither replaces the other.
+
+**Test.** `test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor` in `tests/operations/recovery/test_documented_procedures.py`.
+
+**Cost.** One etcd key. A pool that an earlier release ran does not write it.
