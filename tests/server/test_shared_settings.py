@@ -9,6 +9,20 @@ from splittune.server.shared_settings import check_shared_settings
 from tests.support.jobs import copy_tiny_job
 
 
+def test_linear_schedule_ignores_the_average_power_that_another_release_has_stored(tmp_path):
+    async def check_overrides(**training):
+        async with SqliteMetadataStore(tmp_path / f"{training['schedule']}.sqlite") as metadata:
+            overrides = {"training": {"token_budget": 1000, **training}}
+            await check_shared_settings(apply_overrides(settings, overrides), metadata)
+
+    settings = copy_tiny_job(tmp_path / "job").load_settings()
+    for schedule in ("linear", "open_ended"):
+        asyncio.run(check_overrides(schedule=schedule, average_power=3.0))  # The default of release 0.2.0.
+    asyncio.run(check_overrides(schedule="linear", average_power=7.0))
+    with pytest.raises(PoolMismatchError, match="average_power"):
+        asyncio.run(check_overrides(schedule="open_ended", average_power=7.0))
+
+
 def test_timeouts_may_change_after_the_first_start_but_replicated_settings_may_not(tmp_path):
     async def check_overrides(**overrides):
         async with SqliteMetadataStore(tmp_path / "metadata.sqlite") as metadata:

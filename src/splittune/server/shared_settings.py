@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from splittune.job.settings import JobSettings
+from splittune.job.training_settings import Schedule
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
@@ -68,7 +69,7 @@ def _select_shared_values(settings: JobSettings) -> dict[str, Any]:
         "training": settings.training,
         "architecture": settings.architecture,
     }
-    return {
+    values = {
         "format_version": settings.format_version,
         **{
             f"{section_name}.{name}": value
@@ -82,3 +83,6 @@ def _select_shared_values(settings: JobSettings) -> dict[str, Any]:
         "pool.uses_int8_passes": settings.pool.uses_int8_passes,
         "pool.uses_sampled_gradients": settings.pool.uses_sampled_gradients,
     }
+    if settings.training.schedule is Schedule.LINEAR:  # It keeps no average, and that default has changed.
+        del values["training.average_power"]
+    return values
