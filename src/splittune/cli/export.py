@@ -31,6 +31,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    import msgspec
+
     from splittune.common.credentials import read_credential
     from splittune.common.secrets import SecretsDirectory
     from splittune.common.staging import check_directory_is_empty
@@ -55,7 +57,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     output_directory = arguments.output_directory.resolve()
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
     with OperatorClient(arguments.url, credential, timeout_seconds) as client:
-        select_history(client, arguments.url, credential)
+        current = select_history(client, arguments.url, credential)
         access_rules = client.get_access_rules()
         checkpoint_file, kind = _download_checkpoint(client, arguments, existing_directory)
         checkpoint, back_weights = checkpoint_file.pool_version, checkpoint_file.get_weights(kind)
@@ -67,6 +69,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     # Later steps are excluded, so that the front and the back are from the same version.
     steps = [(ack.seed, ack.scalar) for ack in acks if ack.step_number <= checkpoint.step_count]
     front = replay_front(job.bundle_directory, steps)
+    if arguments.pinned:  # A successor inherits the current budget, which may be later than the pin.
+        checkpoint = msgspec.structs.replace(checkpoint, budget_changes=current.budget_changes)
     source = ExportSource.from_version(checkpoint, kind)
     write_model(job, back_weights, output_directory, front.weights, source)
     try:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splittune.cli.main import main
 from splittune.model.definition import run_back
+from splittune.model.preparation.export_source import read_export_source
 from splittune.model.transformer import TorchOperations
 from splittune.operations.client import OperatorClient, OperatorRejectedError, OperatorUnavailableError
 from splittune.operations.enrollment import enroll_devices
@@ -126,6 +127,20 @@ def test_job_ends_at_its_budget_and_continues_when_extended(operator, device, ru
     assert "token_budget=1 " in run_cli("extend", "--token-budget=1", expected_exit_code=1)
     run_cli("extend", f"--token-budget={version.budget_changes[-1][1]}")
     assert device.take_step().sequence == 2
+
+
+def test_export_of_the_pin_has_a_budget_that_was_extended_later(pool, operator, run_cli, tmp_path):
+    _, token_budget = operator.get_version().budget_changes[-1]
+    operator.pin_checkpoint()
+    operator.execute_command(SetTokenBudget(token_budget - 1))
+
+    run_cli(
+        "export", "--pinned", f"--job-directory={pool.job.path}", f"--output-directory={tmp_path / 'model'}"
+    )
+
+    operator.execute_command(SetTokenBudget(token_budget))
+    operator.execute_command(SetPinnedCheckpoint(None))
+    assert read_export_source(tmp_path / "model").extended_token_budget == token_budget - 1
 
 
 def test_commands_change_the_status(operator, run_cli, tmp_path):
