@@ -61,4 +61,5 @@ def list_removal_warnings(status: PoolStatus, member_ids: Collection[str]) -> li
     zones = [server.zone for server in servers if server.member_id not in member_ids]
     if zones and not can_lose_any_zone(zones, (server.zone for server in servers)):
         return [f"their stop leaves only zone={zones[0]!r}, so {describe_zone_remedy(len(zones))}"]
-    return [warning.message for warning in status.warnings if warning.kind is WarningKind.LOW_COPY_COUNT]
+    kinds = WarningKind.LOW_COPY_COUNT, WarningKind.MISSING_HISTORY
+    return [warning.message for warning in status.warnings if warning.kind in kinds]
