@@ -76,6 +76,21 @@ def test_earlier_copy_of_the_job_is_refused_under_another_prefix(job, tmp_path):
         assert read_record(etcd.build_settings(prefix="/second/", timeout_seconds=60)) is None
 
 
+def test_unmarked_copy_of_the_job_is_refused_after_a_restore_into_a_new_etcd(job, tmp_path):
+    copy_path, backup_path = shutil.copytree(job.path, tmp_path / "copy"), tmp_path / "backup"
+    with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
+        pool.start_servers()
+        options = f"--job-directory={job.path}", f"--url={pool.urls[0]}", f"--output-directory={backup_path}"
+        run_json_command("backup", *options)
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        options = f"--backup-directory={backup_path}", f"--data-directory={tmp_path / 'data'}"
+        run_json_command("restore", *options, *etcd.build_serve_arguments(), "--etcd-prefix=/restored/")
+
+        arguments = ["create-pool", *etcd.build_serve_arguments(), f"--job-directory={copy_path}"]
+        for prefix_options in ([], ["--etcd-prefix=/other/"]):
+            assert "--etcd-prefix /restored/" in run_failing_command(*arguments, *prefix_options)
+
+
 def test_failed_creation_can_be_repeated(job, tmp_path):
     (tmp_path / "notes.txt").write_text("not a database\n" * 20)
     arguments = ["create-pool", "--job-directory", job.path, "--metadata-file"]

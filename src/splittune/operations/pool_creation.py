@@ -2,7 +2,8 @@
 
 A creation leaves the same marker in two stores, because neither sees every repetition. The one in the job
 directory outlasts the metadata store. The one under the job's default etcd prefix is visible from every
-copy of the job directory, whichever prefix the pool uses.
+copy of the job directory, whichever prefix the pool uses. A restore or a recovery leaves no marker, so a
+record of the job under any prefix counts too.
 """
 
 import contextlib
@@ -21,6 +22,7 @@ from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobDirectory
 from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_default_prefix
+from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
 from splittune.replication.adapters.metadata.stores import open_metadata_store
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.ports import MetadataStore
@@ -98,7 +100,13 @@ async def _find_marker(job: JobDirectory, settings: EtcdSettings | Path) -> Pool
             return _decode_marker(value, f"the etcd key {default_settings.prefix}{_MARKER_KEY}")
     if record := await _read_record(default_settings):
         return PoolMarker(pool_id=record.pool_id, metadata_options=_describe_store(default_settings))
-    return None
+    job_id = job.load_settings().job_id
+    async with open_previous_pools(_extend_timeout(settings), job_id, includes_retired=True) as pools:
+        if not pools:
+            return None
+        prefix, _, record = min(pools, key=lambda pool: bool(pool.record.replaced_by))
+    options = _describe_store(dataclasses.replace(settings, prefix=prefix))
+    return PoolMarker(pool_id=record.pool_id, metadata_options=options)
 
 
 async def _write_markers(job: JobDirectory, settings: EtcdSettings | Path, marker: PoolMarker) -> None:

@@ -30,9 +30,13 @@ class PreviousPool(NamedTuple):
 
 @contextlib.asynccontextmanager
 async def open_previous_pools(
-    settings: EtcdSettings | Path, job_id: str, *, includes_successors: bool = False
+    settings: EtcdSettings | Path,
+    job_id: str,
+    *,
+    includes_successors: bool = False,
+    includes_retired: bool = False,
 ) -> AsyncIterator[list[PreviousPool]]:
-    """Yield the job's records in the same etcd that are not retired, except the one of settings.
+    """Yield the job's records in the same etcd, except the one of settings, and by default retired ones.
 
     includes_successors adds those of each job that has retired one of them, also through further jobs.
     """
@@ -49,7 +53,8 @@ async def open_previous_pools(
             if includes_successors:
                 job_ids = _add_successor_ids(job_ids, [pool.record for pool in pools])
             pools = [pool for pool in pools if pool.prefix != settings.prefix]
-        yield [pool for pool in pools if pool.record.job_id in job_ids and not pool.record.replaced_by]
+        pools = [pool for pool in pools if pool.record.job_id in job_ids]
+        yield [pool for pool in pools if includes_retired or not pool.record.replaced_by]
 
 
 def _add_successor_ids(job_ids: set[str], records: Sequence[PoolRecord]) -> set[str]:
