@@ -114,6 +114,14 @@ def test_rejected_payload_is_replaced_by_other_notes(pool, open_device, events):
     assert len({event.payload_hash for event in events if hasattr(event, "sent_bytes")}) == 2
 
 
+def test_rejection_of_every_upload_raises(pool, open_device):
+    pool.faults["submit"].extend([reject_request(RejectionCause.INVALID_PAYLOAD)] * 256)
+    notes = [f"pallet {index} short" for index in range(300)]
+    with open_device(notes=notes) as device, pytest.raises(RejectedError, match="invalid_payload"):
+        device.run_step()
+    assert not pool.faults["submit"]
+
+
 @pytest.mark.parametrize("cause", [RejectionCause.REVOKED, RejectionCause.WRONG_BASE])
 def test_final_rejection_raises(pool, open_device, cause):
     pool.faults["begin"].append(reject_request(cause))

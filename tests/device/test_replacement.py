@@ -241,6 +241,24 @@ def test_replacement_gives_a_rejected_note_its_passes(pool, open_device, monkeyp
     assert allows_repeats or max(counts) == PASS_COUNT
 
 
+def test_restarted_device_skips_many_invalid_notes_in_a_row(pool, open_device, monkeypatch):
+    with open_device(notes=OLD_NOTES) as device:
+        while len(count_uploads(pool.payloads)) < len(OLD_NOTES):
+            device.run_step()
+    valid_notes, handle_submit = set(count_uploads(pool.payloads)), pool._handle_submit
+
+    def reject_new_notes(body):
+        if set(count_uploads([msgspec.msgpack.decode(body, type=SubmitRequest).payload])) <= valid_notes:
+            return handle_submit(body)
+        return Rejection(cause=RejectionCause.INVALID_PAYLOAD, message="above max_activation")
+
+    monkeypatch.setattr(pool, "_handle_submit", reject_new_notes)
+    with open_device(notes=OLD_NOTES + NEW_NOTES) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
+
+
 def test_interrupt_while_notes_are_indexed_repeats_no_pass(pool, open_device, monkeypatch):
     def interrupt_once(*arguments):
         monkeypatch.undo()

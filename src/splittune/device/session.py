@@ -50,7 +50,8 @@ from splittune.protocol.messages import (
     WeightKind,
 )
 
-_MAX_REJECTED_UPLOADS_PER_STEP = 8
+# For an invalid front. It must exceed the count of invalid notes, which all come first after a restart.
+_MAX_REJECTED_UPLOADS_PER_STEP = 256
 _DIGEST_INTERVAL_STEPS = 256
 
 logger = logging.getLogger(__name__)
