@@ -89,6 +89,8 @@ def test_row_that_is_split_wrongly_is_an_error(parse_texts, content):
         ("id, text, comment\n1, {}, ok,\n", "torn"),
         ("text,site,\n{}, north,\n", "torn"),
         ('id,text,comment\n1,"{}", ok,\n', "wet, torn"),
+        ('id,text,comment\n1,{},"box torn, rewrapped",\n', "torn"),
+        ('id,text,comment\n1,{},ok,\n2,,"wet, torn",\n', "torn"),
     ],
 )
 def test_row_may_omit_or_add_empty_fields(parse_texts, template, text):

@@ -165,7 +165,8 @@ class CsvParser:
         delimiter, names = self._delimiter, self._names
         if len(values) > self._header_line.count(delimiter) + 1:
             is_prose = delimiter != "\t" and f"{delimiter} " not in self._header_line
-            return is_prose and any(values[index + 1 :]) and f"{values[index]}{delimiter} " in line
+            is_continued = bool(values[index]) and any(values[index + 1 :])
+            return is_prose and is_continued and f"{delimiter} ".join(values[index : index + 2]) in line
         return len(values) == 1 and any(
             f"{other} " not in line and len(next(csv.reader([line], delimiter=other))) == len(names)
             for other in CSV_DELIMITERS.replace(delimiter, "")
