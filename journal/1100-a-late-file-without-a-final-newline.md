@@ -10,4 +10,4 @@
 
 **Test.** `test_replacement_waits_for_the_last_line_of_a_file_that_arrives_later` in `tests/device/test_replacement.py`.
 
-**Cost.** Such a device is idle for 2 s, or up to 6 s if the file keeps changing.
+**Cost.** Such a device waits for 2 s, or up to 6 s if the file keeps changing.

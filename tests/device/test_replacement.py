@@ -1,5 +1,6 @@
 """Pass counts of a device that starts in an empty directory with an existing credential."""
 
+import itertools
 from collections import Counter
 from types import SimpleNamespace
 
@@ -275,21 +276,40 @@ def test_interrupt_while_notes_are_indexed_repeats_no_pass(pool, open_device, mo
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
 
 
-def test_replacement_waits_for_the_last_line_of_a_file_that_arrives_later(
-    pool, open_device, tmp_path, monkeypatch
-):
-    clock = SimpleNamespace(monotonic=lambda: 0.0)
+@pytest.fixture
+def note_source_clock(monkeypatch):
+    """The note source's time advances only when it is read, so no delay ends because a test is slow."""
+    clock = SimpleNamespace(monotonic=itertools.count(step=0.1).__next__, time=lambda: 0.0)
+    clock.sleep = lambda seconds: None
     monkeypatch.setattr("splittune.device.note_source.time", clock)
+    return clock
+
+
+@pytest.mark.parametrize("is_copied_at_start", [False, True])
+def test_replacement_waits_for_the_last_line_of_a_file_that_arrives_later(
+    pool, open_device, tmp_path, note_source_clock, is_copied_at_start
+):
     with open_device(notes=OLD_NOTES) as device:
         device.train(1000)
-    (path := tmp_path / "notes.txt").touch()
+    path, content = tmp_path / "notes.txt", "\n".join(OLD_NOTES)
+    path.write_text(content[:5] if is_copied_at_start else "")
+    note_source_clock.sleep = lambda seconds: path.write_text(content[:8])
     with open_device("replacement", path) as device:
         device.synchronize()
-        path.write_text("\n".join(OLD_NOTES))
+        path.write_text(content)
         assert device.train(1000) == 0
-        clock.monotonic = lambda: 3.0
-        assert device.train(1000) == 0
-        path.write_text("\n".join(OLD_NOTES + NEW_NOTES))
+        path.write_text("\n".join([*OLD_NOTES, *NEW_NOTES, ""]))
         device.train(1000)
 
-    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES) - 1}
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
+def test_wait_for_the_last_line_does_not_end_training(open_device, tmp_path, note_source_clock):
+    (path := tmp_path / "notes.txt").write_text("\n".join([*OLD_NOTES, ""]))
+    with open_device(notes=path) as device:
+        device.train(1)
+    with open_device("replacement", path) as device:
+        device.train(1)
+        path.write_text("\n".join(OLD_NOTES[1:]))
+
+        assert device.train(3) == 3

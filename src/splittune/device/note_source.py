@@ -85,8 +85,14 @@ class NoteSource:
             self._copied_count += 1
         return self._texts
 
+    def _delay_completion(self) -> None:
+        now = time.monotonic()
+        if self._completion_time is None or now >= self._completion_time:
+            self._pending_deadline = now + _MAX_PENDING_DELAY_COUNT * UNTERMINATED_LINE_DELAY_SECONDS
+        self._completion_time = now + UNTERMINATED_LINE_DELAY_SECONDS
+
     def _schedule_reread(self) -> None:
-        self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
+        self._delay_completion()
         self._reader, self._is_content_invalid = None, False
 
     def _read_first_notes(self, path: Path) -> None:
@@ -99,7 +105,7 @@ class NoteSource:
         except InvalidInputError:
             if not self._wait_for_change():
                 raise
-        self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
+        self._delay_completion()
         self._file_state = _get_file_state(path)
         with open_input_file(path) as file:
             self._read_whole_file(path, file, is_complete=False)
@@ -120,10 +126,7 @@ class NoteSource:
             self._completion_time = None
             may_be_appended = True
         else:
-            if self._completion_time is None:
-                max_seconds = _MAX_PENDING_DELAY_COUNT * UNTERMINATED_LINE_DELAY_SECONDS
-                self._pending_deadline = time.monotonic() + max_seconds
-            self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
+            self._delay_completion()
             (inode, size_bytes, _), (previous_inode, previous_bytes, _) = self._file_state, previous_state
             may_be_appended = inode == previous_inode and size_bytes > previous_bytes
         is_complete = self._completion_time is None

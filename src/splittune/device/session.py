@@ -52,6 +52,7 @@ from splittune.protocol.messages import (
 
 # For an invalid front. It must exceed the count of invalid notes, which all come first after a restart.
 _MAX_REJECTED_UPLOADS_PER_STEP = 256
+_NOTES_POLL_SECONDS = 0.1
 _DIGEST_INTERVAL_STEPS = 256
 
 logger = logging.getLogger(__name__)
@@ -159,6 +160,8 @@ class JobSession:
             if pending.upload is None:
                 if not state.has_notes() and not pending.sent_steps:
                     return StepResult(StepStatus.IDLE)
+                if state.is_waiting_for_notes():
+                    raise RetryableError("the notes file's last line is incomplete", _NOTES_POLL_SECONDS)
                 reply = self._take_grant() or self._begin_step(state)
                 if isinstance(reply, Ack):
                     return self._finish_step(reply)

@@ -75,6 +75,10 @@ class DeviceState(ABC):
     def has_notes(self) -> bool:
         return True
 
+    def is_waiting_for_notes(self) -> bool:
+        """Return whether notes that will follow shortly may raise the pass counts. Call `has_notes` first."""
+        return False
+
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:  # noqa: B027
         """Call before an upload is sent."""
 
@@ -182,8 +186,11 @@ class FrontState(DeviceState):
         while self._unstored_passes:
             self._recovered_passes.append_keys(self.step_count, self._unstored_passes[-1])
             self._unstored_passes.pop()
+        return has_notes
+
+    def is_waiting_for_notes(self) -> bool:
         is_line_pending = self._notes is not None and self._notes.is_last_line_pending
-        return has_notes and not (is_line_pending and self.packer.has_unmatched_marker)
+        return is_line_pending and self.packer.has_unmatched_marker
 
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:
         self._uploads.record_upload(payload_hash, step)
