@@ -188,7 +188,25 @@ def test_timeout_ends_a_download_of_the_history_and_the_next_call_resumes(pool, 
         assert device.run_step(timeout_seconds=90).status is StepStatus.TIMED_OUT
         assert device.synchronize(timeout_seconds=90) == 20
 
-    assert [name for _, name in pool.requests].count("history") == 3
+    assert [name for _, name in pool.requests].count("history") == 3 + 2  # Pages, and checks for changes.
+
+
+@pytest.mark.parametrize(("kept_count", "added_count"), [(20, 2), (20, 9), (16, 0), (10, 10)])
+def test_resumed_download_has_the_pools_current_acks(pool, open_device, delay_reply, kept_count, added_count):
+    with open_device("first") as device:
+        device.train(20)
+    pool.faults["history"].append(delay_reply)
+    with open_device() as device:
+        with pytest.raises(SplittuneError, match="timed out"):
+            device.synchronize(timeout_seconds=90)
+        del pool.acks[kept_count:]
+        with open_device("other", NOTES[:100]) as other_device:
+            other_device.synchronize()
+            other_device.train(added_count)
+            expected_digest = other_device.compute_digest()
+
+        assert device.synchronize() == kept_count + added_count
+        assert device.compute_digest() == expected_digest
 
 
 def test_timeout_ends_a_range_and_keeps_its_start(pool, open_device, delay_reply):

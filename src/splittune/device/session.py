@@ -185,6 +185,8 @@ class JobSession:
         Writes nothing unless the log followed by those acks has the pool's chain hash.
         """
         state, pages = self.get_state(), self._pending.history_pages
+        if pages:
+            self._update_history_pages(pages, state.step_count)
         while not pages or pages[-1].next_cursor is not None:
             cursor = pages[-1].next_cursor if pages else None
             request = HistoryRequest(job_id=self.job_id, after_sequence=state.step_count, cursor=cursor)
@@ -255,6 +257,16 @@ class JobSession:
         with contextlib.suppress(DamagedFileError):  # The next attempt repairs the bundle.
             if self._recorder.is_enabled and (digest := state.compute_digest()):
                 self._recorder.record_event(DigestEvent, state.step_count, digest=digest, reason=reason)
+
+    def _update_history_pages(self, pages: list[HistoryPage], step_count: int) -> None:
+        """Add the pool's later acks to an interrupted download, or discard it if they do not extend it."""
+        last_sequence = next((page.acks[-1].sequence for page in pages if page.acks), step_count)
+        page = self._client.read_history(HistoryRequest(job_id=self.job_id, after_sequence=last_sequence))
+        steps = ((ack.seed, ack.scalar) for ack in page.acks)
+        if pages[0].chain_hash and hash_steps(pages[0].chain_hash, steps) == page.chain_hash:
+            pages.insert(0, page)
+        else:
+            pages.clear()
 
     def _take_grant(self) -> Grant | None:
         """Return the grant that came with the previous ack, unless it is used or has expired."""
