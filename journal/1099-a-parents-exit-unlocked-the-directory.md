@@ -6,8 +6,9 @@
 
 **Cause.** Since the fix for a child that kept the lock, the owner unlocked it explicitly. That also ran when the interpreter finalized the unclosed device.
 
-**Fix.** Only `close` unlocks. Finalization closes the parent's descriptor, as in 0.3.0.
+**Fix.** Only `close` unlocks, and not during a `SystemExit`, which a review found to reach it through a `with` block. Otherwise the parent
+only closes its descriptor, as in 0.3.0.
 
-**Test.** `test_child_keeps_the_directory_of_a_device_that_its_parent_never_closes` in `tests/device/test_concurrent_calls.py`.
+**Test.** `test_child_keeps_the_directory_of_a_device_that_its_parent_never_closes` and the test after it, in `tests/device/test_concurrent_calls.py`.
 
 **Cost.** None.

@@ -2,6 +2,7 @@
 
 import gc
 import multiprocessing
+import sys
 
 import pytest
 
@@ -43,6 +44,20 @@ def test_child_keeps_the_directory_of_a_device_that_its_parent_never_closes(open
     try:
         del device
         gc.collect()  # Finalizes the device, as the interpreter's exit does.
+        with pytest.raises(DirectoryLockedError):
+            open_device()
+    finally:
+        is_finished.set()
+        child.join()
+
+
+def test_child_keeps_the_directory_if_its_parent_exits_inside_the_with_block(open_device):
+    is_finished = FORK_CONTEXT.Event()
+    child = FORK_CONTEXT.Process(target=is_finished.wait)
+    with pytest.raises(SystemExit), open_device():
+        child.start()
+        sys.exit(0)
+    try:
         with pytest.raises(DirectoryLockedError):
             open_device()
     finally:

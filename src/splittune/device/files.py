@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -25,12 +26,10 @@ def lock_directory(directory: Path) -> Iterator[None]:
                 f"data_directory={directory} is in use by another device process"
             ) from None
         owner_process_id = os.getpid()
-        is_abandoned = False
         try:
             yield
-        except GeneratorExit:  # The owner ends without closing, as the parent of a daemon does.
-            is_abandoned = True
-            raise
         finally:
-            if os.getpid() == owner_process_id and not is_abandoned:
+            # An owner that exits, as the parent of a daemon does, may leave the device to a child.
+            is_exiting = isinstance(sys.exception(), GeneratorExit | SystemExit)
+            if os.getpid() == owner_process_id and not is_exiting:
                 fcntl.flock(file, fcntl.LOCK_UN)  # Closing the file would leave the lock to the children.
