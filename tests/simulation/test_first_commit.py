@@ -64,6 +64,23 @@ def test_pool_without_a_commit_is_recovered(is_erased, has_incomplete_round):
     simulation.run(recover_pool)
 
 
+def test_pool_without_any_log_entry_is_recovered_into_an_empty_store():
+    simulation = Simulation(7, server_count=2)
+
+    async def recover_pool():
+        await simulation.wait_until(
+            lambda: all("starts" in d.synced_files for d in simulation.disks.values())
+        )
+        assert not simulation.record.members
+
+        await recover_store(simulation, allows_loss=True)
+
+        start_servers(simulation, simulation.names)
+        await simulation.check_promises()
+
+    simulation.run(recover_pool)
+
+
 @pytest.mark.parametrize("lost_names", [[], ["s1"]])
 def test_recovery_without_a_round_needs_the_report_of_every_member(lost_names):
     simulation = Simulation(2, server_count=2)

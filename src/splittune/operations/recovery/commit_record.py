@@ -77,7 +77,7 @@ async def recover_record(
         ]
     old_records = [*filter(None, [stored]), *(pool.record for pool in previous_pools)]
     epochs = [item.entry.epoch for report in reports for item in report.entries]
-    epoch = max(epochs + [old.epoch for old in old_records]) + _EPOCH_MARGIN
+    epoch = max(epochs + [old.epoch for old in old_records], default=0) + _EPOCH_MARGIN
     positions = {r.member_id: find_last_position(item.entry for item in r.entries) for r in reports}
     unacked_rounds = _find_unacked_rounds(stored, reports, tile_sizes)
     reports = [
