@@ -10,7 +10,13 @@ logged round, and nothing if it has truncated its log.
 **Fix.** It needs a logged manifest that is a known ancestor of the record and covers all its steps, unless this process has already verified them.
 Otherwise it waits, logs that an empty data directory would work, and does not delay a backup.
 
-**Test.** `test_disk_of_another_history_supplies_no_step_while_no_peer_can_compare_it` in `tests/simulation/test_failed_members.py`.
+An independent, model-labelled test then showed the same result once the members had empty disks: a record that every peer lacks was accepted. Now it
+is refused if the log has that step's round, and the record's ancestry does not.
+
+**Still open.** Without that log entry, the disk looks like one with the last copy of lost steps, which must be able to repair the pool. Refusing both was
+rejected, since a server that has left always truncates its log. The devices' chain hashes could tell the two apart, but only with every earlier step of that device.
+
+**Test.** The two `test_disk_of_another_history_*`, of which one case is expected to fail, in `tests/simulation/test_failed_members.py`.
 
 **Cost.** While every member's disk has failed, a restarted server with steps but no such manifest does not save the model. A backup and a server with
 an empty data directory do, as the manual says.

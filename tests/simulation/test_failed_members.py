@@ -65,31 +65,37 @@ def test_failed_disk_neither_refuses_available_steps_nor_hides_missing_ones(fail
         simulation.is_idle = False
 
 
+async def fail_disks_after_a_rollback(simulation, has_log):
+    """Only the last server's disk keeps a step of device 50, which the others have lost."""
+    *member_names, old_name = simulation.names
+    await simulation.wait_for_full_pool()
+    await simulation.wait_for_acks()
+    await become_idle(simulation)
+    simulation.stop_clients()
+    snapshots, version = take_snapshots(simulation), simulation.record.version
+    await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version)  # Its log entry proves no commit.
+    await asyncio.sleep(4)
+    assert simulation.record.version == version + 1
+    files = simulation.disks[old_name].files.items()
+    simulation.replace_disk(old_name, [i for i in files if has_log or not parse_entry_names(i[:1])])
+    roll_back(simulation, snapshots, member_names)
+    simulation.is_idle = False
+    replace_clients(simulation)
+    start_servers(simulation, member_names)
+    await simulation.wait_for_acks()
+    await become_idle(simulation)
+    for name in member_names:
+        break_disk(simulation, name, "fail")
+    await asyncio.sleep(5)
+
+
 @pytest.mark.parametrize("has_log", [False, True])
 def test_disk_of_another_history_supplies_no_step_while_no_peer_can_compare_it(has_log):
     simulation = Simulation(3, server_count=4, device_count=1, snapshot_interval_versions=1000)
-    *member_names, old_name = simulation.names
+    old_name = simulation.names[-1]
 
     async def return_old_disk():
-        await simulation.wait_for_full_pool()
-        await simulation.wait_for_acks()
-        await become_idle(simulation)
-        simulation.stop_clients()
-        snapshots, version = take_snapshots(simulation), simulation.record.version
-        await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version)  # Its log entry proves no commit.
-        await asyncio.sleep(4)
-        assert simulation.record.version == version + 1
-        files = simulation.disks[old_name].files.items()
-        simulation.replace_disk(old_name, [i for i in files if has_log or not parse_entry_names(i[:1])])
-        roll_back(simulation, snapshots, member_names)
-        simulation.is_idle = False
-        replace_clients(simulation)
-        start_servers(simulation, member_names)
-        await simulation.wait_for_acks()
-        await become_idle(simulation)
-        for name in member_names:
-            break_disk(simulation, name, "fail")
-        await asyncio.sleep(5)
+        await fail_disks_after_a_rollback(simulation, has_log)
 
         simulation.start_server(old_name)
         await asyncio.sleep(20)
@@ -101,5 +107,35 @@ def test_disk_of_another_history_supplies_no_step_while_no_peer_can_compare_it(h
         simulation.replace_disk(old_name)
         simulation.start_server(old_name)
         await simulation.wait_until(lambda: all(old_name in names for names in list_real_copies(simulation)))
+
+    simulation.run(return_old_disk)
+
+
+@pytest.mark.parametrize(
+    "has_log",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(reason="it equals the last copy of a step (journal/1004)", strict=True),
+        ),
+    ],
+)
+def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log):
+    simulation = Simulation(3, server_count=4, device_count=1, snapshot_interval_versions=1000)
+    *member_names, old_name = simulation.names
+
+    async def return_old_disk():
+        await fail_disks_after_a_rollback(simulation, has_log)
+        for name in member_names:
+            break_disk(simulation, name, "empty")
+        await asyncio.sleep(20)
+        assert all(simulation.processes[name].member.is_serving for name in member_names)
+
+        simulation.start_server(old_name)
+        await asyncio.sleep(20)
+
+        history = simulation.processes["s0"].member.history
+        assert 50 not in (await history.read_available_steps(1, simulation.record.step_count))["device_key"]
 
     simulation.run(return_old_disk)

@@ -47,7 +47,7 @@ from splittune.replication.ports import (
     Network,
 )
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
-from splittune.replication.recovery.lost_commits import has_ancestor_round
+from splittune.replication.recovery.lost_commits import has_ancestor_round, may_contain_last_step
 from splittune.replication.recovery.report_checks import wait_until_reports_checked
 from splittune.replication.recovery.rescue import VersionRescue
 from splittune.replication.recovery.roll_forward import roll_record_forward
@@ -419,7 +419,9 @@ class Member:
                     raise
                 await log.write_pool_id(record.pool_id, record.job_id, record.base_digest)
             if not (
-                await self.history.compare_last_records(files, accepts_absence=True)
+                await self.history.compare_last_records(
+                    files, partial(may_contain_last_step, record, log, files)
+                )
                 or await has_ancestor_round(log, record, await files.get_last_step_number())
             ):
                 raise OSError(

@@ -8,7 +8,7 @@ Once a segment is sealed, `history_repair` reduces it to three copies.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncGenerator, Callable, Collection
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
 
 import msgspec
 import numpy as np
@@ -107,8 +107,10 @@ class StepHistory:
             if self.store.coverage.checked_count < step_count:
                 self.needs_backfill.set()
 
-    async def compare_last_records(self, files: HistoryFiles, *, accepts_absence: bool) -> bool:
-        """Return whether a peer has the last records of files, or, with accepts_absence, none has them.
+    async def compare_last_records(
+        self, files: HistoryFiles, accepts_absence: Callable[[], Awaitable[bool]]
+    ) -> bool:
+        """Return whether a peer has the last records of files, or, if none has them, accepts_absence().
 
         Raises DivergedStepsError if the peer has other records with the same step numbers.
         """
@@ -131,9 +133,8 @@ class StepHistory:
                         "from an earlier state, as after a restore of its metadata store. This data "
                         "directory may hold acked steps that the pool lacks; to join, use an empty one"
                     )
-        return (
-            accepts_absence and bool(answered_peers) and answered_peers.issuperset(self.list_current_peers())
-        )
+        is_absent = bool(answered_peers) and answered_peers.issuperset(self.list_current_peers())
+        return is_absent and await accepts_absence()
 
     def list_current_peers(self) -> list[MemberInfo]:
         """Return the peers that hear this server, are caught up and have a working disk."""

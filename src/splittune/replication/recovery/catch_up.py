@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from itertools import starmap
 
 import msgspec
@@ -27,7 +28,7 @@ from splittune.replication.formats.peer_messages import (
 )
 from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
 from splittune.replication.interface import MemberInfo
-from splittune.replication.recovery.lost_commits import has_ancestor_round
+from splittune.replication.recovery.lost_commits import has_ancestor_round, may_contain_last_step
 from splittune.replication.recovery.stored_optimizer_state import StoredOptimizerState
 from splittune.replication.state.committed_log import build_empty_updates
 from splittune.replication.state.replica import is_replay_cheaper
@@ -172,7 +173,7 @@ class StateTransfer:
                 context.info in record.members
                 or context.committed_log.has_last_manifest(record)
                 or await context.history.compare_last_records(
-                    context.history.store.files, accepts_absence=context.view.has_grace_period_elapsed
+                    context.history.store.files, partial(self._accepts_absence, record)
                 )
                 # No peer can confirm another if every disk has only a snapshot, or if those of the
                 # caught-up peers have failed.
@@ -202,14 +203,29 @@ class StateTransfer:
             self._context.log, record, await history.store.files.get_last_step_number()
         ):
             return True
+        self._log_unverified_history(record)
+        return False
+
+    async def _accepts_absence(self, record: PoolRecord) -> bool:
+        """Return whether this disk may supply a step that every peer lacks."""
+        context, history = self._context, self._context.history
+        if not context.view.has_grace_period_elapsed:
+            return False
+        if history.is_verified.is_set() or await may_contain_last_step(
+            record, context.log, history.store.files
+        ):
+            return True
+        self._log_unverified_history(record)
+        return False
+
+    def _log_unverified_history(self, record: PoolRecord) -> None:
         if not self._has_logged_unverified_history:
             _logger.warning(
-                "no peer has a disk that can confirm this server's step history; to save version=%d from "
-                "their memory, start a server with an empty data directory",
+                "no peer can confirm this server's last step record, which may be of another history; keep "
+                "this data directory, and use an empty one to copy version=%d",
                 record.version,
             )
         self._has_logged_unverified_history = True
-        return False
 
     def _is_only_in_memory(self, version: int) -> bool:
         """Return whether some peers have version in memory, and none of them has an intact log."""

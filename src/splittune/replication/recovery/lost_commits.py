@@ -7,6 +7,7 @@ from enum import Enum, auto
 import msgspec
 
 from splittune.protocol.control import get_access_version
+from splittune.protocol.step_records import get_parent_versions
 from splittune.replication.formats.ancestry import Ancestry
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.pool_record import (
@@ -112,6 +113,19 @@ async def has_ancestor_round(log: RoundLog, record: PoolRecord, min_step_count: 
             if is_known and record.contains_commit(commit, manifest.compute_hash()):
                 return True
     return False
+
+
+async def may_contain_last_step(record: PoolRecord, log: RoundLog, history_files: HistoryFiles) -> bool:
+    """Return False if log has the round of its disk's last step, but only as one that record lacks."""
+    step_number = await history_files.get_last_step_number()
+    parent_versions = get_parent_versions(await history_files.read_records(max(1, step_number), 1))
+    entries = [entry for entry in await log.list_entries() if entry.version - 1 in parent_versions]
+    results = [
+        record.contains_commit(manifest.ancestry.get_last_commit(), manifest.compute_hash())
+        for entry in entries
+        if (manifest := await read_manifest(log, entry)) and manifest.step_count == step_number
+    ]
+    return any(results) or not results
 
 
 async def _read_released_timeline(log: RoundLog, manifest: Manifest) -> int | None:
