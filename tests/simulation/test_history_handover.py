@@ -183,6 +183,33 @@ def test_servers_that_stop_together_do_not_count_each_others_pinned_checkpoint(m
         assert await stop_servers(simulation, simulation.names[:stopped_count]) < 3
 
 
+@pytest.mark.parametrize("last_copy", ["history", "checkpoint"])
+def test_stop_with_a_last_copy_outlasts_an_outage_of_the_metadata_store(monkeypatch, last_copy):
+    simulation = Simulation(91, server_count=6)
+
+    @run_after_warm_up(simulation)
+    async def stop_during_outage():
+        await fill_segments(simulation, monkeypatch, 8)
+        names = list_holders(simulation, 0)[:3]
+        holder_names = list(names)
+        if last_copy == "history":
+            prevent_copies(monkeypatch)
+        else:
+            for name, process in simulation.processes.items():
+                process.member.set_checkpoint_probe(lambda name=name: name in holder_names)
+        for name in names:
+            simulation.processes[name].member.leave()
+        await asyncio.sleep(5)
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        await asyncio.sleep(30)
+        assert all(simulation.processes[name].is_alive for name in names)
+        simulation.cut_links.clear()
+        holder_names += simulation.names
+        monkeypatch.undo()
+        await stop_servers(simulation, names)
+        await resume_pool(simulation, monkeypatch)
+
+
 def test_server_with_a_full_disk_deletes_its_redundant_segments(monkeypatch):
     simulation = Simulation(89, server_count=6)
 

@@ -93,7 +93,11 @@ async def _wait_for_copies(
         return has_checkpoint() and holder_count < copy_count
 
     while True:
-        successor_count = len(history.list_staying_peers())
+        # A server with a working disk can copy once it has caught up, or reaches the metadata store again.
+        peers = context.peers.get_heartbeats().values()
+        successor_count = sum(
+            (peer.is_eligible or peer.has_intact_log) and not peer.is_leaving for peer in peers
+        )
         absent_count = settled_server_count - successor_count
         # With two copies, a rolling restart need not wait, and the pool still survives the loss of a disk.
         copy_count = 2 if successor_count > 1 and absent_count <= COPY_COUNT else 1
