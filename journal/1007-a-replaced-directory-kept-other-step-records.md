@@ -9,6 +9,7 @@
 **Fix.** It makes that comparison too. If no peer can answer, the log must have an ancestor that covers all the steps. Otherwise the disk counts as
 failed, and its files stay unchanged.
 
-**Test.** `test_running_server_refuses_a_directory_with_other_step_records` in `tests/simulation/test_foreign_history.py`.
+**Test.** `test_running_server_refuses_a_directory_with_other_step_records` in `tests/simulation/test_foreign_history.py`, and the last test of
+`tests/simulation/test_failed_members.py`, for a record that every peer lacks.
 
 **Cost.** One request to a peer for each replaced directory that has steps.

@@ -139,3 +139,23 @@ def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log):
         assert 50 not in (await history.read_available_steps(1, simulation.record.step_count))["device_key"]
 
     simulation.run(return_old_disk)
+
+
+def test_running_server_refuses_a_disk_of_another_history_that_would_fill_a_gap():
+    simulation = Simulation(3, server_count=4, device_count=1, snapshot_interval_versions=1000)
+
+    async def attach_old_disk():
+        await fail_disks_after_a_rollback(simulation, has_log=True)
+        files = dict(simulation.disks["s3"].files)
+        for name in simulation.names:
+            break_disk(simulation, name, "empty")
+        simulation.start_server("s3")
+        await asyncio.sleep(20)
+
+        simulation.disks["s3"].replace_files(files)
+        await asyncio.sleep(20)
+
+        assert "no peer can confirm" in simulation.processes["s3"].member.get_status().detail
+        assert simulation.disks["s3"].files == files
+
+    simulation.run(attach_old_disk)
