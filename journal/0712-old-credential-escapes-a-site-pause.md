@@ -7,7 +7,7 @@
 **Cause.** A token names its site and never expires, and `enroll` did not record which site an id had.
 
 **Fix.** `enrolled.json` records each id's site, and `enroll` refuses another. For an id from an earlier release it uses the credential in
-the output directory, or else the recorded set of sites. The pool cannot do this, because enrolment needs no pool and the new credential may
+the output directory. The pool cannot do this, because enrolment needs no pool and the new credential may
 never be used.
 
 **Test.** `test_device_keeps_the_site_of_its_first_credential`.

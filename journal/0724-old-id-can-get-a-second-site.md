@@ -7,7 +7,7 @@ the pause of the other's site.
 
 **Cause.** Release 0.3.0 recorded the set of sites, but not the site of each id. `enroll` took the missing evidence for a match.
 
-**Fix.** It refuses unless the old credential is in the output directory, or the requested site is the only recorded one. The job directory cannot
+**Fix.** It refuses unless the old credential is in the output directory ([1136](1136-an-id-of-the-first-release-got-a-second-site.md)). The job directory cannot
 distinguish a move from the reissue of a lost credential, so for a reissue the operator passes `--confirm-sites`. The site is then recorded, and the
 option cannot change it.
 

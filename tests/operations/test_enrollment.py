@@ -128,12 +128,18 @@ def test_id_without_a_recorded_site_cannot_move_to_another_known_site(secrets, t
         enroll_devices(secrets, {"a": "south"}, tmp_path / "fourth", are_sites_confirmed=True)
 
 
-@pytest.mark.parametrize(("other_site", "directory_name"), [("north", "second"), ("south", "first")])
-def test_id_whose_site_is_evident_needs_no_confirmation(secrets, tmp_path, other_site, directory_name):
-    enroll_devices(secrets, {"a": "north", "b": other_site}, tmp_path / "first")
+def test_id_whose_credential_is_in_the_output_directory_needs_no_confirmation(secrets, tmp_path):
+    enroll_devices(secrets, {"a": "north", "b": "south"}, tmp_path / "first")
     remove_device_sites(secrets)
 
-    assert (
-        read_credential(enroll_devices(secrets, {"a": "north"}, tmp_path / directory_name)["a"]).site
-        == "north"
-    )
+    assert read_credential(enroll_devices(secrets, {"a": "north"}, tmp_path / "first")["a"]).site == "north"
+
+
+def test_sites_of_later_ids_are_no_evidence_for_an_id_of_the_first_release(secrets, tmp_path):
+    secrets.enrolled_devices_path.write_text(json.dumps({"format_version": 1, "device_ids": ["a"]}))
+    enroll_devices(secrets, {"b": "south"}, tmp_path / "first")
+
+    with pytest.raises(InvalidInputError, match="--confirm-sites"):
+        enroll_devices(secrets, {"a": "south"}, tmp_path / "second")
+    paths = enroll_devices(secrets, {"a": "north"}, tmp_path / "second", are_sites_confirmed=True)
+    assert read_credential(paths["a"]).site == "north"

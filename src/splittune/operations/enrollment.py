@@ -104,27 +104,19 @@ def _check_sites_unchanged(
 ) -> None:
     """Tokens do not expire, so a device with those of two sites could escape either site's pause or limit."""
     known_sites = {**file_sites, **previous.device_sites}
-    previous_ids, previous_sites = set(previous.device_ids), set(map(normalize_name, previous.sites))
+    previous_ids = set(previous.device_ids)
     for device_id, site in device_sites.items():
-        if (old_site := known_sites.get(device_id)) is not None:
-            is_changed = normalize_name(old_site) != normalize_name(site)
-        else:  # An earlier release recorded only the set of all sites.
-            is_changed = (
-                device_id in previous_ids
-                and bool(previous_sites)
-                and normalize_name(site) not in previous_sites
-            )
-        if is_changed:
-            old_description = "another site" if old_site is None else f"site={old_site!r}"
+        old_site = known_sites.get(device_id)
+        if old_site is not None and normalize_name(old_site) != normalize_name(site):
             raise InvalidInputError(
-                f"{device_id=} is enrolled at {old_description}, and that credential would escape the limits "
+                f"{device_id=} is enrolled at site={old_site!r}, and that credential would escape the limits "
                 f"of {site=}; keep its site, or enroll the device under a new id and revoke the old id"
             )
-        is_site_unknown = old_site is None and previous_sites != {normalize_name(site)}
-        if device_id in previous_ids and is_site_unknown and not are_sites_confirmed:
+        # previous.sites is no evidence, since it lacks the sites of the ids that release 0.1.0 enrolled.
+        if old_site is None and device_id in previous_ids and not are_sites_confirmed:
             raise InvalidInputError(
-                f"{device_id=} was enrolled by a release that did not record its site, and a second site "
-                "would escape limits; put its old credential into the output directory, or pass "
+                f"{device_id=} is enrolled at a site that an earlier release did not record, and a second "
+                "site would escape limits; put its old credential into the output directory, or pass "
                 f"--confirm-sites if that credential has {site=}"
             )
 
