@@ -186,6 +186,7 @@ def test_only_a_byte_order_mark_overrides_the_encoding(tmp_path):
     ("start", "rest"),
     [
         (b"Export\n", b"site\ttext\nnorth\tbin empty\n"),
+        (b"Export\t2027-01-09\n", b"site\tshift\ttext\nnorth\t1\tbin empty\n"),
         (b"\xff", b"\xfe" + "bin empty\n".encode("utf-16-le")),
     ],
 )

@@ -159,7 +159,8 @@ class NoteSource:
             self._reader = reader
         except InvalidInputError:
             is_encoding_known = not file.seekable() or file.tell() >= len(codecs.BOM_UTF32)
-            self._is_content_invalid = reader.is_appendable and not is_complete and is_encoding_known
+            is_final = is_encoding_known and reader.is_format_final
+            self._is_content_invalid = reader.is_appendable and not is_complete and is_final
             raise
         finally:
             if file.seekable():

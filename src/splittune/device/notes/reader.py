@@ -96,6 +96,12 @@ class NotesReader:
         """Whether a last line without a line ending was held back."""
         return self._text_reader.has_held_line
 
+    @property
+    def is_format_final(self) -> bool:
+        """Whether no appended header can select CSV instead."""
+        is_guessed = self.file_format == "text" and not self._is_format_explicit
+        return not is_guessed or self._text_reader.line_count >= MAX_HEADER_LINE_NUMBER
+
     def read_notes(self, file: BinaryIO, *, is_complete: bool) -> Iterator[Note]:
         """Yield the notes after file's position. Unless is_complete, an unfinished row is held back."""
         chunks = self._text_reader.read_chunks(file, is_complete=is_complete)
