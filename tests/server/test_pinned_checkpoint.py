@@ -80,6 +80,40 @@ def test_server_restores_the_pin_in_a_deleted_directory(pool, operator, tmp_path
     wait_until(path.exists)
 
 
+def create_store(tmp_path, content, pinned_checkpoint, requests):
+    """Return the store of a server whose only peer sends content, and appends each method to requests."""
+    servers = [SimpleNamespace(member_id=name) for name in "ab"]
+
+    async def iterate_chunks():
+        if content:
+            yield content
+
+    def send_request(method, *arguments):
+        requests.append(method)
+        body = SimpleNamespace(iter_any=iterate_chunks)
+        return contextlib.nullcontext(SimpleNamespace(content_length=len(content), content=body))
+
+    member = SimpleNamespace(
+        set_checkpoint_probe=lambda _: None,
+        check_directory=lambda: asyncio.sleep(0),
+        get_status=lambda: SimpleNamespace(member_id="a", members=servers[1:], registered_members=servers),
+        ledger=SimpleNamespace(control=SimpleNamespace(pinned_checkpoint=pinned_checkpoint)),
+    )
+    peers, reader = SimpleNamespace(send_request=send_request), SimpleNamespace(weight_bytes=50)
+    cost = SimpleNamespace(get_log_bytes=lambda member_count: 2000 // member_count)
+    return CheckpointStore(tmp_path / "checkpoints", member, reader, peers, 1.0, cost)
+
+
+def test_peer_with_an_empty_copy_is_asked_to_repair_it(tmp_path):
+    sha256, requests = hashlib.sha256(bytes(100)).hexdigest(), []
+    store = create_store(tmp_path, b"", PinnedCheckpoint(1, sha256), requests)
+
+    with pytest.raises(PoolUnavailableError, match="its copy was corrupt"):
+        asyncio.run(store.fetch_verified_file(sha256))
+
+    assert requests == ["GET", "PUT"]
+
+
 @pytest.mark.parametrize(
     ("is_committed", "free_bytes", "is_copied"),
     [(False, 700, True), (False, 699, False), (True, 150, True), (True, 149, False)],
@@ -88,25 +122,8 @@ def test_only_a_new_pin_must_leave_the_log_the_space_to_reach_its_bound(
     tmp_path, monkeypatch, is_committed, free_bytes, is_copied
 ):
     content = bytes(100)
-    sha256, servers = hashlib.sha256(content).hexdigest(), [SimpleNamespace(member_id=name) for name in "ab"]
-
-    async def iterate_chunks():
-        yield content
-
-    response = SimpleNamespace(content_length=len(content), content=SimpleNamespace(iter_any=iterate_chunks))
-    member = SimpleNamespace(
-        set_checkpoint_probe=lambda _: None,
-        check_directory=lambda: asyncio.sleep(0),
-        get_status=lambda: SimpleNamespace(member_id="a", members=servers[1:], registered_members=servers),
-        ledger=SimpleNamespace(
-            control=SimpleNamespace(pinned_checkpoint=PinnedCheckpoint(1, sha256) if is_committed else None)
-        ),
-    )
-    peers = SimpleNamespace(send_request=lambda *_: contextlib.nullcontext(response))
-    cost = SimpleNamespace(get_log_bytes=lambda member_count: 2000 // member_count)
-    store = CheckpointStore(
-        tmp_path / "checkpoints", member, SimpleNamespace(weight_bytes=50), peers, 1.0, cost
-    )
+    sha256 = hashlib.sha256(content).hexdigest()
+    store = create_store(tmp_path, content, PinnedCheckpoint(1, sha256) if is_committed else None, [])
     (tmp_path / "snapshot-00000001-000000000001").write_bytes(bytes(400))
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes))
 

@@ -282,6 +282,7 @@ class CheckpointStore:
                 self._check_free_space(round(size_bytes / self._reader.weight_bytes))
             else:
                 await self.check_pin_space(size_bytes)
+            await run_disk_call(self._member, path.touch)  # An empty copy has no chunk.
             async for chunk in response.content.iter_any():
                 await run_disk_call(self._member, _append_chunk, path, chunk)
             if await run_disk_call(self._member, hash_file, path) != sha256:
