@@ -1,6 +1,7 @@
 """`splittune export` and a successor job, with real server processes and a real device."""
 
 import json
+import shutil
 from urllib.parse import urlsplit
 
 import pytest
@@ -185,3 +186,19 @@ def test_successor_job_from_another_model_needs_the_revocations_of_the_pool(tmp_
     assert "does not have the revocations" in capsys.readouterr().err
     assert main([*command, f"--previous-url={pool.urls[0]}"]) == 0
     assert read_access_rules(tmp_path / "successor").revoked_device_ids == {"stolen"}
+
+
+@pytest.mark.parametrize("command_name", ["export", "backup"])
+def test_earlier_job_is_compared_with_a_servers_copy(pool, tmp_path, capsys, command_name):
+    job = JobDirectory(shutil.copytree(pool.job.path, tmp_path / "copy"))
+    (job.path / "checksums.json").unlink()  # As in a job of release 0.3.0.
+    path = job.huggingface_directory / "tokenizer_config.json"
+    path.write_text(path.read_text().replace('"model_max_length"', '"model_max_lengtj"'))
+    command = [command_name, f"--job-directory={job.path}", f"--url={pool.urls[0]}", "--timeout-seconds=120"]
+    command.append(f"--output-directory={tmp_path / 'output'}")
+
+    assert main(command) == 1
+    assert f"{path} differs from a server's copy" in capsys.readouterr().err
+
+    shutil.copy(path, pool.job.huggingface_directory)  # The remedy after a deliberate edit.
+    assert main(command) == 0

@@ -42,6 +42,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.model.preparation.export import verify_export_files, write_model
     from splittune.model.preparation.export_source import ExportSource
     from splittune.operations.client import OperatorClient, select_history
+    from splittune.operations.job_comparison import compare_job_files
     from splittune.protocol.access import write_access_rules
 
     job = JobDirectory(arguments.job_directory)
@@ -58,6 +59,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
     with OperatorClient(arguments.url, credential, timeout_seconds) as client:
         current = select_history(client, arguments.url, credential)
+        job.check_job_id(current.job_id)
+        compare_job_files(client, job, job.huggingface_directory, job.path)
         access_rules = client.get_access_rules()
         checkpoint_file, kind = _download_checkpoint(client, arguments, existing_directory)
         checkpoint, back_weights = checkpoint_file.pool_version, checkpoint_file.get_weights(kind)

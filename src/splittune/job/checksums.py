@@ -29,7 +29,7 @@ def has_checksums(job: JobDirectory) -> bool:
 
 
 def write_checksums(job: JobDirectory) -> None:
-    checksums = {name: hash_file(path) for name, path in _list_files(job, has_export_files=True).items()}
+    checksums = compute_job_checksums(job)
     (job.path / _FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(checksums)) + b"\n")
 
 
@@ -45,7 +45,7 @@ def verify_job_files(job: JobDirectory) -> None:
         if not path.exists() and path.name != bundle.INT8_GRAPH_FILE_NAME:
             raise DamagedFileError(f"{path} is missing; {REMEDY}")
     read_access_rules(job.path)
-    for name, path in _list_files(job, has_export_files=True).items():
+    for name, path in _list_files(job).items():
         if (sha256 := hash_file(path)) != checksums.get(name, sha256):
             raise DamagedFileError(f"{path} is damaged: it lacks sha256={checksums[name]}; {REMEDY}")
         if name not in checksums and path.suffix == ".safetensors":
@@ -55,12 +55,11 @@ def verify_job_files(job: JobDirectory) -> None:
                 raise DamagedFileError(f"{path} is damaged: {error}; {REMEDY}") from error
 
 
-def _list_files(job: JobDirectory, *, has_export_files: bool = False) -> dict[str, Path]:
+def _list_files(job: JobDirectory) -> dict[str, Path]:
     paths = [job.back_weights_path, job.bundle_directory / bundle.GRAPH_FILE_NAME]
     paths += job.bundle_directory.glob(bundle.INT8_GRAPH_FILE_NAME)  # An operator may delete it.
-    if has_export_files:
-        paths += filter(Path.is_file, job.huggingface_directory.rglob("*"))
-        paths.append(job.path / ACCESS_RULES_FILE_NAME)
+    paths += filter(Path.is_file, job.huggingface_directory.rglob("*"))
+    paths.append(job.path / ACCESS_RULES_FILE_NAME)
     if job.load_settings().architecture.has_learned_positions:
         paths.append(job.position_weights_path)
     return {path.relative_to(job.path).as_posix(): path for path in paths}

@@ -13,7 +13,7 @@
 | `POST /unseen-devices` with a `DeviceList`  | those without an acked step, linearizable            |
 | `GET /history-holders`                      | `HistoryHolders`                                     |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
-| `GET /job-checksums`                        | the SHA-256 of each of the job's binary files        |
+| `GET /job-checksums`                        | the SHA-256 of the files that checksums.json covers  |
 | `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |

@@ -24,7 +24,7 @@ from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.common.secrets import SecretsDirectory
 from splittune.common.staging import check_directory_is_empty, stage_directory
-from splittune.job.checksums import has_checksums, verify_job_files
+from splittune.job.checksums import verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import (
     OperatorClient,
@@ -34,6 +34,7 @@ from splittune.operations.client import (
 )
 from splittune.operations.downloads import download_file
 from splittune.operations.enrollment import read_enrolled_device_ids
+from splittune.operations.job_comparison import compare_job_files
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
 from splittune.protocol.status import HeldoutPoint, WarningKind, count_missing_steps
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
@@ -152,18 +153,12 @@ def verify_backup(directory: Path) -> BackupManifest:
 def _verify_job_copy(
     copy: JobDirectory, source: JobDirectory, client: OperatorClient, credential: Credential
 ) -> None:
-    """A job from before release 0.3.1 has no checksums, so compare it with a server's copy."""
     try:
         _verify_job(copy, credential)
     except (SplittuneError, OSError):
         _verify_job(source, credential)  # Its error names the file that the operator must replace.
         raise
-    if client.history_id and not has_checksums(copy):
-        for name, sha256 in client.get_job_checksums().items():
-            if (copy.path / name).exists() and hash_file(copy.path / name) != sha256:
-                raise InvalidInputError(
-                    f"{source.path / name} differs from a server's copy, which has {sha256=}; one is damaged"
-                )
+    compare_job_files(client, copy, copy.path, source.path)
 
 
 def _verify_job(job: JobDirectory, credential: Credential) -> None:
