@@ -273,7 +273,27 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0854 A server without etcd got no manifest](0854-manifest-without-etcd.md)
 - [0855 Equal ledgers were encoded differently](0855-order-of-command-versions.md)
 - [0856 `verify` exited with 1 on a history gap](0856-verify-with-a-history-gap.md)
-- [0857 A damaged graph of an earlier job was served](0857-graph-of-an-earlier-job.md)
+- [0857 A damaged graph or export file of an earlier job was used](0857-graph-of-an-earlier-job.md)
+- [1000 A pool without a commit could not be recovered](1000-recovery-before-the-first-commit.md)
+- [1001 A simulated recovery passed by its seed](1001-a-simulation-passed-by-its-seed.md)
+- [1002 A silent peer used up the timeout for a manifest](1002-a-silent-peer-used-up-the-manifest-fetch.md)
+- [1003 A committed step was refused as stale](1003-a-committed-step-was-refused.md)
+- [1004 A diverged disk was admitted without a comparison](1004-a-diverged-disk-was-admitted-without-a-comparison.md)
+- [1005 A backup omitted steps that the pool had](1005-a-backup-omitted-available-steps.md)
+- [1006 A restored pool has its own size](1006-a-restored-pool-has-its-own-size.md)
+- [1007 A replaced directory brought step records of another history](1007-a-replaced-directory-kept-other-step-records.md)
+- [1008 `check-removal` counted the copies of silent servers](1008-removal-counted-silent-servers.md)
+- [1009 A repeated recovery forgot the history that it had given up](1009-an-interrupted-recovery-forgot-its-loss.md)
+- [1010 A server's own snapshot made its report outdated](1010-a-servers-own-snapshot-outdated-its-report.md)
+- [1011 A recovery ended the pause of the remaining zone](1011-a-recovery-ended-the-pause-of-one-zone.md)
+- [1012 An unconfirmed successor kept the first job from being retired](1012-an-unconfirmed-successor-broke-the-retirement.md)
+- [1013 A changed default stopped an upgrade](1013-a-changed-default-stopped-an-upgrade.md)
+- [1014 A successor lost an `extend` that followed the pin](1014-a-successor-lost-a-later-extension.md)
+- [1015 `check-removal` after a start without the disk](1015-removal-after-a-start-without-the-disk.md)
+- [1016 A stop after a restore with 0.1.0](1016-a-stop-after-a-restore-with-the-first-release.md)
+- [1120 Damaged secrets entered backups](1120-damaged-secrets.md)
+- [1121 A successor job without `access.json` served revoked devices](1121-missing-inherited-revocations.md)
+- [1130 A second pool beside a restored one](1130-a-second-pool-beside-a-restored-one.md)
 
 ## Bugs: copies, disks and pins
 
@@ -309,7 +329,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0579 A server deleted the pin in another pool's directory](0579-foreign-directory-loses-pin.md)
 - [0580 Exchanged directories waited for each other's lock](0580-exchanged-directories-deadlock.md)
 - [0581 A recovery could not use the snapshot of a planned stop](0581-recovery-ignores-stop-snapshot.md)
-- [0582 A frozen disk blocks a server's exit](0582-frozen-disk-blocks-the-exit.md)
+- [0582 A frozen disk blocks a server's exit (partly open)](0582-frozen-disk-blocks-the-exit.md)
 - [0583 Each commit restarts the log scrub](0583-commit-restarts-the-log-scrub.md)
 - [0584 Rewriting a snapshot changes its hard link](0584-snapshot-rewrite-changes-its-hard-link.md)
 - [0585 Files copied into a running server's directory can be overwritten](0585-copied-files-are-overwritten.md)
@@ -318,6 +338,19 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0880 A version written from memory had no manifest](0880-version-from-memory-lacks-its-manifest.md)
 - [0881 A zone that stopped first left the later steps in one zone](0881-stopped-zone-leaves-one-zone.md)
 - [0882 A server with a replaced disk served before it had copied](0882-replaced-disk-serves-before-copying.md)
+- [1030 An epoch's first commit counted a snapshot that it made obsolete](1030-first-commit-counts-an-obsolete-snapshot.md)
+- [1031 A pin could commit with all copies in one zone](1031-pin-in-one-zone.md)
+- [1032 A planned stop timed out with a last copy](1032-stop-timeout-with-a-last-copy.md)
+- [1033 A planned stop discarded the last copy in memory](1033-stop-discards-the-last-copy-in-memory.md)
+- [1034 An empty round cancelled the write before an exit](1034-empty-round-cancels-the-write-of-a-stop.md)
+- [1035 A zone acked alone if a planned stop had left it below the minimum](1035-stopped-zone-below-the-minimum.md)
+- [1036 Replacing a running server's disk could crash it](1036-disk-replacement-crashes-the-server.md)
+- [1037 A frozen disk blocked a server's start](1037-frozen-disk-blocks-the-start.md)
+- [1038 Planned stops leave a small pool with two copies (open)](1038-small-pools-ack-with-two-copies.md)
+- [1039 A server that missed an empty round could not save the model](1039-empty-round-strands-the-last-copy.md)
+- [1040 A new disk could not take the last copy without etcd](1040-new-disk-needs-the-store.md)
+- [1094 A hung write outlasted the replacement of its disk](1094-a-hung-write-outlasted-its-disk.md)
+- [1138 A peer's empty copy of the pin was not repaired](1138-an-empty-copy-of-the-pin-was-not-repaired.md)
 
 ## Bugs: membership and monitoring
 
@@ -344,8 +377,14 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0910 Clients without `last_ticket` could share a credential unnoticed](0910-shared-credential-without-last-ticket.md)
 - [0911 Over 1% of steps were late after some failures](0911-late-steps-after-a-failure.md)
 - [0912 First uploads and rare steps were not paced](0912-first-uploads-were-not-paced.md)
-- [0913 One slow server of three delayed every round](0913-slow-member-of-three.md)
+- [0913 One slow server of three delayed every round (partly open)](0913-slow-member-of-three.md)
 - [0914 The limit on header memory covered only anonymous connections](0914-headers-of-authenticated-connections.md)
+- [1060 Devices that had stopped hid a regression](1060-stopped-devices-hid-a-regression.md)
+- [1061 A gap in the step history hid a divergence](1061-a-history-gap-hid-a-divergence.md)
+- [1063 A restart hid etcd's NOSPACE alarm](1063-a-restart-hid-the-nospace-alarm.md)
+- [1065 `many_refusals` outlasts the refusals (no bug)](1065-many-refusals-outlasts-the-refusals.md)
+- [1066 `status` of 0.3.0 cannot read a pool of 0.3.1 (kept)](1066-status-of-0-3-0-cannot-read-null.md)
+- [1067 `missing_checkpoint` was false during a restart](1067-false-missing-checkpoint-during-a-restart.md)
 
 ## Bugs: numerics, rehearsal and models
 
@@ -395,8 +434,10 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0721 The example client hid a shared credential](0721-example-client-hid-a-shared-credential.md)
 - [0722 An outage of etcd and half of the servers raised no `stall`](0722-zone-outage-raises-no-stall.md)
 - [0723 The status had zeros for unknown figures](0723-status-has-zeros-before-the-record.md)
-- [0724 An id from release 0.3.0 can get a second site (open)](0724-old-id-can-get-a-second-site.md)
+- [0724 An id from release 0.3.0 could get a second site](0724-old-id-can-get-a-second-site.md)
 - [0725 Service was uneven in a deep overload at one URL](0725-uneven-service-in-an-overload-at-one-url.md)
+- [1062 A lone device was paced behind a round-robin balancer](1062-a-lone-device-was-paced-behind-a-balancer.md)
+- [1064 Anonymous handshakes exceeded the memory estimate](1064-anonymous-handshakes-exceeded-the-memory-estimate.md)
 
 ## Bugs: devices, proxies and tools
 
@@ -461,7 +502,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0808 A full disk prevented the last server's backup](0808-a-full-disk-prevented-the-last-backup.md)
 - [0970 An isolated pass marker was ignored](0970-an-isolated-pass-marker-was-ignored.md)
 - [0971 A new note that equals a trimmed one gets no pass](0971-a-new-note-that-equals-a-trimmed-one.md)
-- [0972 UTF-8 lines in an 8-bit file were trained garbled](0972-utf-8-lines-in-an-8-bit-file.md)
+- [0972 UTF-8 lines in an 8-bit file are trained garbled (open)](0972-utf-8-lines-in-an-8-bit-file.md)
 - [0973 A device stayed on a server that refused its download](0973-a-device-stayed-on-a-server-without-download-slots.md)
 - [0974 A damaged manifest left a wrong snapshot](0974-a-damaged-manifest-left-a-wrong-snapshot.md)
 - [0975 An unreadable block stopped a device at every start](0975-an-unreadable-block-stopped-a-device.md)
@@ -473,3 +514,24 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0981 Two gaps of the example client](0981-two-gaps-of-the-example-client.md)
 - [0982 The suggested step ratio was refused](0982-the-suggested-step-ratio-was-refused.md)
 - [0983 A rotation missed the successor job](0983-a-rotation-missed-the-successor-job.md)
+- [1090 Valid 8-bit text was refused as UTF-8](1090-valid-8-bit-text-was-refused-as-utf-8.md)
+- [1091 A quoted note was refused as joined rows](1091-a-quoted-note-was-refused-as-joined-rows.md)
+- [1092 A download ignored the timeout](1092-a-download-ignored-the-timeout.md)
+- [1093 The first completion after a pin timed out](1093-the-first-completion-after-a-pin-timed-out.md)
+- [1095 A rejected step cost its notes their passes](1095-a-rejected-step-cost-its-notes-their-passes.md)
+- [1096 A reset forgot the passes that a replacement had recovered](1096-a-reset-forgot-recovered-passes.md)
+- [1097 A replacement repeated the passes beyond 255](1097-a-replacement-repeated-passes-beyond-255.md)
+- [1098 An interrupt during indexing gave notes wrong keys](1098-an-interrupt-gave-notes-wrong-keys.md)
+- [1099 A parent's exit unlocked the data directory of its child](1099-a-parents-exit-unlocked-the-directory.md)
+- [1100 A late file without a final newline was trained again](1100-a-late-file-without-a-final-newline.md)
+- [1101 A row of another width was trained as wrong text](1101-a-row-of-another-width-was-trained.md)
+- [1102 A balancer mixed damaged ranges into every download](1102-a-balancer-mixed-damaged-ranges-into-every-download.md)
+- [1103 A growing file stayed invalid although it had become valid](1103-a-growing-file-stayed-invalid.md)
+- [1104 The example client credited a step to the wrong notes](1104-the-example-client-credited-the-wrong-notes.md)
+- [1131 Seven invalid notes ended the device at every start](1131-seven-invalid-notes-ended-the-device.md)
+- [1132 The wait for a last line ended training, or was omitted](1132-the-wait-for-a-last-line-ended-training.md)
+- [1133 Valid rows with a trailing delimiter were refused](1133-a-trailing-delimiter-was-refused.md)
+- [1134 A resumed download of the history was outdated](1134-a-resumed-download-was-outdated.md)
+- [1135 New operator commands failed obscurely against an old pool](1135-new-commands-failed-against-an-old-pool.md)
+- [1136 An id of release 0.1.0 got a second site](1136-an-id-of-the-first-release-got-a-second-site.md)
+- [1137 A title row left a growing file invalid](1137-a-title-row-left-a-file-invalid.md)
