@@ -13,10 +13,14 @@ Otherwise it waits, logs that an empty data directory would work, and does not d
 An independent, model-labelled test then showed the same result once the members had empty disks: a record that every peer lacks was accepted. Now it
 is refused if the log has that step's round, and the record's ancestry does not.
 
-**Still open.** Without that log entry, the disk looks like one with the last copy of lost steps, which must be able to repair the pool. Refusing both was
-rejected, since a server that has left always truncates its log. The devices' chain hashes could tell the two apart, but only with every earlier step of that device.
+Without that log entry, the peers compare the disk's last 64 records with their session tables, which outlast the history. A record must be its
+device's last step, the step that this one links to, or an earlier one. Otherwise the server exits, as after any other difference.
+
+**Still open.** If each of those devices has since taken three or more steps in the pool, its session says nothing about the record, and the links
+between them can be in the gap too. The disk then looks like one with the last copy of lost steps, which must be able to repair the pool. Refusing both
+was rejected, since a server that has left always truncates its log.
 
 **Test.** The two `test_disk_of_another_history_*`, of which one case is expected to fail, in `tests/simulation/test_failed_members.py`.
 
-**Cost.** While every member's disk has failed, a restarted server with steps but no such manifest does not save the model. A backup and a server with
+**Cost.** A new peer query. While every member's disk has failed, a restarted server with steps but no such manifest does not save the model. A backup and a server with
 an empty data directory do, as the manual says.

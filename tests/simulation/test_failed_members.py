@@ -4,12 +4,14 @@ import asyncio
 
 import pytest
 
-from splittune.protocol.identifiers import EMPTY_CHAIN_HASH
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
+from splittune.protocol.step_records import build_ack
 from splittune.replication.formats.round_log import parse_entry_names
 from tests.simulation.copy_checks import list_real_copies
-from tests.simulation.harness import Simulation
+from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.rollbacks import replace_clients, roll_back, start_servers, take_snapshots
 from tests.simulation.test_disk_monitoring import become_idle, break_disk
+from tests.simulation.test_histories import pop_mismatch_errors
 from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
 
 
@@ -65,15 +67,19 @@ def test_failed_disk_neither_refuses_available_steps_nor_hides_missing_ones(fail
         simulation.is_idle = False
 
 
-async def fail_disks_after_a_rollback(simulation, has_log):
-    """Only the last server's disk keeps a step of device 50, which the others have lost."""
+async def fail_disks_after_a_rollback(simulation, has_log, later_step_count=0):
+    """Only the last server's disk keeps a step of device 50, which the others have lost. Return its ack.
+
+    That device takes later_step_count steps after the rollback.
+    """
     *member_names, old_name = simulation.names
     await simulation.wait_for_full_pool()
     await simulation.wait_for_acks()
     await become_idle(simulation)
     simulation.stop_clients()
     snapshots, version = take_snapshots(simulation), simulation.record.version
-    await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version)  # Its log entry proves no commit.
+    # No round follows, so its log entry proves no commit.
+    lost_ack = await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version)
     await asyncio.sleep(4)
     assert simulation.record.version == version + 1
     files = simulation.disks[old_name].files.items()
@@ -84,9 +90,15 @@ async def fail_disks_after_a_rollback(simulation, has_log):
     start_servers(simulation, member_names)
     await simulation.wait_for_acks()
     await become_idle(simulation)
+    chain_hash = EMPTY_CHAIN_HASH
+    for sequence in range(1, later_step_count + 1):
+        while not (ack := await simulation._submit_step(50, sequence, chain_hash, simulation.record.version)):
+            pass  # The upload went to the stopped server.
+        chain_hash = extend_chain_hash(chain_hash, ack.seed, ack.scalar)
     for name in member_names:
         break_disk(simulation, name, "fail")
     await asyncio.sleep(5)
+    return lost_ack
 
 
 @pytest.mark.parametrize("has_log", [False, True])
@@ -112,21 +124,25 @@ def test_disk_of_another_history_supplies_no_step_while_no_peer_can_compare_it(h
 
 
 @pytest.mark.parametrize(
-    "has_log",
+    ("has_log", "later_step_count"),
     [
-        True,
+        (True, 3),
+        (False, 0),
+        (False, 1),
+        (False, 2),
         pytest.param(
             False,
-            marks=pytest.mark.xfail(reason="it equals the last copy of a step (journal/1004)", strict=True),
+            3,
+            marks=pytest.mark.xfail(reason="the evidence is in the gap too (journal/1004)", strict=True),
         ),
     ],
 )
-def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log):
+def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log, later_step_count):
     simulation = Simulation(3, server_count=4, device_count=1, snapshot_interval_versions=1000)
     *member_names, old_name = simulation.names
 
     async def return_old_disk():
-        await fail_disks_after_a_rollback(simulation, has_log)
+        lost_ack = await fail_disks_after_a_rollback(simulation, has_log, later_step_count)
         for name in member_names:
             break_disk(simulation, name, "empty")
         await asyncio.sleep(20)
@@ -135,8 +151,11 @@ def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log):
         simulation.start_server(old_name)
         await asyncio.sleep(20)
 
-        history = simulation.processes["s0"].member.history
-        assert 50 not in (await history.read_available_steps(1, simulation.record.step_count))["device_key"]
+        records = await simulation.processes["s0"].member.history.read_available_steps(
+            lost_ack.step_number, 1
+        )
+        assert lost_ack not in [build_ack(JOB_ID, record) for record in records]
+        assert ["differs" in error for error in pop_mismatch_errors(simulation)] == [True] * (not has_log)
 
     simulation.run(return_old_disk)
 
@@ -159,3 +178,15 @@ def test_running_server_refuses_a_disk_of_another_history_that_would_fill_a_gap(
         assert simulation.disks["s3"].files == files
 
     simulation.run(attach_old_disk)
+
+
+def test_ledger_contradicts_no_record_of_its_own_history():
+    simulation = Simulation(4, device_count=5)
+
+    @run_after_warm_up(simulation)
+    async def compare_records():
+        member = simulation.processes["s0"].member
+        for _ in range(10):
+            await simulation.wait_for_acks(1)
+            records = await member.history.read_steps(1, member.ledger.step_count)
+            assert not len(member.ledger.find_foreign_records(records))

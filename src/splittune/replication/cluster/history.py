@@ -24,6 +24,7 @@ from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import (
+    CompareRecords,
     FetchDeviceHistory,
     FetchHistory,
     FetchHistoryInventory,
@@ -128,13 +129,19 @@ class StepHistory:
                 elif answer.tobytes() == last_record.tobytes():
                     return True
                 else:
-                    raise DivergedStepsError(
-                        f"this server's record of {step_number=} differs from the pool's: the pool continued "
-                        "from an earlier state, as after a restore of its metadata store. This data "
-                        "directory may hold acked steps that the pool lacks; to join, use an empty one"
-                    )
+                    raise _build_divergence_error(step_number)
         is_absent = bool(answered_peers) and answered_peers.issuperset(self.list_current_peers())
-        return is_absent and await accepts_absence()
+        if not (is_absent and await accepts_absence()):
+            return False
+        # The session table outlasts a loss of the history.
+        async with contextlib.aclosing(
+            self._query_peers(CompareRecords(records.tobytes()), step_number)
+        ) as answers:
+            async for peer, foreign_records in answers:
+                if len(foreign_records):
+                    raise _build_divergence_error(int(foreign_records["step_number"][0]))
+                answered_peers.discard(peer)
+        return not answered_peers
 
     def list_current_peers(self) -> list[MemberInfo]:
         """Return the peers that hear this server, are caught up and have a working disk."""
@@ -274,6 +281,8 @@ class StepHistory:
                 return b"".join([(await self._read_local_steps(part)).tobytes() for part in parts])
             case FetchDeviceHistory(step_number, max_count):
                 return (await self.store.files.read_device_records(step_number, max_count)).tobytes()
+            case CompareRecords(content):
+                return self._ledger.find_foreign_records(np.frombuffer(content, STEP_RECORD_DTYPE)).tobytes()
             case FetchHistoryInventory(segments_to_confirm):
                 return msgspec.msgpack.encode(self.build_inventory(segments_to_confirm))
 
@@ -307,7 +316,7 @@ class StepHistory:
         return await self.read_steps(step_number, 1)
 
     async def _query_peers(
-        self, query: FetchHistory | FetchDeviceHistory, step_number: int
+        self, query: FetchHistory | FetchDeviceHistory | CompareRecords, step_number: int
     ) -> AsyncGenerator[tuple[MemberInfo, StepRecords], None]:
         """Yield each answering peer and its records, starting with the known holders of step_number."""
         peers = [heartbeat.info for heartbeat in self._peers.get_heartbeats().values()]
@@ -317,6 +326,14 @@ class StepHistory:
             for peer in [*group[offset:], *group[:offset]]:
                 if (answer := await self._peers.send_request(peer, query)) is not None:
                     yield peer, np.frombuffer(answer, STEP_RECORD_DTYPE)
+
+
+def _build_divergence_error(step_number: int) -> DivergedStepsError:
+    return DivergedStepsError(
+        f"this server's record of {step_number=} differs from the pool's: the pool continued from an earlier "
+        "state, as after a restore of its metadata store. This data directory may hold acked steps that the "
+        "pool lacks; to join, use an empty one"
+    )
 
 
 def _merge_records(first: StepRecords, second: StepRecords) -> StepRecords:

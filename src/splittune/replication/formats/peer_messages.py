@@ -142,7 +142,13 @@ class FetchManifest(msgspec.Struct, frozen=True, array_like=True, tag=20):
     version: int
 
 
-HistoryQuery = FetchHistory | FetchDeviceHistory | FetchHistoryInventory
+class CompareRecords(msgspec.Struct, frozen=True, array_like=True, tag=21):
+    """Asks for those of some step records that the peer's ledger contradicts."""
+
+    records: bytes
+
+
+HistoryQuery = FetchHistory | FetchDeviceHistory | FetchHistoryInventory | CompareRecords
 Query = FetchPart | FetchOptimizerState | FetchManifest | HistoryQuery
 
 

@@ -17,6 +17,7 @@ from splittune.common.concurrency import get_time, run_all
 from splittune.protocol.control import LOST_OPTIMIZER_STATE, get_access_version
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.peer_messages import (
+    CompareRecords,
     FetchDeviceHistory,
     FetchHistory,
     FetchHistoryInventory,
@@ -131,7 +132,7 @@ class StateTransfer:
         """Return the committed data that query asks for, if this member has any of it."""
         context = self._context
         match query:
-            case FetchHistory() | FetchDeviceHistory() | FetchHistoryInventory():
+            case FetchHistory() | FetchDeviceHistory() | FetchHistoryInventory() | CompareRecords():
                 return await context.history.handle_query(query)
             case FetchOptimizerState():
                 return await self._optimizer_state.handle_query(query)

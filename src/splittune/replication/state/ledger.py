@@ -131,6 +131,20 @@ class Ledger:
         record: np.void = np.frombuffer(self._sessions.get_session(device_key), STEP_RECORD_DTYPE, 1)[0]
         return record if record["sequence"] else None
 
+    def find_foreign_records(self, records: StepRecords) -> StepRecords:
+        """Return those of records that their devices' last steps prove to be of another history."""
+        records = records[records["step_number"] <= self.step_count]
+        last = self.get_sessions(records["device_key"])["record"]
+        is_equal = np.array([a.tobytes() == b.tobytes() for a, b in zip(records, last, strict=True)], bool)
+        is_ancestor = np.where(
+            last["sequence"] == records["sequence"] + 1,
+            last["previous_step_number"] == records["step_number"],
+            (last["sequence"] > records["sequence"])
+            & (last["previous_step_number"] > records["step_number"]),
+        )
+        foreign_records: StepRecords = records[~(is_equal | is_ancestor)]
+        return foreign_records
+
     def check_sequence(self, device_key: int, sequence: int, chain_hash: bytes) -> Ack | Rejection | None:
         """Return None for the device's next step, and the original ack for a retry of its last one.
 
