@@ -7,7 +7,7 @@ the operator and every device.
 
 **Cause.** The job's checksums omit the secrets, which change and differ between machines. Any 32 bytes are a valid signing key.
 
-**Fix.** The keys, certificates and credentials that are present must verify each other. `serve`, `doctor`, `enroll`, `backup` and a successor's
+**Fix.** The keys, certificates and credentials that are readable must verify each other. `serve`, `doctor`, `enroll`, `backup` and a successor's
 `prepare` check that. `backup` adds the credential that the pool has just accepted.
 
 **Test.** `tests/operations/test_damaged_secrets.py`.

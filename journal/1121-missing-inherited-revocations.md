@@ -6,7 +6,7 @@
 
 **Cause.** A missing file meant no rules, and the job's checksums omitted it.
 
-**Fix.** Every release's `prepare` wrote the file, so it is required. New jobs also have its checksum.
+**Fix.** Every release's `prepare` wrote the file, so `serve`, `doctor` and `backup` require it. New jobs also have its checksum.
 
 **Test.** `test_job_without_its_inherited_revocations_is_refused` in `tests/operations/test_damaged_secrets.py`.
 

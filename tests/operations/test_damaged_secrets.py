@@ -1,15 +1,23 @@
 """No command copies or uses secrets that contradict each other."""
 
+import io
 import shutil
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.serialization import (
+    BestAvailableEncryption,
+    Encoding,
+    PrivateFormat,
+    load_pem_private_key,
+)
 
 from splittune.cli.main import main
 from splittune.common.credentials import read_credential
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.common.secrets import SecretsDirectory, create_secrets
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.job.checksums import verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.operations.preflight import check_job
@@ -94,3 +102,24 @@ def test_job_without_its_inherited_revocations_is_refused(tmp_path, content, has
 
     with pytest.raises(SplittuneError, match=r"access\.json"):
         check_job(job)
+
+
+def test_commands_do_not_need_private_files_that_they_do_not_use(tmp_path, monkeypatch):
+    """The tests may run as root, so a mock replaces the permissions."""
+    job = copy_tiny_job(tmp_path / "job")
+    secrets, open_file = SecretsDirectory(job.secrets_directory), io.open
+    key = load_pem_private_key(secrets.ca_key_path.read_bytes(), None)
+    secrets.ca_key_path.write_bytes(
+        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, BestAvailableEncryption(b"password"))
+    )
+    secrets.verify_files()
+
+    def open_public_file(path, *arguments, **options):
+        if Path(path).name in ("access.json", "ca.key", "operator.json", "monitor.json", "server.pem"):
+            raise PermissionError(path)
+        return open_file(path, *arguments, **options)
+
+    monkeypatch.setattr("io.open", open_public_file)
+    monkeypatch.setattr("builtins.open", open_public_file)
+    verify_job_files(job)
+    secrets.verify_files()

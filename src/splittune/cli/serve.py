@@ -74,7 +74,7 @@ def validate_addresses(arguments: argparse.Namespace) -> str:
 
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.secrets import SecretsDirectory, validate_name
-    from splittune.job.checksums import verify_job_files
+    from splittune.job.checksums import verify_access_rules, verify_job_files
     from splittune.job.settings import JobDirectory
     from splittune.operations.graph_check import verify_front_graph
     from splittune.operations.preflight import require_server_resources
@@ -86,6 +86,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     metadata = build_metadata_settings(arguments, job.load_settings().job_id)
     SecretsDirectory(job.secrets_directory).verify_files()
     verify_job_files(job)
+    verify_access_rules(job)
     verify_front_graph(job)
     require_server_resources(
         arguments.data_directory, job, arguments.threads, is_single_server=arguments.single_server

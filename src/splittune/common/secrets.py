@@ -114,20 +114,22 @@ class SecretsDirectory:
     def verify_files(self, accepted_credential: Credential | None = None) -> None:
         """Check keys, certificates and credentials against each other. Raises InvalidInputError or OSError.
 
-        Only `ca.crt` and `signing.json` must exist. accepted_credential is one that the pool has accepted.
+        Only `ca.crt` and `signing.json` must be readable. accepted_credential has passed the pool's check.
         """
         with _report_mismatch(self.ca_certificate_path, "its own signature"):
             authority = x509.load_pem_x509_certificate(self.ca_certificate.encode())
             authority.verify_directly_issued_by(authority)
-        if self.ca_key_path.exists():
-            with _report_mismatch(self.ca_key_path, self.ca_certificate_path):
-                decode_certified_key(self.ca_certificate.encode(), self.ca_key_path.read_bytes())
-        if self.server_certificate_path.exists():
-            with _report_mismatch(self.server_certificate_path, self.ca_certificate_path):
-                content = self.server_certificate_path.read_bytes()
-                decode_certified_key(content, content).certificate.verify_directly_issued_by(authority)
-        signer, paths = self.signer, (self.operator_credential_path, self.monitor_credential_path)
-        credentials = {str(path): read_credential(path) for path in paths if path.exists()}
+        unreadable = contextlib.suppress(FileNotFoundError, PermissionError)
+        encrypted = contextlib.suppress(TypeError)  # That is how `load_pem_private_key` asks for a password.
+        with _report_mismatch(self.ca_key_path, self.ca_certificate_path), unreadable, encrypted:
+            decode_certified_key(self.ca_certificate.encode(), self.ca_key_path.read_bytes())
+        with _report_mismatch(self.server_certificate_path, self.ca_certificate_path), unreadable:
+            content = self.server_certificate_path.read_bytes()
+            decode_certified_key(content, content).certificate.verify_directly_issued_by(authority)
+        signer, credentials = self.signer, {}
+        for path in (self.operator_credential_path, self.monitor_credential_path):
+            with unreadable:
+                credentials[str(path)] = read_credential(path)
         if accepted_credential:
             credentials["the credential that the pool accepts"] = accepted_credential
         for name, credential in credentials.items():

@@ -30,6 +30,7 @@ def has_checksums(job: JobDirectory) -> bool:
 
 def write_checksums(job: JobDirectory) -> None:
     checksums = compute_job_checksums(job)
+    checksums[ACCESS_RULES_FILE_NAME] = hash_file(job.path / ACCESS_RULES_FILE_NAME)
     (job.path / _FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(checksums)) + b"\n")
 
 
@@ -41,13 +42,11 @@ def verify_job_files(job: JobDirectory) -> None:
         lambda name: hash_file(job.bundle_directory / name),
     )
     checksums = _read_checksums(job.path / _FILE_NAME)
-    for path in (job.path / name for name in (*checksums, ACCESS_RULES_FILE_NAME)):
+    for path in (job.path / name for name in checksums):
         if not path.exists() and path.name != bundle.INT8_GRAPH_FILE_NAME:
             raise DamagedFileError(f"{path} is missing; {REMEDY}")
-    read_access_rules(job.path)
     for name, path in _list_files(job).items():
-        if (sha256 := hash_file(path)) != checksums.get(name, sha256):
-            raise DamagedFileError(f"{path} is damaged: it lacks sha256={checksums[name]}; {REMEDY}")
+        _verify_checksum(path, checksums.get(name))
         if name not in checksums and path.suffix == ".safetensors":
             try:
                 safe_open(path, framework="numpy")  # Compares the file's size with its header.
@@ -55,11 +54,24 @@ def verify_job_files(job: JobDirectory) -> None:
                 raise DamagedFileError(f"{path} is damaged: {error}; {REMEDY}") from error
 
 
+def verify_access_rules(job: JobDirectory) -> None:
+    """Like verify_job_files, for the rules that a pool starts with. Only their owner can read them."""
+    path = job.path / ACCESS_RULES_FILE_NAME
+    if not path.exists():
+        raise DamagedFileError(f"{path} is missing; {REMEDY}")
+    _verify_checksum(path, _read_checksums(job.path / _FILE_NAME).get(path.name))
+    read_access_rules(job.path)
+
+
+def _verify_checksum(path: Path, expected_sha256: str | None) -> None:
+    if (sha256 := hash_file(path)) != (expected_sha256 or sha256):
+        raise DamagedFileError(f"{path} is damaged: it lacks sha256={expected_sha256}; {REMEDY}")
+
+
 def _list_files(job: JobDirectory) -> dict[str, Path]:
     paths = [job.back_weights_path, job.bundle_directory / bundle.GRAPH_FILE_NAME]
     paths += job.bundle_directory.glob(bundle.INT8_GRAPH_FILE_NAME)  # An operator may delete it.
     paths += filter(Path.is_file, job.huggingface_directory.rglob("*"))
-    paths.append(job.path / ACCESS_RULES_FILE_NAME)
     if job.load_settings().architecture.has_learned_positions:
         paths.append(job.position_weights_path)
     return {path.relative_to(job.path).as_posix(): path for path in paths}

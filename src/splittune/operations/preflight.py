@@ -24,7 +24,7 @@ from cryptography.exceptions import InvalidSignature
 from splittune.common.errors import SplittuneError
 from splittune.common.machine import count_usable_cores, get_memory_headroom_bytes
 from splittune.common.secrets import SecretsDirectory
-from splittune.job.checksums import verify_job_files
+from splittune.job.checksums import verify_access_rules, verify_job_files
 from splittune.job.server_cost import LARGE_POOL_SERVER_COUNT, estimate_server_cost
 from splittune.job.settings import JobDirectory
 from splittune.operations.graph_check import verify_front_graph
@@ -68,6 +68,7 @@ def check_job(job: JobDirectory) -> Finding:
     secrets.verify_files()
     secrets.create_peer_contexts()
     verify_job_files(job)
+    verify_access_rules(job)
     verify_front_graph(job)
     if all(path.stat().st_mode & stat.S_IRWXO for path in (secrets.path, secrets.signing_key_path)):
         return (

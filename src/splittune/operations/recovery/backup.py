@@ -24,7 +24,7 @@ from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.common.secrets import SecretsDirectory
 from splittune.common.staging import check_directory_is_empty, stage_directory
-from splittune.job.checksums import verify_job_files
+from splittune.job.checksums import verify_access_rules, verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import (
     OperatorClient,
@@ -163,6 +163,7 @@ def _verify_job_copy(
 
 def _verify_job(job: JobDirectory, credential: Credential) -> None:
     verify_job_files(job)
+    verify_access_rules(job)
     secrets = SecretsDirectory(job.secrets_directory)
     secrets.verify_files(credential)
     secrets.create_peer_contexts()
