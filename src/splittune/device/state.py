@@ -35,7 +35,6 @@ TICKET_FILE_NAME = "ticket"
 UPLOAD_LOG_FILE_NAME = "uploads.log"
 RECOVERED_PASS_LOG_FILE_NAME = "recovered-passes.log"
 _ARCHIVE_FILE_NAME = "acks.diverged-{}.log"
-_PASS_ARCHIVE_SUFFIX = ".passes"
 
 logger = logging.getLogger(__name__)
 
@@ -265,7 +264,7 @@ class FrontState(DeviceState):
         """Rename the ack log, so that the directory next opens with no steps. Discard the object after."""
         path = self._directory / _ARCHIVE_FILE_NAME.format(self.chain_hash.hex())
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
-        commit_file(self._directory / RECOVERED_PASS_LOG_FILE_NAME, path.with_suffix(_PASS_ARCHIVE_SUFFIX))
+        commit_file(self._directory / RECOVERED_PASS_LOG_FILE_NAME, _get_pass_archive_path(path))
         logger.warning("Moved the ack log to %s", path)
 
     def _restore_archived_passes(self, records: Sequence[AckRecord]) -> Sequence[AckRecord]:
@@ -294,7 +293,7 @@ class FrontState(DeviceState):
         if path is None or not (shared_records := list(read_shared_records(path))):
             return records
         if self.step_count == 0:
-            self._recovered_passes.copy_passes(path.with_suffix(_PASS_ARCHIVE_SUFFIX), len(shared_records))
+            self._recovered_passes.copy_passes(_get_pass_archive_path(path), len(shared_records))
             self.packer.record_passes(self._recovered_passes.read_keys())
         return [*shared_records, *records[len(shared_records) :]]
 
@@ -339,6 +338,10 @@ class FrontState(DeviceState):
             logger.warning("Ignoring %s: %s", path, error)
             return None
         return front
+
+
+def _get_pass_archive_path(ack_archive_path: Path) -> Path:
+    return ack_archive_path.with_name(ack_archive_path.name.replace("acks", "recovered-passes", 1))
 
 
 def _identify_step(record: AckRecord) -> tuple[int, float]:
