@@ -24,8 +24,8 @@ from splittune.protocol.access import AccessRules, write_access_rules
 from splittune.protocol.control import SetAccessConfirmed, SetPaused
 from splittune.protocol.messages import Grant
 from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings, build_default_prefix
-from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
-from splittune.replication.formats.pool_record import POOL_KEY, encode_record
+from splittune.replication.adapters.metadata.previous_pools import open_previous_pools, retire_pools
+from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
 from splittune.replication.formats.ticket_evidence import read_ticket_position
 from tests.server.test_process import wait_until
 from tests.support.etcd import EtcdCluster
@@ -339,6 +339,25 @@ def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tm
         assert retry_refusals(machines.device.begin_step, "paused").cause == "paused"
         machines.client.execute_command(SetAccessConfirmed())
         machines.device.take_step()
+
+
+def test_incomplete_record_of_a_retired_pool_counts_until_it_is_retired_again(tmp_path):
+    record = PoolRecord(
+        pool_id="pool", job_id="job", base_digest=b"", replaced_by="other", is_incomplete=True
+    )
+
+    async def retire_record(endpoints):
+        async with EtcdMetadataStore(EtcdSettings(endpoints=endpoints, prefix="/first/")) as metadata:
+            await metadata.put(POOL_KEY, encode_record(record))
+        settings = EtcdSettings(endpoints=endpoints, prefix="/second/")
+        async with open_previous_pools(settings, "job") as pools:
+            assert [pool.record for pool in pools] == [record]  # Only it has the pending rollback.
+            await retire_pools(pools, "pool-recovery")
+        async with open_previous_pools(settings, "job") as pools:
+            assert not pools
+
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        asyncio.run(retire_record(tuple(etcd.endpoints)))
 
 
 def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor(machines, tmp_path):

@@ -54,7 +54,8 @@ async def open_previous_pools(
                 job_ids = _add_successor_ids(job_ids, [pool.record for pool in pools])
             pools = [pool for pool in pools if pool.prefix != settings.prefix]
         pools = [pool for pool in pools if pool.record.job_id in job_ids]
-        yield [pool for pool in pools if includes_retired or not pool.record.replaced_by]
+        # An incomplete record may be the only one that shows what its recovery has given up.
+        yield [p for p in pools if includes_retired or not p.record.replaced_by or p.record.is_incomplete]
 
 
 def _add_successor_ids(job_ids: set[str], records: Sequence[PoolRecord]) -> set[str]:
@@ -83,7 +84,9 @@ async def check_pools_stopped(pools: Sequence[PreviousPool]) -> None:
 
 async def retire_pools(pools: Sequence[PreviousPool], history_id: str) -> None:
     for prefix, metadata, record in pools:
-        retired = msgspec.structs.replace(record, format_version=FORMAT_VERSION, replaced_by=history_id)
+        retired = msgspec.structs.replace(
+            record, format_version=FORMAT_VERSION, replaced_by=history_id, is_incomplete=msgspec.UNSET
+        )
         if not await metadata.compare_and_swap(POOL_KEY, encode_record(record), encode_record(retired)):
             raise InvalidInputError(
                 f"the pool with --etcd-prefix {prefix} has changed during the command; stop its servers first"
