@@ -10,7 +10,10 @@
 stopped are still left out and listed, as in 0.3.0. The new check at once showed a second omission: after a disk error, a read skipped the
 last round's records, which are in memory. It now includes them.
 
+An independent, model-labelled test then showed that the last server's backup failed if its disk was read-only, since such a server does not update its
+count. After the timeout, `backup` therefore asks for a new survey.
+
 **Test.** `test_reported_gap_does_not_excuse_steps_that_one_read_has_missed` in `tests/operations/recovery/test_missing_data.py`, and
 `tests/faults/test_last_server_backup.py`.
 
-**Cost.** A backup can wait for the servers' next survey, about a second.
+**Cost.** A backup can wait for the servers' next survey, about a second, or for its timeout if the only disks are read-only.

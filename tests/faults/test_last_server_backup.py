@@ -6,6 +6,7 @@ import pytest
 
 from splittune.operations.downloads import download_file
 from splittune.operations.recovery.backup import create_backup
+from tests.operations.recovery.test_missing_data import erase_second_and_third_steps
 from tests.support.faults.deployment import TIMEOUT_SECONDS
 
 
@@ -41,6 +42,16 @@ def test_lost_history_is_reported_and_prevents_no_backup(waiting_deployment, tmp
 
     assert backup.step_count == waiting_deployment.read_record().step_count
     assert backup.missing_step_ranges[0][0] == 1
+
+
+def test_lost_history_prevents_no_backup_although_the_status_omits_it(
+    waiting_deployment, tmp_path, monkeypatch
+):
+    """A server with a read-only disk does not update that figure."""
+    monkeypatch.setattr("splittune.operations.recovery.backup.count_missing_steps", lambda _: 0)
+    erase_second_and_third_steps(waiting_deployment, 0)
+
+    assert back_up_survivor(waiting_deployment, tmp_path / "backup").missing_step_ranges == [(2, 3)]
 
 
 def test_pin_that_is_lost_during_the_backup_is_reported(deployment, tmp_path, monkeypatch):

@@ -175,16 +175,19 @@ def _download_history(
 ) -> list[StepRange]:
     """Write steps 1 to step_count, and return the inclusive ranges that the pool lacks."""
     gaps: list[StepRange] = []
-    missing_count = 0
+    missing_count = surveyed_count = 0
     with path.open("wb") as file:
         for first_step_number in range(1, step_count + 1, MAX_STEP_RECORDS_PER_REQUEST):
             count = min(MAX_STEP_RECORDS_PER_REQUEST, step_count + 1 - first_step_number)
             deadline = time.monotonic() + timeout_seconds
             # A read also omits the steps of a holder that is restarting, or whose answer was lost.
-            while len(records := client.read_available_steps(first_step_number, count)) < count and (
-                missing_count + count - len(records) > count_missing_steps(client.get_status())
-            ):
-                if time.monotonic() > deadline:
+            while len(records := client.read_available_steps(first_step_number, count)) < count:
+                total_count = missing_count + count - len(records)
+                if total_count <= surveyed_count or total_count <= count_missing_steps(client.get_status()):
+                    break
+                if time.monotonic() > deadline:  # A server with a read-only disk surveys only on request.
+                    if total_count <= (surveyed_count := client.get_history_holders().missing_step_count):
+                        break
                     raise OperatorUnavailableError(
                         f"the pool sent only {len(records)} of {count=} steps from {first_step_number=} "
                         f"within {timeout_seconds=:g}, and does not report the others as lost"
