@@ -12,4 +12,4 @@ returning holder has caught up, so that a server which never does cannot hide th
 
 **Test.** `test_pin_is_not_missing_while_a_restarted_pool_loads_its_ledgers`.
 
-**Cost.** During an outage, a server that cannot load its ledger hides this warning.
+**Cost.** None, since [1142](1142-an-outage-prevented-a-backup-without-the-pin.md) limited this to servers that have the file.

@@ -155,6 +155,9 @@ class CheckpointStore:
                 f"{self.directory} has {missing_bytes=} for a pinned checkpoint beside a full round log"
             )
 
+    def list_durable_sha256s(self) -> list[str]:
+        return sorted(self._durable_sha256s)
+
     def has_pinned_file(self) -> bool:
         """Return whether a checkpoint is pinned and this server has a durable copy."""
         pinned = self._member.ledger.control.pinned_checkpoint

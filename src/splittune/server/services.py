@@ -145,6 +145,7 @@ async def open_services(
             network=network,
             front_end=front_end,
             has_pinned_checkpoint=checkpoints.has_pinned_file,
+            list_checkpoint_sha256s=checkpoints.list_durable_sha256s,
         )
         heldout_curve = HeldoutCurve(metadata)
         yield Services(

@@ -208,7 +208,7 @@ def test_pin_that_commits_during_a_collection_is_not_missing(run_with_server):
 
 @pytest.mark.parametrize("is_serving", [False, True])
 def test_pin_is_not_missing_while_a_restarted_pool_loads_its_ledgers(run_with_server, is_serving):
-    """A server that cannot catch up must not hide the warning of a serving pool."""
+    """A server that cannot catch up must not hide the warning if it lacks the file, or the pool serves."""
 
     @run_with_server
     async def restart_pool(server):
@@ -217,6 +217,8 @@ def test_pin_is_not_missing_while_a_restarted_pool_loads_its_ledgers(run_with_se
         server.member_status = replace(server.member_status, committed_version=server.member.ledger.version)
         server.member.is_serving, server.member.history_repair.has_starting_peer = is_serving, True
         server.peer_fields = {"state": MemberState.CATCHING_UP, "pinned_checkpoint": None}
+        assert "missing_checkpoint" in await server.list_warning_kinds()
+        server.peer_fields["checkpoint_sha256s"] = ["0" * 64]
         assert ("missing_checkpoint" in await server.list_warning_kinds()) == is_serving
         server.peer_fields = {"state": MemberState.JOINING}
         assert "missing_checkpoint" in await server.list_warning_kinds()

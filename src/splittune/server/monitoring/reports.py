@@ -29,6 +29,7 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=4):
     window_seconds: float
     request_periods: list[tuple[float, float]]  # See `ServerStatistics.list_request_periods`.
     pinned_checkpoint: PinnedCheckpoint | None  # To which `figures.has_pinned_checkpoint` refers.
+    checkpoint_sha256s: list[str] = []  # Of its durable files, whichever its ledger pins.
     site_refusal_counts: dict[str, int]
     conflict_counts: dict[str, int] = {}  # By device id; see `server.sequence_conflicts`.
     repeated_sequences: dict[str, frozenset[int]] = {}  # Likewise.
@@ -44,6 +45,7 @@ class ServerReporter:
     network: TcpNetwork
     front_end: FrontEndSupervisor
     has_pinned_checkpoint: Callable[[], bool]
+    list_checkpoint_sha256s: Callable[[], list[str]] = list
 
     def get_job_state(self) -> JobState:
         if not self.member.is_serving:
@@ -103,6 +105,7 @@ class ServerReporter:
             window_seconds=window_seconds,
             request_periods=statistics.list_request_periods(),
             pinned_checkpoint=self.member.ledger.control.pinned_checkpoint,
+            checkpoint_sha256s=self.list_checkpoint_sha256s(),
             site_refusal_counts=dict(statistics.site_refusal_counts),
             conflict_counts=statistics.conflicts.get_counts(),
             repeated_sequences=statistics.conflicts.get_repeated_sequences(),

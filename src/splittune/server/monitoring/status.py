@@ -185,6 +185,7 @@ class StatusCollector:
             status = msgspec.structs.replace(
                 status, epoch=None, version=None, step_count=None, copy_count=None
             )
+        pinned_sha256 = status.pinned_checkpoint.sha256 if status.pinned_checkpoint else None
         warnings = find_warnings(
             status,
             stalled_seconds=self._compute_stalled_seconds(reports),
@@ -194,7 +195,7 @@ class StatusCollector:
             is_pin_changing=any(
                 report.pinned_checkpoint != status.pinned_checkpoint
                 for report in reports
-                if state is JobState.UNAVAILABLE
+                if (state is JobState.UNAVAILABLE and pinned_sha256 in report.checkpoint_sha256s)
                 or report.state == MemberState.SERVING
                 or report.member_id == self._info.member_id
             ),
