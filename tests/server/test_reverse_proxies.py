@@ -146,7 +146,9 @@ def test_device_and_operator_work_through_nginx(pool, ports, tmp_path, site):
         "keep-alive",
         pytest.param(
             "header-order",
-            marks=pytest.mark.xfail(strict=True, reason="the request equals a direct one (journal/0799)"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="the request equals a direct one (journal/0799)"
+            ),
         ),
     ],
 )
@@ -165,7 +167,9 @@ def test_device_of_release_0_2_0_trains_through_nginx_that_adds_no_header(pool, 
         deadline = time.monotonic() + 300
         while process.poll() is None and not count_events("timeout") and time.monotonic() < deadline:
             time.sleep(0.2)
-        assert (count_events("submit"), count_events("timeout"), process.poll()) == (2, 0, 0)
+        if count_events("timeout"):
+            raise TimeoutError(f"the device has recorded a timeout: {event_path.read_text()}")
+        assert (count_events("submit"), process.poll()) == (2, 0)
 
 
 def test_device_trains_through_terminating_haproxy(pool, ports, tmp_path):
