@@ -87,7 +87,8 @@ class FirstPassMetrics(msgspec.Struct, frozen=True, kw_only=True):
     accuracy: float  # Percent of next tokens.
     token_count: int  # All first-pass tokens so far.
     best_loss: float | None  # The minimum of loss; None until there are enough tokens.
-    trimmed_loss: float | None = None  # During a rise, the lowest loss without one of 8 device groups.
+    trimmed_loss: float | None = None  # During a rise, the least risen loss without one of 8 device groups.
+    trimmed_best_loss: float | None = None  # Its minimum before the rise, and at most best_loss.
     repeated_loss: float | None  # Of the latest notes on a later pass.
     age_seconds: float  # Since the last first-pass token.
     age_versions: int

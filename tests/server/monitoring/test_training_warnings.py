@@ -28,7 +28,7 @@ class Training:
         self.heldout_losses = []
         self.rng = np.random.default_rng(0)
         self.missing_step_numbers = range(0)
-        self._records = []
+        self._records = self.ledger.last_records[:0]
         for loss in [*np.linspace(6, 3, 10), *[3] * 10]:
             self.commit_steps(self.build_steps(loss))
 
@@ -43,12 +43,12 @@ class Training:
 
     def commit_steps(self, steps, unix_time=1000.0):
         commit_round(self.ledger, steps, unix_time)
-        self._records.append(self.ledger.last_records)
+        self._records = np.concatenate([self._records, self.ledger.last_records])
 
     async def read_steps(self, first_step_number, count):
         if first_step_number in self.missing_step_numbers:
             raise PoolUnavailableError(f"no member holds {first_step_number=}")
-        return np.concatenate(self._records)[first_step_number - 1 :][:count]
+        return self._records[first_step_number - 1 :][:count]
 
     def build_status(self, unix_time=1000.0):
         ledger = self.ledger
@@ -161,22 +161,47 @@ def test_site_whose_unfamiliar_text_is_learned_slowly_is_not_named(training):
     assert training.get_warnings() == {}
 
 
-def test_one_device_with_other_text_raises_no_regression(training):
-    for index in range(600):
-        steps = training.build_steps(3.0, device_count=int(index % 5 == 4))
-        training.commit_steps([ScoredStep("other-text", "first", 5.0), *steps])
-        if index % 20 == 0:
-            assert training.get_warnings() == {}
-    assert training.build_status().sites[0].first_pass.loss > 4.5
-
-
-def test_one_device_with_other_text_raises_no_overfitting(training):
-    for _ in range(5):
+@pytest.mark.parametrize("has_memorized_notes", [False, True])
+def test_one_device_with_other_text_raises_no_regression_or_overfitting(training, has_memorized_notes):
+    for _ in range(5 * has_memorized_notes):
         training.commit_steps(training.build_steps(1.0, unseen_token_count=0))
     for index in range(600):
-        steps = training.build_steps(3.0, device_count=int(index % 5 == 4))
+        steps = training.build_steps(3.0, device_count=int(index % 3 == 2))
         training.commit_steps([ScoredStep("other-text", "first", 5.0), *steps])
-    assert training.get_warnings() == {}
+        assert training.get_warnings() == {}
+    assert training.build_status().sites[0].first_pass.loss > 4.2
+
+
+def test_other_devices_refute_a_rise_from_256_recent_tokens_on(training):
+    for _ in range(300):
+        training.commit_steps([ScoredStep("other-text", "first", 6.0, device_key=1)])
+    for step_count, expected_kinds in (7, ["regression"]), (2, []):  # Of 32 tokens, which decay slowly.
+        steps = [
+            ScoredStep(str(key), "first", 3.0, device_key=key) for key in range(2, 2 + 8 * step_count, 8)
+        ]
+        training.commit_steps([ScoredStep("other-text", "first", 6.0, device_key=1), *steps])
+        assert list(training.get_warnings()) == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("easy_loss", "hard_loss", "expected_kinds"), [(2.9, 5.0, ["regression"]), (1.65, 6.0, [])]
+)
+def test_device_with_easier_notes_is_compared_with_its_own_best(
+    training, easy_loss, hard_loss, expected_kinds
+):
+    for losses in [(1.65, 3.7)] * 200 + [(easy_loss, hard_loss)] * 200:
+        training.commit_steps(
+            [ScoredStep(str(key), "second", loss, device_key=key) for key, loss in enumerate(losses, 1)]
+        )
+    assert list(training.get_warnings()) == expected_kinds
+
+
+def test_device_that_starts_during_a_rise_does_not_refute_it(training):
+    for losses in [[3.0]] * 200 + [[7.0]] * 20 + [[7.0, 3.0]] * 300:
+        training.commit_steps(
+            [ScoredStep(str(key), "second", loss, device_key=key) for key, loss in enumerate(losses, 1)]
+        )
+    assert list(training.get_warnings()) == ["regression"]
 
 
 @pytest.mark.parametrize("device_keys", [[1], [1, 9], [1, 2]])
@@ -263,6 +288,18 @@ def test_gap_in_the_step_history_does_not_change_the_divergence_warning(training
 
     assert list(training.get_warnings()) == expected_kinds == ["divergence"] * (loss > 6)
     assert (curve[0] in training.build_status().health.loss_curve) == (first_step_number > 1)
+
+
+def test_gap_just_before_the_last_point_does_not_hide_the_divergence_of_few_devices(training):
+    first_step_number = training.ledger.step_count - 100
+    for _ in range(200):
+        training.commit_steps(training.build_steps(7.5, device_count=5, unseen_token_count=0))
+    last_missing_point = training.build_status().health.loss_curve[-3]
+    assert list(training.get_warnings()) == ["divergence"]
+
+    training.missing_step_numbers = range(first_step_number, last_missing_point.step_number)
+
+    assert list(training.get_warnings()) == ["divergence"]
 
 
 def test_noise_in_the_scalars_of_all_devices_is_reported(training):

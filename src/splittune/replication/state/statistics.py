@@ -60,12 +60,23 @@ _STORED_SITE_DTYPE = np.dtype(
         ("outlier_score", "<i8"),  # A cumulative-sum test over rounds in which most steps are far outlying.
     ]
 )
+# The first-pass loss of a site without one group of its devices.
+_TRIMMED_DTYPE = np.dtype(
+    [
+        ("token_count", "<f8"),  # This and the next two are as in _MEAN_DTYPE.
+        ("weight", "<f8"),
+        ("loss_sum", "<f8"),
+        ("best_loss", "<f8"),  # The minimum of that mean outside the site's rises; 0 until _MIN_BEST_TOKENS.
+        ("rise_weight", "<f8"),  # This and the next cover only the tokens since the start of the site's rise.
+        ("rise_loss_sum", "<f8"),
+    ]
+)
 # `_State` holds the further fields separately, so that earlier releases can read it.
 _SITE_DTYPE = np.dtype(
     [
         *_STORED_SITE_DTYPE.descr,
         # Element i omits the devices whose key has the remainder i. See `_add_trimmed_tokens`.
-        ("trimmed", _MEAN_DTYPE, (_DEVICES_PER_SITE,)),
+        ("trimmed", _TRIMMED_DTYPE, (_DEVICES_PER_SITE,)),
         ("outlier_baseline", "<f8"),  # The training loss when outlier_score last started to count.
     ]
 )
@@ -253,10 +264,17 @@ class TrainingStatistics:
     ) -> None:
         """Only tokens since the start of a rise can refute it, and they decay with the whole site's."""
         unseen, trimmed = self.sites["unseen"], self.sites["trimmed"]
-        decays = _compute_decays(unseen, site_token_counts)
-        has_risen = compute_means(unseen) > _MIN_RISE_RATIO * self.sites["best_unseen_loss"]
+        best_losses = self.sites["best_unseen_loss"]
+        has_risen = ((best_losses > 0) & (compute_means(unseen) > _MIN_RISE_RATIO * best_losses))[:, None]
+        rise_decays = _compute_decays(unseen, site_token_counts)[:, None] * has_risen
+        trimmed["token_count"] += token_counts
+        decays = _compute_decays(trimmed, token_counts)
         for name, values in (("weight", token_counts), ("loss_sum", loss_sums)):
-            trimmed[name] = trimmed[name] * (decays * has_risen)[:, None] + values
+            trimmed[name] = trimmed[name] * decays + values
+            trimmed[f"rise_{name}"] = trimmed[f"rise_{name}"] * rise_decays + values
+        trimmed["best_loss"] = np.where(
+            has_risen, trimmed["best_loss"], _lower_best_losses(trimmed, trimmed["best_loss"])
+        )
 
     def _restart_outlier_scores(self) -> None:
         """Name no site while the model learns its text. The loss of wrong labels soon stops falling."""
@@ -271,9 +289,7 @@ class TrainingStatistics:
         sites = self.sites
         is_due = (sites["initial_loss"] == 0) & (sites["training"]["token_count"] >= _INITIAL_TOKENS)
         np.copyto(sites["initial_loss"], compute_means(sites["training"]), where=is_due)
-        losses, best_losses = compute_means(sites["unseen"]), sites["best_unseen_loss"]
-        is_best = (best_losses == 0) | (losses < best_losses)
-        np.copyto(best_losses, losses, where=is_best & (sites["unseen"]["token_count"] >= _MIN_BEST_TOKENS))
+        sites["best_unseen_loss"] = _lower_best_losses(sites["unseen"], sites["best_unseen_loss"])
 
     def _add_samples(self, records: StepRecords, rows: npt.NDArray[np.void]) -> None:
         indexes = np.flatnonzero(~np.isnan(rows["linearized_scalar"]) & is_uploaded(records))
@@ -289,10 +305,26 @@ def compute_means(means: npt.NDArray[np.void], field: str = "loss_sum") -> _Floa
     return np.asarray(means[field] / np.maximum(means["weight"], 1))
 
 
-def compute_trimmed_loss(site_row: np.void) -> float | None:
-    """Return the lowest first-pass loss without one group of devices, or None if tokens are too few."""
-    means = site_row["trimmed"][["loss_sum", "weight"]].tolist()
-    return min((total / weight for total, weight in means if weight >= _MIN_REFERENCE_TOKENS), default=None)
+def compute_trimmed_losses(site_row: np.void) -> tuple[float, float] | None:
+    """Return the first-pass loss and its baseline, without the group of devices that explains a rise best.
+
+    The baseline is at most the site's, since the devices that had the best loss may have been others.
+    Returns None if the tokens during the rise, or before it, are too few.
+    """
+    rows = site_row["trimmed"][["rise_loss_sum", "rise_weight", "best_loss"]].tolist()
+    candidates = [
+        (loss_sum / weight, baseline)
+        for loss_sum, weight, best_loss in rows
+        if weight >= _MIN_REFERENCE_TOKENS
+        and (baseline := min(best_loss, float(site_row["best_unseen_loss"])))
+    ]
+    return min(candidates, key=lambda losses: losses[0] / losses[1], default=None)
+
+
+def _lower_best_losses(means: npt.NDArray[np.void], best_losses: _Floats) -> _Floats:
+    losses = compute_means(means)
+    is_best = ((best_losses == 0) | (losses < best_losses)) & (means["token_count"] >= _MIN_BEST_TOKENS)
+    return np.where(is_best, losses, best_losses)
 
 
 def _decode_sites(state: _State) -> npt.NDArray[np.void]:
@@ -300,7 +332,7 @@ def _decode_sites(state: _State) -> npt.NDArray[np.void]:
     sites = np.zeros(len(stored_sites), _SITE_DTYPE)
     sites[_STORED_SITE_FIELDS] = stored_sites
     if state.trimmed_means:
-        sites["trimmed"] = np.frombuffer(state.trimmed_means, _MEAN_DTYPE).reshape(len(sites), -1)
+        sites["trimmed"] = np.frombuffer(state.trimmed_means, _TRIMMED_DTYPE).reshape(len(sites), -1)
         sites["outlier_baseline"] = np.frombuffer(state.outlier_baselines, "<f8")
     return sites
 

@@ -20,7 +20,7 @@ from splittune.replication.state.outliers import WARNING_SCORE_THRESHOLD
 from splittune.replication.state.statistics import (
     POOL_INDEX,
     SITE_WARNING_SCORE_THRESHOLD,
-    compute_trimmed_loss,
+    compute_trimmed_losses,
 )
 
 _MAX_LISTED_DEVICE_COUNT = 100
@@ -97,11 +97,13 @@ def _build_first_pass(row: np.void, version: int, unix_time: float) -> FirstPass
     unseen = row["unseen"]
     if not unseen["token_count"]:
         return None
+    trimmed_loss, trimmed_best_loss = compute_trimmed_losses(row) or (None, None)
     return FirstPassMetrics(
         loss=float(unseen["loss_sum"] / unseen["weight"]),
         accuracy=float(100 * unseen["correct_sum"] / unseen["weight"]),
         token_count=int(unseen["token_count"]),
-        trimmed_loss=compute_trimmed_loss(row),
+        trimmed_loss=trimmed_loss,
+        trimmed_best_loss=trimmed_best_loss,
         best_loss=float(row["best_unseen_loss"]) or None,
         repeated_loss=_compute_mean(row["repeated"]),
         age_seconds=_compute_age(unseen["unix_time"], unix_time) or 0.0,

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from splittune.protocol.status import PoolStatus, PoolWarning, SiteStatus, TrainingHealth, WarningKind
 from splittune.replication.state.statistics import MAX_LOSS_NATS, OTHER_SITES
-from splittune.server.monitoring.curves import has_first_point
+from splittune.server.monitoring.curves import compute_stride_steps, has_first_point
 
 _MIN_SCALAR_AGREEMENT = 0.7
 # A loss has risen if it exceeds ratio * baseline + margin in nats (journal/0176).
@@ -68,10 +68,12 @@ def _describe_divergence(health: TrainingHealth, sites: Sequence[SiteStatus]) ->
     baseline = min(max(initial_losses), MAX_LOSS_NATS)  # The first point may already cover diverged rounds.
     last_point = health.loss_curve[-1]
     point_count = 1 if last_point.device_count >= _MIN_CONCLUSIVE_DEVICE_COUNT else _DIVERGENCE_POINT_COUNT
+    stride = compute_stride_steps(last_point.step_number)
     if all(
         point.device_count >= _MIN_MEDIAN_DEVICE_COUNT
         and _has_risen(point.median_loss, baseline, _DIVERGENCE_LIMIT)
         for point in health.loss_curve[-point_count:]
+        if point.step_number >= last_point.step_number - (point_count - 1) * stride  # Else a gap follows it.
     ):
         return f"the median device's loss is {last_point.median_loss:.3f}, above the initial {baseline:.3f}"
     losses = [point.loss for point in health.heldout_curve]
@@ -112,11 +114,13 @@ def _check_first_pass_losses(sites: Sequence[SiteStatus]) -> Iterator[PoolWarnin
             continue
         name = f"site {site.site!r} ({figures.best_loss:.2f} to {figures.loss:.2f})"
         is_memorized = (figures.repeated_loss or math.inf) < _MAX_MEMORIZED_LOSS_RATIO * figures.best_loss
+        losses = [(figures.loss, figures.best_loss)]
         # A rise at only one device shows other text, and no change of the model.
-        loss = min(figures.loss, figures.trimmed_loss or math.inf)
-        if is_memorized and _has_risen(loss, figures.best_loss, _SITE_OVERFITTING_LIMIT):
+        if figures.trimmed_loss is not None and figures.trimmed_best_loss is not None:
+            losses.append((figures.trimmed_loss, figures.trimmed_best_loss))
+        if is_memorized and all(_has_risen(*pair, _SITE_OVERFITTING_LIMIT) for pair in losses):
             overfitted.append(name)
-        elif has_regressed(loss, figures.best_loss):
+        elif all(has_regressed(*pair) for pair in losses):
             regressed.append(name)
     if overfitted:
         message = f"first-pass loss rose at {join_names(overfitted)}, while repeated notes score far better"
