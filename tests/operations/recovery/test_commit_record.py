@@ -14,6 +14,7 @@ from splittune.operations.recovery.commit_record import (
     select_last_round,
 )
 from splittune.operations.recovery.log_report import EntryReport, LogReport
+from splittune.protocol.control import RecordRollback
 from splittune.replication.adapters.metadata.previous_pools import PreviousPool
 from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.replication.formats.placement import place_tiles
@@ -234,6 +235,28 @@ def test_recovery_behind_the_ticket_of_a_stop_needs_both_confirmations(tmp_path,
     record = asyncio.run(recover_into_new_store(*arguments, allows_loss=is_behind_ticket))
 
     assert record.pending_rollback.suspends_access == is_behind_ticket
+
+
+@pytest.mark.parametrize("suspends_access", [False, True])
+def test_recovery_that_ends_another_pools_stop_keeps_a_pending_suspension(tmp_path, suspends_access):
+    command = RecordRollback(previous_timeline=None, timeline=5, suspends_access=suspends_access)
+    own = PoolRecord(pool_id="pool", job_id="job", base_digest=b"", pending_rollback=command)
+    stopped = PoolRecord(
+        pool_id="other",
+        job_id="job",
+        base_digest=b"",
+        version=1,
+        step_count=1,
+        timeline=1,
+        is_rolled_back=True,
+    )
+
+    async def recover_pool():
+        async with SqliteMetadataStore(tmp_path / "new") as store:
+            await store.put(POOL_KEY, encode_record(own.commit_round(LATEST)))
+        return await recover_into_new_store(tmp_path, stopped)
+
+    assert asyncio.run(recover_pool()).pending_rollback.suspends_access == suspends_access
 
 
 def test_second_recovery_keeps_the_ticket_limit(tmp_path):

@@ -312,12 +312,13 @@ def _build_rollback(
 
     A recovery that knows of no loss keeps the timeline, so that a ticket still reveals outdated reports.
     """
+    kept_records = [old for old in old_records if old.pool_id == record.pool_id and old not in abandoned]
+    commands = [old.pending_rollback for old in kept_records if old.pending_rollback]
     if not abandoned:
-        commands = (old.pending_rollback for old in old_records if old.pool_id == record.pool_id)
-        return next((command for command in commands if command), None)
+        return next(iter(commands), None)
     timeline = max(time.time_ns(), *((old.timeline or 0) + 1 for old in (record, *abandoned)))
     # Only a higher version tells the tickets of still later disks from those of the abandoned records.
-    suspends_access = not all(
+    suspends_access = any(command.suspends_access for command in commands) or not all(
         old.has_unconfirmed_rollback
         and old.version <= record.version
         and old.job_id == record.job_id
