@@ -11,6 +11,7 @@ from tests.simulation.harness import Simulation
 from tests.simulation.test_disk_monitoring import become_idle, break_disk, restart_without_disks
 from tests.simulation.test_history_handover import stop_servers
 from tests.simulation.test_history_shares import add_server
+from tests.simulation.test_planned_stops import recover_without_disks
 from tests.simulation.test_scenarios import run_after_warm_up
 
 
@@ -87,8 +88,11 @@ def test_stop_does_not_count_the_disk_of_a_server_that_stopped_earlier(server_co
         restart_without_disks(simulation, names[1:])
 
 
+@pytest.mark.parametrize("is_store_lost", [False, True])
 @pytest.mark.parametrize("stop_delay_seconds", [None, 0, 5])
-def test_server_with_a_failed_disk_saves_the_model_although_it_missed_an_empty_round(stop_delay_seconds):
+def test_server_with_a_failed_disk_saves_the_model_although_it_missed_an_empty_round(
+    stop_delay_seconds, is_store_lost
+):
     simulation = Simulation(7)
 
     @run_after_warm_up(simulation)
@@ -110,7 +114,10 @@ def test_server_with_a_failed_disk_saves_the_model_although_it_missed_an_empty_r
         simulation.disks["s0"].is_failed = False
         await simulation.wait_until(lambda: count_real_copies(simulation))
         await stop_servers(simulation, ["s0"])
-        restart_without_disks(simulation, [])
+        if is_store_lost:
+            await recover_without_disks(simulation, ["s1", "s2"])
+        else:
+            restart_without_disks(simulation, [])
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

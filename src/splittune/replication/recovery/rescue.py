@@ -43,6 +43,8 @@ class VersionRescue:
         while True:
             previous_version = context.view.record.version
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            if context.disk.error and self._has_current_content():
+                await self._cache_manifest(context.view.record)
             record, heartbeats = context.view.record, context.peers.get_heartbeats()
             copy_count = self._count_copies(heartbeats)
             lacks_copies = copy_count < min(COPY_COUNT, len(record.holders)) or (
@@ -118,6 +120,11 @@ class VersionRescue:
         view, version = self._context.view, self._context.replica.version
         records = () if view.record.has_holder(self._context.info.member_id) else view.equivalent_records
         return next((record for record in records if record.version == version), view.record)
+
+    async def _cache_manifest(self, record: PoolRecord) -> None:
+        """A member with a failed disk logs no empty round, and the peers that did may be lost next."""
+        if manifest := await self._fetch_manifest(record):
+            self._context.committed_log.cache_manifest(record.get_round_entry(record.version), manifest)
 
     async def _fetch_manifest(self, record: PoolRecord) -> bytes:
         """Return record's manifest from memory, or if a peer sends it soon. `recover-metadata` needs it."""
