@@ -14,7 +14,9 @@ If all staying members end before they have recorded the stop, it counts as one 
 then starts alone continues, because that is how the pool survives the loss of the other zone.
 
 At first any running server of the other zone prevented that record, even one with a failed disk. A further independent test found that.
+Another found that the warning took its zone and its count for `shrink` from the record's members, so `shrink` refused the count. Both now come from the running servers.
 
-**Test.** The last three tests of `tests/simulation/test_planned_stops.py`.
+**Test.** The last four tests of `tests/simulation/test_planned_stops.py`.
 
-**Cost.** A new server of the remaining zone joins only after `shrink`. A holder sends heartbeats for 0.4 peer timeouts before it exits.
+**Cost.** A new server of the remaining zone joins only after `shrink`. That also holds after a stop of all servers in turn, and if a failure
+ends a zone one of whose members has stopped as planned. A holder sends heartbeats for 0.4 peer timeouts before it exits.

@@ -1,6 +1,7 @@
 """A planned stop leaves as many copies and zones as there were, however its signals are spread."""
 
 import asyncio
+import re
 
 import pytest
 
@@ -193,7 +194,8 @@ def test_new_server_does_not_resume_a_zone_that_a_planned_stop_left_below_the_mi
         assert await member.wait_until_current() == simulation.record.version
         assert simulation.record.step_count == step_count and "zone='zone0'" in member.stopped_zone_warning
         if remedy == "shrink":
-            request = ShrinkRequest(server_count=len(early_names) + 1, epoch=simulation.record.epoch)
+            advised_count = int(re.search(r"--server-count (\d+)", member.stopped_zone_warning)[1])
+            request = ShrinkRequest(server_count=advised_count, epoch=simulation.record.epoch)
             await member.shrink_pool(request)
         elif remedy == "same zone":
             simulation.zones[name := simulation.record.stopped_zone_member_ids[0]] = "zone0"
@@ -223,6 +225,19 @@ def test_stop_of_a_zone_counts_although_the_other_one_cannot_form_an_epoch_meanw
         await asyncio.sleep(30)
         assert simulation.record.step_count == step_count
         restart_without_disks(simulation, [name for name in simulation.names if name not in early_names])
+
+
+def test_warning_names_the_running_zone_if_a_failure_has_completed_the_stop_of_another():
+    simulation = Simulation(2, min_member_count=3)
+    simulation.zones["s2"] = "late"
+
+    @run_after_warm_up(simulation)
+    async def stop_one_and_kill_one():
+        await stop_servers(simulation, ["s1"])
+        simulation.kill_process("s0")
+        await asyncio.sleep(2)
+        assert re.search("zone='late'.*count 1`", simulation.processes["s2"].member.stopped_zone_warning)
+        restart_without_disks(simulation, [])
 
 
 def test_shrink_resumes_a_zone_that_a_planned_stop_left_below_the_minimum():

@@ -148,7 +148,7 @@ class Member:
     @property
     def stopped_zone_warning(self) -> str:
         """See `copies.describe_stopped_zone`."""
-        return describe_stopped_zone(self._context.view.record)
+        return describe_stopped_zone(self._context)
 
     @property
     def history_id(self) -> str:

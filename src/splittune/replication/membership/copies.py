@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Mapping, Sequence
+from statistics import mode
 
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.operator import PoolSize, ShrinkRequest
@@ -79,16 +80,17 @@ def list_unrecorded_stops(context: MemberContext) -> tuple[str, ...]:
     return tuple(member.member_id for member in record.members if member.zone != zone and member in infos)
 
 
-def describe_stopped_zone(record: PoolRecord) -> str:
-    """Return why record's members commit no step and no command, or an empty string (journal/0881)."""
-    if not record.stopped_zone_member_ids:
+def describe_stopped_zone(context: MemberContext) -> str:
+    """Return why the members commit no step and no command, or an empty string (journal/0881)."""
+    if not (stopped_ids := context.view.record.stopped_zone_member_ids):
         return ""
-    members = [
-        m for m in record.members or record.holders if m.member_id not in record.stopped_zone_member_ids
-    ]
+    # `shrink_pool` counts the running servers, which the record's members need not be.
+    zones = [peer.info.zone for peer in context.peers.get_heartbeats().values() if not peer.is_leaving]
+    if not (zones and context.history.is_leaving):
+        zones.insert(0, context.info.zone)
     return (
-        f"the planned stop of {', '.join(record.stopped_zone_member_ids)} has left only "
-        f"zone={members[0].zone!r}, so {describe_zone_remedy(len(members))}"
+        f"the planned stop of {', '.join(stopped_ids)} has left only "
+        f"zone={mode(zones)!r}, so {describe_zone_remedy(len(zones))}"
     )
 
 
