@@ -180,7 +180,7 @@ class RecordChecker:
             + [
                 (item.received_time, item.response["version"])
                 for item in self._exchanges
-                if "version" in item.response
+                if item.response.get("version") is not None
             ]
         )
         for versions in (parent_versions, [step["scored_version"] for step in self._steps]):

@@ -47,7 +47,8 @@ def hash_payload(payload: dict) -> bytes:
     parts = [payload[name] for name in ("note_lengths", "labels", "plus", "minus")]
     parts += [b"int8"] if payload.get("encoding") == "int8" else []
     digest = hashlib.sha256(b"".join(struct.pack("<I", len(part)) + part for part in parts)).digest()
-    return digest[:8] + (payload.get("pass_marker") or digest[8:16])
+    marker = payload.get("pass_marker") or b""
+    return digest[: 16 - len(marker)] + marker
 
 
 def digest_tensors(tensors: dict[str, np.ndarray]) -> str:

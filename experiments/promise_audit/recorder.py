@@ -107,7 +107,7 @@ class Recorder:
         else:
             exchange.response = {"content": content}
         self.ack_count += exchange.response.get("type") == "ack"
-        self.max_version = max(self.max_version, exchange.response.get("version", 0))
+        self.max_version = max(self.max_version, exchange.response.get("version") or 0)
         return exchange
 
     def _summarize_checkpoint(self, content: bytes) -> dict:
