@@ -7,9 +7,12 @@ of a device that the third had revoked.
 
 **Cause.** A confirmation retired only the direct predecessor ([0517](0517-retiring-the-predecessor.md)), which had retired nothing.
 
-**Fix.** A successor's servers name its predecessor in etcd. A confirmation follows those names through every job that was never confirmed. Two
-successors of one job still do not retire each other, since neither replaces the other.
+**Fix.** A successor's servers name its predecessor in etcd. A confirmation follows those names through every job that was never confirmed.
 
-**Test.** `test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor` in `tests/operations/recovery/test_documented_procedures.py`.
+A further such test showed the same effect for two successors of one job. The second now retires the first too, unless that is running: 0.3.0 allowed
+two of them side by side.
+
+**Test.** `test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor` and the test after it, in
+`tests/operations/recovery/test_documented_procedures.py`.
 
 **Cost.** One etcd key. A pool that an earlier release ran does not write it.

@@ -66,6 +66,7 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
                         async with open_previous_pools(settings, job_id) as pools:
                             if upgrade_version is None or await _are_pools_stopped(pools):
                                 await _retire_with_predecessors(pools, settings, member.history_id)
+                        await _retire_other_successors(job_id, member, settings)
                         await metadata.put(_DONE_KEY, job_id.encode())
                 break
             except (InvalidInputError, MetadataUnavailableError) as error:
@@ -82,6 +83,14 @@ async def _retire_with_predecessors(
             async with open_previous_pools(settings, job_id.decode()) as earlier_pools:
                 await _retire_with_predecessors(earlier_pools, settings, history_id)
     await retire_pools(pools, history_id)
+
+
+async def _retire_other_successors(job_id: str, member: Member, settings: EtcdSettings) -> None:
+    """Retire the stopped pools that have replaced job_id before. A running one may serve another fleet."""
+    async with open_previous_pools(settings, job_id, includes_successors=True) as pools:
+        for pool in pools:
+            if pool.record.job_id not in (job_id, member.ledger.job_id) and await _are_pools_stopped([pool]):
+                await retire_pools([pool], member.history_id)
 
 
 def _is_confirmed_after(control: JobControl, version: int | None) -> bool:

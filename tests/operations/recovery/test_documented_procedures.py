@@ -25,7 +25,7 @@ from splittune.protocol.control import SetAccessConfirmed, SetPaused
 from splittune.protocol.messages import Grant
 from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings, build_default_prefix
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools, retire_pools
-from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
+from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.ticket_evidence import read_ticket_position
 from tests.server.test_process import wait_until
 from tests.support.etcd import EtcdCluster
@@ -367,6 +367,7 @@ def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor
     for job_id in ("unconfirmed", "confirmed"):
         job = copy_tiny_job(tmp_path / f"{job_id}-job", job_id=job_id)
         write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
+        write_checksums(job)
         with LocalPool(job, tmp_path / f"{job_id}-pool", **options) as pool, pool.create_client() as client:
             pool.start_servers()
             if job_id == "confirmed":
@@ -377,6 +378,27 @@ def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor
         source_job_id = job_id
 
     assert "has replaced this pool" in machines.run_refused_server()
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_second_successor_retires_the_first_unless_that_is_running(machines, tmp_path, is_running):
+    machines.stop_servers()
+    rules = AccessRules(source_job_id=machines.pool.job.load_settings().job_id, is_confirmed=False)
+    options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
+    with contextlib.ExitStack() as stack:
+        for job_id in ("first", "second"):
+            job = copy_tiny_job(tmp_path / f"{job_id}-job", job_id=job_id)
+            write_access_rules(job.path, rules)
+            write_checksums(job)
+            pool = stack.enter_context(LocalPool(job, tmp_path / f"{job_id}-pool", **options))
+            pool.start_servers()
+            stack.enter_context(pool.create_client()).execute_command(SetAccessConfirmed())
+            wait_until(lambda job_id=job_id: asyncio.run(machines.read_key(job_id, "predecessor/retired")))
+            if not is_running:
+                pool.stop_servers(signal.SIGKILL)
+
+        record = decode_record(asyncio.run(machines.read_key("first", POOL_KEY)))
+        assert bool(record.replaced_by) != is_running
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])
