@@ -313,3 +313,48 @@ def test_wait_for_the_last_line_does_not_end_training(open_device, tmp_path, not
         path.write_text("\n".join(OLD_NOTES[1:]))
 
         assert device.train(3) == 3
+
+
+def test_wait_for_the_last_line_ends_while_a_writer_appends(open_device, tmp_path, note_source_clock):
+    def append_note_and_advance_clock():
+        with path.open("a") as file:
+            file.write(f"\nlabel {(seconds := next(times))} torn")
+        return seconds
+
+    (path := tmp_path / "notes.txt").write_text("\n".join([*OLD_NOTES, ""]))
+    with open_device(notes=path) as device:
+        device.train(1)
+    with open_device("replacement", path) as device:
+        device.train(1)
+        path.write_text("\n".join(OLD_NOTES[1:]))
+        times = itertools.count(start=100, step=3)
+        note_source_clock.monotonic = append_note_and_advance_clock
+
+        assert device.run_step(timeout_seconds=30).status is StepStatus.ACKED
+
+
+def test_replacement_waits_for_the_last_line_after_a_slow_start(
+    pool, open_device, tmp_path, note_source_clock
+):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+    path, content = tmp_path / "notes.txt", "\n".join(OLD_NOTES)
+    path.write_text(content[:5])
+    note_source_clock.sleep = lambda seconds: path.write_text(content[:8])
+    with open_device("replacement", path) as device:
+        device.synchronize()
+        note_source_clock.monotonic = itertools.count(start=100, step=0.1).__next__
+        path.write_text(content)
+
+        assert device.train(1000) == 0
+
+
+def test_device_without_an_unmatched_marker_does_not_wait_for_the_last_line(
+    open_device, tmp_path, note_source_clock
+):
+    note_source_clock.monotonic = lambda: 0.0
+    (path := tmp_path / "notes.txt").touch()
+    with open_device(notes=path) as device:
+        path.write_text("\n".join(OLD_NOTES))
+
+        assert device.run_step(timeout_seconds=30).status is StepStatus.ACKED

@@ -41,7 +41,7 @@ class NoteSource:
         self._offset = self._fingerprint = 0  # The size and fingerprint of the content that was read.
         self._is_content_invalid = False  # No append can correct it.
         self._completion_time: float | None = None
-        self._pending_deadline = 0.0
+        self._pending_deadline: float | None = None  # None until a caller waits for the held line.
         if isinstance(notes, str | os.PathLike):
             self._path = path = Path(notes)
             self._file_state = _get_file_state(path)
@@ -51,11 +51,17 @@ class NoteSource:
         else:
             self.add_texts(notes)
 
-    @property
-    def is_last_line_pending(self) -> bool:
-        """Whether the texts lack a last line that will probably follow. It is never true for long."""
-        has_held_line = self._reader is not None and self._reader.has_held_line
-        return has_held_line and time.monotonic() < self._pending_deadline
+    def should_wait_for_last_line(self) -> bool:
+        """Return whether the texts lack a last line that will probably follow.
+
+        The first call starts a timeout, which is reset only by a read that holds back no line.
+        """
+        if self._reader is None or not self._reader.has_held_line:
+            return False
+        now = time.monotonic()
+        if self._pending_deadline is None:
+            self._pending_deadline = now + _MAX_PENDING_DELAY_COUNT * UNTERMINATED_LINE_DELAY_SECONDS
+        return now < self._pending_deadline
 
     def add_texts(self, texts: Iterable[str]) -> None:
         """Add notes that are not in the file. Thread-safe."""
@@ -86,10 +92,7 @@ class NoteSource:
         return self._texts
 
     def _delay_completion(self) -> None:
-        now = time.monotonic()
-        if self._completion_time is None or now >= self._completion_time:
-            self._pending_deadline = now + _MAX_PENDING_DELAY_COUNT * UNTERMINATED_LINE_DELAY_SECONDS
-        self._completion_time = now + UNTERMINATED_LINE_DELAY_SECONDS
+        self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
 
     def _schedule_reread(self) -> None:
         self._delay_completion()
@@ -157,6 +160,8 @@ class NoteSource:
             for note in reader.read_notes(file, is_complete=is_complete):
                 texts.append_text(note.text)
             self._reader = reader
+            if not reader.has_held_line:
+                self._pending_deadline = None
         except InvalidInputError:
             is_encoding_known = not file.seekable() or file.tell() >= len(codecs.BOM_UTF32)
             is_final = is_encoding_known and reader.is_format_final

@@ -188,8 +188,9 @@ class FrontState(DeviceState):
         return has_notes
 
     def is_waiting_for_notes(self) -> bool:
-        is_line_pending = self._notes is not None and self._notes.is_last_line_pending
-        return is_line_pending and self.packer.has_unmatched_marker
+        if self._notes is None or not self.packer.has_unmatched_marker:
+            return False
+        return self._notes.should_wait_for_last_line()
 
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:
         self._uploads.record_upload(payload_hash, step)
