@@ -68,6 +68,8 @@ def test_quoted_prose_whose_lines_do_not_fit_the_columns_is_one_note(parse_texts
         "text;device_id;site\nbin empty;h1;north\npallet damaged,h1,north\n",
         "text;site\nbin empty;north\ntext,site\npallet damaged,north\n",
         "id,text,comment\n1,ok,\n2,bin 4 empty, picked from reserve,\n",
+        "id,text,comment\n1,ok,\n2,box wet,  torn,\n",
+        'id,text,comment\n1,ok,\n2,label says, "fragile",\n',
         pytest.param(
             "id,text,site\n1,line one\nline two,north\n",
             marks=pytest.mark.xfail(strict=True, reason="rows may omit their last fields (journal/1101)"),

@@ -166,7 +166,14 @@ class CsvParser:
         if len(values) > self._header_line.count(delimiter) + 1:
             is_prose = delimiter != "\t" and f"{delimiter} " not in self._header_line
             is_continued = bool(values[index]) and any(values[index + 1 :])
-            return is_prose and is_continued and f"{delimiter} ".join(values[index : index + 2]) in line
+            if not (is_prose and is_continued and f"{values[index]}{delimiter} " in line):
+                return False
+            # The match may be inside a quoted field. Without skipinitialspace, fields keep leading spaces.
+            fields = next(csv.reader([line], delimiter=delimiter))
+            return any(
+                field.strip() == values[index] and next_field.startswith(" ")
+                for field, next_field in itertools.pairwise(fields)
+            )
         return len(values) == 1 and any(
             f"{other} " not in line and len(next(csv.reader([line], delimiter=other))) == len(names)
             for other in CSV_DELIMITERS.replace(delimiter, "")
