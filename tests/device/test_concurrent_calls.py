@@ -1,5 +1,6 @@
 """Other calls and processes of an application that has a `Device`."""
 
+import contextlib
 import gc
 import multiprocessing
 import sys
@@ -18,6 +19,24 @@ def test_close_releases_the_directory_while_a_forked_child_runs(open_device):
     is_finished = FORK_CONTEXT.Event()
     child = FORK_CONTEXT.Process(target=is_finished.wait)
     with open_device():
+        child.start()
+    try:
+        with open_device() as device:
+            assert device.train(1) == 1
+    finally:
+        is_finished.set()
+        child.join()
+
+
+def test_closed_generator_releases_the_directory_while_a_forked_child_runs(open_device):
+    def iterate_steps():
+        with open_device() as device:
+            yield device.run_step()
+
+    is_finished = FORK_CONTEXT.Event()
+    child = FORK_CONTEXT.Process(target=is_finished.wait)
+    with contextlib.closing(iterate_steps()) as steps:
+        next(steps)
         child.start()
     try:
         with open_device() as device:
