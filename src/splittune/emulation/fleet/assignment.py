@@ -17,10 +17,17 @@ class DeviceNotes:
     texts: list[str]
 
 
-def assign_devices(notes: Sequence[Note], device_count: int, seed: int = 0) -> list[DeviceNotes]:
-    """Return at most device_count devices, each with the most frequent id and site among its notes."""
+def assign_devices(
+    notes: Sequence[Note], device_count: int, seed: int = 0, first_device_index: int = 0
+) -> list[DeviceNotes]:
+    """Return at most device_count devices, each with the most frequent id and site among its notes.
+
+    Devices whose notes have no id are numbered from first_device_index.
+    """
     used_ids = {note.device_id for note in notes}
-    unused_ids = (name for name in map(format_device_id, itertools.count()) if name not in used_ids)
+    unused_ids = (
+        name for name in map(format_device_id, itertools.count(first_device_index)) if name not in used_ids
+    )
     return [
         DeviceNotes(
             statistics.mode([note.device_id for note in group if note.device_id] or [next(unused_ids)]),

@@ -28,7 +28,9 @@ def plan_slots(settings: FleetSettings, device_settings: DeviceSettings) -> list
     assigned = []
     if settings.notes_path is not None:
         notes = read_notes(Path(settings.notes_path), settings.notes_format)
-        assigned = assign_devices(notes, enrolled_count or slot_count, settings.seed)
+        assigned = assign_devices(
+            notes, enrolled_count or slot_count, settings.seed, settings.first_device_index
+        )
         required_count = enrolled_count or (slot_count if slot_count > settings.device_count else 0)
         if len(assigned) < (required_count := max(required_count, settings.shard_count)):
             raise InvalidInputError(
