@@ -8,6 +8,6 @@
 
 **Fix.** Only a `GeneratorExit` that is raised in the lock's own generator counts as finalization.
 
-**Test.** `test_closed_generator_releases_the_directory_while_a_forked_child_runs` in `tests/device/test_concurrent_calls.py`.
+**Test.** `test_close_releases_the_directory_while_a_forked_child_runs` in `tests/device/test_concurrent_calls.py`.
 
 **Cost.** None.

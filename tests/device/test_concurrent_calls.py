@@ -15,20 +15,8 @@ from tests.device.fake_pool import refuse_request
 FORK_CONTEXT = multiprocessing.get_context("fork")
 
 
-def test_close_releases_the_directory_while_a_forked_child_runs(open_device):
-    is_finished = FORK_CONTEXT.Event()
-    child = FORK_CONTEXT.Process(target=is_finished.wait)
-    with open_device():
-        child.start()
-    try:
-        with open_device() as device:
-            assert device.train(1) == 1
-    finally:
-        is_finished.set()
-        child.join()
-
-
-def test_closed_generator_releases_the_directory_while_a_forked_child_runs(open_device):
+@pytest.mark.parametrize("is_generator_closed_early", [False, True])
+def test_close_releases_the_directory_while_a_forked_child_runs(open_device, is_generator_closed_early):
     def iterate_steps():
         with open_device() as device:
             yield device.run_step()
@@ -36,8 +24,10 @@ def test_closed_generator_releases_the_directory_while_a_forked_child_runs(open_
     is_finished = FORK_CONTEXT.Event()
     child = FORK_CONTEXT.Process(target=is_finished.wait)
     with contextlib.closing(iterate_steps()) as steps:
-        next(steps)
-        child.start()
+        for _ in steps:
+            child.start()
+            if is_generator_closed_early:
+                break
     try:
         with open_device() as device:
             assert device.train(1) == 1

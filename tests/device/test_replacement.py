@@ -304,33 +304,32 @@ def test_replacement_waits_for_the_last_line_of_a_file_that_arrives_later(
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
 
 
-def test_wait_for_the_last_line_does_not_end_training(open_device, tmp_path, note_source_clock):
+@pytest.fixture
+def waiting_device(open_device, tmp_path, note_source_clock):
+    """A replacement whose notes.txt was trimmed and saved without a final newline."""
     (path := tmp_path / "notes.txt").write_text("\n".join([*OLD_NOTES, ""]))
     with open_device(notes=path) as device:
         device.train(1)
     with open_device("replacement", path) as device:
         device.train(1)
         path.write_text("\n".join(OLD_NOTES[1:]))
+        yield device
 
-        assert device.train(3) == 3
+
+def test_wait_for_the_last_line_does_not_end_training(waiting_device):
+    assert waiting_device.train(3) == 3
 
 
-def test_wait_for_the_last_line_ends_while_a_writer_appends(open_device, tmp_path, note_source_clock):
+def test_wait_for_the_last_line_ends_while_a_writer_appends(waiting_device, tmp_path, note_source_clock):
     def append_note_and_advance_clock():
-        with path.open("a") as file:
+        with (tmp_path / "notes.txt").open("a") as file:
             file.write(f"\nlabel {(seconds := next(times))} torn")
         return seconds
 
-    (path := tmp_path / "notes.txt").write_text("\n".join([*OLD_NOTES, ""]))
-    with open_device(notes=path) as device:
-        device.train(1)
-    with open_device("replacement", path) as device:
-        device.train(1)
-        path.write_text("\n".join(OLD_NOTES[1:]))
-        times = itertools.count(start=100, step=3)
-        note_source_clock.monotonic = append_note_and_advance_clock
+    times = itertools.count(start=100, step=3)
+    note_source_clock.monotonic = append_note_and_advance_clock
 
-        assert device.run_step(timeout_seconds=30).status is StepStatus.ACKED
+    assert waiting_device.run_step(timeout_seconds=30).status is StepStatus.ACKED
 
 
 def test_replacement_waits_for_the_last_line_after_a_slow_start(
