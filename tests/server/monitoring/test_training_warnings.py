@@ -172,6 +172,24 @@ def test_one_device_with_other_text_raises_no_regression_or_overfitting(training
     assert training.build_status().sites[0].first_pass.loss > 4.2
 
 
+def test_one_device_with_other_text_raises_no_regression(training):
+    for index in range(600):
+        steps = training.build_steps(3.0, device_count=int(index % 5 == 4))
+        training.commit_steps([ScoredStep("other-text", "first", 5.0), *steps])
+        if index % 20 == 0:
+            assert training.get_warnings() == {}
+    assert training.build_status().sites[0].first_pass.loss > 4.5
+
+
+def test_one_device_with_other_text_raises_no_overfitting(training):
+    for _ in range(5):
+        training.commit_steps(training.build_steps(1.0, unseen_token_count=0))
+    for index in range(600):
+        steps = training.build_steps(3.0, device_count=int(index % 5 == 4))
+        training.commit_steps([ScoredStep("other-text", "first", 5.0), *steps])
+    assert training.get_warnings() == {}
+
+
 def test_other_devices_refute_a_rise_from_256_recent_tokens_on(training):
     for _ in range(300):
         training.commit_steps([ScoredStep("other-text", "first", 6.0, device_key=1)])
