@@ -18,6 +18,7 @@ from splittune.device import Device, DeviceOptions
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.engine.rehearsal import teacher_files
+from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.engine.rehearsal.teacher import StepOrigin
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.server_cost import estimate_server_cost
@@ -157,9 +158,12 @@ class FakeServer:
     async def read_steps(self, *_, skip_missing):
         return self.last_record
 
-    def run_process(self, day_round_count=40, commands=(), day_loss=3.0, round_fill=0.3):
+    def run_process(
+        self, day_round_count=40, commands=(), day_loss=3.0, round_fill=0.3, missed_round_count=0
+    ):
         """Replay the log. Commit rounds of two sites, then commands, then 20 rounds of one site.
 
+        Then replay missed_round_count rounds without a report, and commit a last one.
         Return the teacher's version of each generated step.
         """
         ledger = self.ledger = Ledger("job", 10**9)
@@ -182,13 +186,16 @@ class FakeServer:
             task = asyncio.create_task(
                 RehearsalService(front, self.directory, member, self, scheduler).submit_steps()
             )
-            for round_index in range(day_round_count + 20):
+            missed_indexes = range(day_round_count + 20, day_round_count + 20 + missed_round_count)
+            for round_index in range(missed_indexes.stop + bool(missed_indexes)):
                 if round_index == day_round_count:
                     ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", list(commands))))
                     scheduler.sites.set_limits(ledger.control.site_steps_per_second)
                 steps = night + day * (round_index < day_round_count)
                 self.updates.append(msgspec.msgpack.encode(build_update(ledger, steps)))
                 ledger.apply_update(self.updates[-1])
+                if round_index in missed_indexes:
+                    continue
                 scheduler.round_observers[0](
                     SimpleNamespace(local_token_count=0, records=ledger.last_records)
                 )
@@ -255,6 +262,21 @@ def test_devices_are_deferred_while_the_teacher_lags_unless_rehearsal_is_limited
     with contextlib.nullcontext() if commands else pytest.raises(RequestError) as raised:
         server.scheduler.admit_step(device, 1, 0)
     assert commands or raised.value.reply.cause is RefusalCause.OVERLOADED
+
+
+def test_returning_server_does_not_rehearse_for_the_rounds_that_it_missed(server, monkeypatch):
+    rehearsals = []
+
+    def create_rehearsal(*arguments):
+        rehearsals.append(Rehearsal(*arguments))
+        return rehearsals[-1]
+
+    monkeypatch.setattr("splittune.server.rehearsal.Rehearsal", create_rehearsal)
+    server.run_process(missed_round_count=50)
+
+    [rehearsal] = rehearsals
+    member_tokens_per_round = rehearsal.token_ratio * 20 * 32 / 2
+    assert 0 < rehearsal.due_token_count < 20 * member_tokens_per_round
 
 
 def test_restart_keeps_the_teacher_until_its_site_returns(server):

@@ -59,6 +59,8 @@ class RehearsalService:
         self._pending_keys: set[int] = set()  # Of the devices with a step in flight.
         self._spare_token_count = 0.0  # Until the next round.
         self._progress_time = 0.0  # When a step was last generated, or none was due.
+        self._reported_round_count = 0  # A member reports no round that it replays.
+        self._missed_round_count = 0
         self._has_new_round = asyncio.Event()
         scheduler.round_observers.append(self._record_round)
 
@@ -98,7 +100,15 @@ class RehearsalService:
             }
             if rehearsal.due_token_count <= 0:
                 self._progress_time = asyncio.get_running_loop().time()
-            rehearsal.update_counts(site_token_counts, len(member_ids), find_excluded_sites(ledger))
+            missed_round_count = ledger.version - self._reported_round_count
+            rehearsal.update_counts(
+                site_token_counts,
+                len(member_ids),
+                find_excluded_sites(ledger),
+                has_missed_rounds=missed_round_count > self._missed_round_count,
+            )
+            # The maximum ignores a round that is applied but not yet reported.
+            self._missed_round_count = max(self._missed_round_count, missed_round_count)
             with contextlib.suppress(PoolUnavailableError):
                 await store.update_teachers(len(member_ids))
             await self._submit_due_steps(rehearsal, member_ids.index(status.member_id))
@@ -160,6 +170,7 @@ class RehearsalService:
         return self._member.is_serving and not (is_stopped or scheduler.is_draining or scheduler.is_demoted)
 
     def _record_round(self, report: RoundReport) -> None:
+        self._reported_round_count += 1
         self._spare_token_count = _MAX_ROUND_FRACTION * self._scheduler.capacity.round_token_budget
         if self._settings.training.get_rehearsal_ratio():
             self._has_new_round.set()

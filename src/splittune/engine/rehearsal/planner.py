@@ -149,9 +149,16 @@ class Rehearsal:
         site_token_counts: Mapping[str, int],
         member_count: int = 1,
         excluded_sites: Collection[str] = (),
+        *,
+        has_missed_rounds: bool = False,
     ) -> None:
-        """Take each site's committed tokens so far. Tokens of sites that are present make others due."""
+        """Take each site's committed tokens so far. Tokens of sites that are present make others due.
+
+        If has_missed_rounds, the new tokens make none due, since the other members have rehearsed for them.
+        """
         new_count = self._shares.update_counts(site_token_counts, excluded_sites)
+        if has_missed_rounds:
+            new_count = 0
         for teacher, sites in list(self._teachers.items()):
             sites.intersection_update(self._shares.absent_shares)
             if self._sum_shares(sites) < _MIN_TEACHER_SHARE / 2:
