@@ -10,7 +10,7 @@ of a device that the third had revoked.
 **Fix.** A successor's servers name its predecessor in etcd. A confirmation follows those names through every job that was never confirmed.
 
 A further such test showed the same effect for two successors of one job. The second now retires the first too, unless that is running: 0.3.0 allowed
-two of them side by side.
+two of them side by side. That applies to the successors of every job in the chain.
 
 **Test.** `test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor` and the test after it, in
 `tests/operations/recovery/test_documented_procedures.py`.

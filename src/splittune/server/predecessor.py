@@ -65,7 +65,7 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
                             continue
                         async with open_previous_pools(settings, job_id) as pools:
                             if upgrade_version is None or await _are_pools_stopped(pools):
-                                await _retire_with_predecessors(pools, settings, member.history_id)
+                                await _retire_with_predecessors(pools, settings, member)
                         await _retire_other_successors(job_id, member, settings)
                         await metadata.put(_DONE_KEY, job_id.encode())
                 break
@@ -75,14 +75,15 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
 
 
 async def _retire_with_predecessors(
-    pools: list[PreviousPool], settings: EtcdSettings, history_id: str
+    pools: list[PreviousPool], settings: EtcdSettings, member: Member
 ) -> None:
     """The predecessors are first, because a repetition cannot find them through a retired pool."""
     for pool in pools:
         if await pool.metadata.get(_DONE_KEY) is None and (job_id := await pool.metadata.get(_JOB_KEY)):
             async with open_previous_pools(settings, job_id.decode()) as earlier_pools:
-                await _retire_with_predecessors(earlier_pools, settings, history_id)
-    await retire_pools(pools, history_id)
+                await _retire_with_predecessors(earlier_pools, settings, member)
+            await _retire_other_successors(job_id.decode(), member, settings)
+    await retire_pools(pools, member.history_id)
 
 
 async def _retire_other_successors(job_id: str, member: Member, settings: EtcdSettings) -> None:

@@ -380,20 +380,27 @@ def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor
     assert "has replaced this pool" in machines.run_refused_server()
 
 
-@pytest.mark.parametrize("is_running", [False, True])
-def test_second_successor_retires_the_first_unless_that_is_running(machines, tmp_path, is_running):
+@pytest.mark.parametrize(
+    ("is_running", "job_ids"),
+    [(False, ["first", "second"]), (True, ["first", "second"]), (False, ["first", "unconfirmed", "second"])],
+)
+def test_second_successor_retires_the_first_unless_that_is_running(machines, tmp_path, is_running, job_ids):
     machines.stop_servers()
     rules = AccessRules(source_job_id=machines.pool.job.load_settings().job_id, is_confirmed=False)
     options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
     with contextlib.ExitStack() as stack:
-        for job_id in ("first", "second"):
+        for job_id in job_ids:
             job = copy_tiny_job(tmp_path / f"{job_id}-job", job_id=job_id)
             write_access_rules(job.path, rules)
             write_checksums(job)
             pool = stack.enter_context(LocalPool(job, tmp_path / f"{job_id}-pool", **options))
             pool.start_servers()
-            stack.enter_context(pool.create_client()).execute_command(SetAccessConfirmed())
-            wait_until(lambda job_id=job_id: asyncio.run(machines.read_key(job_id, "predecessor/retired")))
+            if job_id == "unconfirmed":
+                rules, key = replace(rules, source_job_id=job_id), "predecessor/job-id"
+            else:
+                stack.enter_context(pool.create_client()).execute_command(SetAccessConfirmed())
+                key = "predecessor/retired"
+            wait_until(lambda job_id=job_id, key=key: asyncio.run(machines.read_key(job_id, key)))
             if not is_running:
                 pool.stop_servers(signal.SIGKILL)
 
