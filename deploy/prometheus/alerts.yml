@@ -54,8 +54,11 @@ groups:
         annotations:
           summary: "{{ $labels.server }} is not serving."
 
+      # A target that is cut off from its peers cannot find their data, so one that sees a serving server decides.
       - alert: SplittuneMissingData
-        expr: max by (job, kind) (splittune_warnings{kind=~"missing_history|missing_checkpoint"}) > 0
+        expr: >-
+          max by (job, kind) (splittune_warnings{kind=~"missing_history|missing_checkpoint"}) > 0
+          unless on (job, kind) (splittune_warnings == 0 and on (job, instance) splittune_serving_servers > 0)
         for: 2m
         labels: {severity: critical}
         annotations:

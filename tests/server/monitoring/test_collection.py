@@ -142,14 +142,20 @@ def test_partitioned_server_fires_the_stall_alert_only_if_the_others_commit_noth
                 assert all("as far as this server can tell" in message for message in messages)
             await next_scrape
 
-    firing_samples = [] if is_pool_committing else [{"labels": "{}", "value": 1}]
-    expression = 'count(ALERTS{alertname="SplittuneStalled",alertstate="firing"})'
+    first_seconds = 0 if is_pool_committing else 180
+    check_alert(tmp_path, "SplittuneStalled", series, first_seconds, is_firing=not is_pool_committing)
+
+
+def check_alert(directory, name, series, first_seconds, *, is_firing):
+    """Evaluate the shipped rules on 10 minutes of series, and check the alert at every scrape."""
+    firing_samples = [{"labels": "{}", "value": 1}] if is_firing else []
+    expression = f'count(ALERTS{{alertname="{name}",alertstate="firing"}})'
     test = {
         "interval": "15s",
-        "input_series": [{"series": name, "values": " ".join(values)} for name, values in series.items()],
+        "input_series": [{"series": key, "values": " ".join(values)} for key, values in series.items()],
         "promql_expr_test": [
             {"expr": expression, "eval_time": f"{seconds}s", "exp_samples": firing_samples}
-            for seconds in range(0 if is_pool_committing else 180, 600, 15)
+            for seconds in range(first_seconds, 600, 15)
         ],
     }
     document = {
@@ -157,8 +163,40 @@ def test_partitioned_server_fires_the_stall_alert_only_if_the_others_commit_noth
         "evaluation_interval": "15s",
         "tests": [test],
     }
-    (tmp_path / "test.yml").write_bytes(msgspec.json.encode(document))
-    assert "SUCCESS" in run_program("promtool", "test", "rules", "test.yml", cwd=tmp_path)
+    (directory / "test.yml").write_bytes(msgspec.json.encode(document))
+    assert "SUCCESS" in run_program("promtool", "test", "rules", "test.yml", cwd=directory)
+
+
+@pytest.mark.parametrize("kind", ["missing_history", "missing_checkpoint"])
+@pytest.mark.parametrize(
+    ("targets", "is_firing"),
+    [  # Each target's warning, and the number of serving servers that it sees.
+        ([(1, 0), (0, 4)], False),
+        ([(0, 0), (1, 4)], True),
+        ([(1, 0), (0, 0)], True),
+        ([(1, 5), (1, 5)], True),
+    ],
+)
+def test_missing_data_alert_does_not_fire_if_a_serving_pool_has_the_data(tmp_path, kind, targets, is_firing):
+    series = {}
+    for index, (warning_count, serving_count) in enumerate(targets):
+        series[f'splittune_warnings{{instance="{index}",kind="{kind}"}}'] = [str(warning_count)] * 40
+        series[f'splittune_serving_servers{{instance="{index}"}}'] = [str(serving_count)] * 40
+    check_alert(tmp_path, "SplittuneMissingData", series, 120, is_firing=is_firing)
+
+
+def test_partitioned_server_does_not_claim_that_no_server_holds_the_history(run_with_server):
+    @run_with_server
+    async def collect_status(server):
+        server.lose_peers()
+        server.member_status = replace(server.member_status, state=MemberState.RECONFIGURING)
+        server.member.history_repair.has_starting_peer = False
+        server.member.history_repair.missing_step_count = 7
+        server.metadata.get.side_effect = MetadataUnavailableError
+        await asyncio.sleep(40)
+        status = await server.collector.collect_status()
+        [message] = [warning.message for warning in status.warnings if warning.kind == "missing_history"]
+        assert "as far as this server can tell" in message
 
 
 def test_many_refusals_ends_once_the_refusals_are_not_recent(run_with_server):

@@ -14,6 +14,7 @@ from splittune.server.monitoring.training_warnings import find_training_warnings
 _MIN_CONFLICT_COUNT = 8
 _MIN_REFUSAL_COUNT = 20
 _MAX_REFUSED_FRACTION = 1 / 3
+_ISOLATION_NOTE = "as far as this server can tell: it reaches neither etcd nor most members"
 _MISSING_DATA_KINDS = WarningKind.MISSING_HISTORY, WarningKind.MISSING_CHECKPOINT
 
 
@@ -44,7 +45,7 @@ def find_warnings(
     if stalled_seconds > stall_timeout_seconds and status.state in (JobState.TRAINING, JobState.UNAVAILABLE):
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
         if is_isolated:
-            message += ", as far as this server can tell: it reaches neither etcd nor most members"
+            message += f", {_ISOLATION_NOTE}"
         yield PoolWarning(WarningKind.STALL, message)
     yield from find_training_warnings(status)
     yield from _find_shared_credentials(conflict_counts or {})
@@ -61,7 +62,8 @@ def find_warnings(
     if status.step_count and status.copy_count is not None and status.copy_count < expected_copy_count:
         message = f"the last round has copy_count={status.copy_count}; expected {expected_copy_count}"
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, message)
-    yield from missing_data
+    for warning in missing_data:
+        yield PoolWarning(warning.kind, f"{warning.message} ({_ISOLATION_NOTE})") if is_isolated else warning
 
 
 def replace_server_warnings(status: PoolStatus) -> list[PoolWarning]:
