@@ -2,7 +2,8 @@
 
 **Found by.** An independent, model-labelled review of [1133](1133-a-trailing-delimiter-was-refused.md).
 
-**Symptom.** Under `id,text,comment`, the rows `1,box wet,  torn,` and `1,label says, "fragile",` were trained without the second half of their text.
+**Symptom.** Under `id,text,comment`, the rows `1,box wet,  torn,` and `1,label says, "fragile",` were trained without the second half of their text. So was
+a text with a space before its delimiter.
 
 **Cause.** The check searched the line for the next field's value, which had lost its spaces and quotes.
 

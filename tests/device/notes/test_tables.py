@@ -69,6 +69,7 @@ def test_quoted_prose_whose_lines_do_not_fit_the_columns_is_one_note(parse_texts
         "text;site\nbin empty;north\ntext,site\npallet damaged,north\n",
         "id,text,comment\n1,ok,\n2,bin 4 empty, picked from reserve,\n",
         "id,text,comment\n1,ok,\n2,box wet,  torn,\n",
+        "id;text;comment\n1;ok;\n2;carton humide ; a retourner;\n",
         'id,text,comment\n1,ok,\n2,label says, "fragile",\n',
         pytest.param(
             "id,text,site\n1,line one\nline two,north\n",

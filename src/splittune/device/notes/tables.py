@@ -166,7 +166,8 @@ class CsvParser:
         if len(values) > self._header_line.count(delimiter) + 1:
             is_prose = delimiter != "\t" and f"{delimiter} " not in self._header_line
             is_continued = bool(values[index]) and any(values[index + 1 :])
-            if not (is_prose and is_continued and f"{values[index]}{delimiter} " in line):
+            unquoted_text_pattern = rf"{re.escape(values[index])}\s*{re.escape(delimiter)} "
+            if not (is_prose and is_continued and re.search(unquoted_text_pattern, line)):
                 return False
             # The match may be inside a quoted field. Without skipinitialspace, fields keep leading spaces.
             fields = next(csv.reader([line], delimiter=delimiter))
