@@ -291,6 +291,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1014 A successor lost an `extend` that followed the pin](1014-a-successor-lost-a-later-extension.md)
 - [1015 `check-removal` after a start without the disk](1015-removal-after-a-start-without-the-disk.md)
 - [1016 A stop after a restore with 0.1.0](1016-a-stop-after-a-restore-with-the-first-release.md)
+- [1017 A second recovery dropped a pending suspension](1017-a-second-recovery-dropped-a-suspension.md)
 - [1120 Damaged secrets entered backups](1120-damaged-secrets.md)
 - [1121 A successor job without `access.json` served revoked devices](1121-missing-inherited-revocations.md)
 - [1130 A second pool beside a restored one](1130-a-second-pool-beside-a-restored-one.md)
@@ -385,6 +386,10 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1065 `many_refusals` outlasts the refusals (no bug)](1065-many-refusals-outlasts-the-refusals.md)
 - [1066 `status` of 0.3.0 cannot read a pool of 0.3.1 (kept)](1066-status-of-0-3-0-cannot-read-null.md)
 - [1067 `missing_checkpoint` was false during a restart](1067-false-missing-checkpoint-during-a-restart.md)
+- [1122 A partitioned target fired `SplittuneMissingData`](1122-a-partitioned-target-fired-the-missing-data-alert.md)
+- [1140 A device with easier notes hid a regression](1140-a-device-with-easier-notes-hid-a-regression.md)
+- [1141 A gap before the last point hid the divergence of few devices](1141-a-gap-delayed-the-divergence-of-few-devices.md)
+- [1142 An outage prevented the backup of a pool that had lost its pin](1142-an-outage-prevented-a-backup-without-the-pin.md)
 
 ## Bugs: numerics, rehearsal and models
 
@@ -407,6 +412,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0942 A completion mixed two pins](0942-completion-across-two-pins.md)
 - [0943 Int8 passes train, although some scalars are far off (open)](0943-training-with-int8-passes.md)
 - [0944 Leads on pins and teachers that did not reproduce](0944-quality-leads-that-did-not-reproduce.md)
+- [1164 A returning server rehearsed for the rounds that it had missed](1164-a-returning-server-rehearsed-for-missed-rounds.md)
 
 ## Bugs: admission and the front end
 
@@ -535,3 +541,8 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1135 New operator commands failed obscurely against an old pool](1135-new-commands-failed-against-an-old-pool.md)
 - [1136 An id of release 0.1.0 got a second site](1136-an-id-of-the-first-release-got-a-second-site.md)
 - [1137 A title row left a growing file invalid](1137-a-title-row-left-a-file-invalid.md)
+- [1139 An outdated server list in an overload (no broken promise)](1139-an-outdated-server-list-in-an-overload.md)
+- [1160 The wait for a last line never ended](1160-the-wait-for-a-last-line-never-ended.md)
+- [1161 A split text was truncated if two spaces or a quote followed its comma](1161-a-split-text-before-a-quote-was-truncated.md)
+- [1162 A closed generator keeps the directory locked (open)](1162-a-closed-generator-kept-the-directory-locked.md)
+- [1163 `fleet --first-device` was ignored with `--notes`](1163-first-device-was-ignored-with-notes.md)

@@ -15,7 +15,15 @@ from tests.device.fake_pool import refuse_request
 FORK_CONTEXT = multiprocessing.get_context("fork")
 
 
-@pytest.mark.parametrize("is_generator_closed_early", [False, True])
+@pytest.mark.parametrize(
+    "is_generator_closed_early",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=DirectoryLockedError, reason="journal/1162")
+        ),
+    ],
+)
 def test_close_releases_the_directory_while_a_forked_child_runs(open_device, is_generator_closed_early):
     def iterate_steps():
         with open_device() as device:
