@@ -12,6 +12,9 @@ of a device that the third had revoked.
 A further such test showed the same effect for two successors of one job. The second now retires the first too, unless that is running: 0.3.0 allowed
 two of them side by side. That applies to the successors of every job in the chain.
 
+**Still open.** An earlier successor that was never confirmed and is not in that chain is not retired, because only a confirmation links a job to its
+successor. Its returning servers answer reads and ack nothing. A search of all prefixes for the predecessor's name has not been tried.
+
 **Test.** `test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor` and the test after it, in
 `tests/operations/recovery/test_documented_procedures.py`.
 

@@ -180,7 +180,8 @@ class RecordChecker:
             + [
                 (item.received_time, item.response["version"])
                 for item in self._exchanges
-                if item.response.get("version") is not None
+                if "version" in item.response
+                and (item.response["version"] is not None or item.path != "/v1/operator/status")
             ]
         )
         for versions in (parent_versions, [step["scored_version"] for step in self._steps]):

@@ -195,6 +195,7 @@ def test_new_server_does_not_resume_a_zone_that_a_planned_stop_left_below_the_mi
         assert simulation.record.step_count == step_count and "zone='zone0'" in member.stopped_zone_warning
         if remedy == "shrink":
             advised_count = int(re.search(r"--server-count (\d+)", member.stopped_zone_warning)[1])
+            assert advised_count == len(early_names) + 1
             request = ShrinkRequest(server_count=advised_count, epoch=simulation.record.epoch)
             await member.shrink_pool(request)
         elif remedy == "same zone":

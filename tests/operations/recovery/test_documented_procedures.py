@@ -382,7 +382,16 @@ def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor
 
 @pytest.mark.parametrize(
     ("is_running", "job_ids"),
-    [(False, ["first", "second"]), (True, ["first", "second"]), (False, ["first", "unconfirmed", "second"])],
+    [
+        (False, ["first", "second"]),
+        (True, ["first", "second"]),
+        (False, ["first", "unconfirmed", "second"]),
+        pytest.param(
+            False,
+            ["abandoned", "second"],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1012"),
+        ),
+    ],
 )
 def test_second_successor_retires_the_first_unless_that_is_running(machines, tmp_path, is_running, job_ids):
     machines.stop_servers()
@@ -397,6 +406,8 @@ def test_second_successor_retires_the_first_unless_that_is_running(machines, tmp
             pool.start_servers()
             if job_id == "unconfirmed":
                 rules, key = replace(rules, source_job_id=job_id), "predecessor/job-id"
+            elif job_id == "abandoned":
+                key = "predecessor/job-id"
             else:
                 stack.enter_context(pool.create_client()).execute_command(SetAccessConfirmed())
                 key = "predecessor/retired"
@@ -404,7 +415,7 @@ def test_second_successor_retires_the_first_unless_that_is_running(machines, tmp
             if not is_running:
                 pool.stop_servers(signal.SIGKILL)
 
-        record = decode_record(asyncio.run(machines.read_key("first", POOL_KEY)))
+        record = decode_record(asyncio.run(machines.read_key(job_ids[0], POOL_KEY)))
         assert bool(record.replaced_by) != is_running
 
 

@@ -34,7 +34,7 @@ class Faults(msgspec.Struct, frozen=True, kw_only=True):
     # (file name prefix, version): such files stop syncing once the log entry of that version is written.
     blocked_sync: tuple[str, int] | None = None
     is_disk_full: bool = False
-    is_disk_frozen: bool = False  # A thread that writes to the log never returns.
+    is_disk_frozen: bool = False  # A thread that writes to the log blocks until this is cleared.
     blocked_copy: str = ""  # "step history" or "pinned checkpoint": no peer sends it.
     history_segment_record_count: int = 0  # Replaces the default. Read at start.
 
