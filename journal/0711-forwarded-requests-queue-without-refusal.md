@@ -12,6 +12,6 @@ as `overloaded`.
 
 **Test.** `tests/server/frontend/test_forwarding.py`. With 3,000 connected devices, no request waits 5 s and the maximum is 0.6 s, against
 2,333 and 10.2 s before. If the one client process also makes all handshakes in those 5 s, 155 to 658 were late on a busy machine. Its own
-event loop stalled for 5 s in the run that measured it.
+event loop stalled for 5 s in the run that measured it. [1200](1200-late-client-hellos-blocked-the-front-end.md) removes the server's share of that delay.
 
 **Cost.** Not measured.

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 import re
+import select
 import socket
 import ssl
 
@@ -78,6 +80,13 @@ def disable_garbage_collection():
         yield
     finally:
         gc.enable()
+
+
+def build_client_hello(context):
+    output = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="pool").do_handshake()
+    return output.read()
 
 
 async def read_status(reader):
@@ -155,6 +164,29 @@ def test_stalled_sockets_neither_evict_nor_block_clients(tmp_path, monkeypatch, 
     monkeypatch.setattr("splittune.server.frontend.listener._MAX_ANONYMOUS_COUNT", 100)
     uvloop.run(run_test())
     assert not caplog.records
+
+
+def test_late_client_hellos_are_spread_over_iterations_of_the_event_loop(tmp_path, monkeypatch):
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            assert await read_status(await server.send_bytes(format_upload(0))) == 200  # It has started.
+            poller, client_hello = select.poll(), build_client_hello(server.context)
+            with contextlib.ExitStack() as stack:
+                clients = [stack.enter_context(socket.create_connection(server.address)) for _ in range(100)]
+                # Connections are accepted in order, so the listener has accepted all that it will.
+                assert await read_status(await server.send_bytes(format_upload(0))) == 200
+                for client in clients:
+                    client.sendall(client_hello)
+                    poller.register(client, select.POLLIN)
+                answered_counts = [0]  # After each iteration.
+                while answered_counts[-1] < len(clients):
+                    await asyncio.sleep(0)
+                    answered_counts.append(len(poller.poll(0)))
+            assert max(after - before for before, after in itertools.pairwise(answered_counts)) <= 25
+
+    monkeypatch.setattr("splittune.server.frontend.listener._ACCEPT_BATCH_SIZE", 4)
+    monkeypatch.setattr("splittune.server.frontend.listener._HANDSHAKE_TIMEOUT_SECONDS", 100.0)
+    uvloop.run(run_test())
 
 
 @pytest.mark.parametrize(
@@ -274,12 +306,9 @@ def test_failed_handshake_frees_its_buffers_at_once(tmp_path, monkeypatch, behav
     async def run_test():
         async with serve_uploads(tmp_path) as server:
             for _ in range(40):
-                output = ssl.MemoryBIO()
-                with pytest.raises(ssl.SSLWantReadError):
-                    server.context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="pool").do_handshake()
                 reader, writer = await asyncio.open_connection(*server.address)
                 server.writers.append(writer)
-                writer.write(output.read())
+                writer.write(build_client_hello(server.context))
                 await reader.readexactly(1)
                 if behavior == "closed":
                     writer.close()

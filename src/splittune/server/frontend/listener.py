@@ -156,6 +156,8 @@ class HttpsListener:
         loop, server = asyncio.get_running_loop(), _Server(handle_request, self._remove_connection)
         loop.set_exception_handler(_log_loop_error)
         self._socket.setblocking(False)
+        # Accept a connection only with its ClientHello, so that _ACCEPT_BATCH_SIZE limits the key exchanges.
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(_HANDSHAKE_TIMEOUT_SECONDS))
         self._socket.listen(_BACKLOG)
         try:
             while True:
