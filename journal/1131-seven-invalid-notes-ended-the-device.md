@@ -11,4 +11,4 @@
 **Test.** `test_restarted_device_skips_many_invalid_notes_in_a_row` in `tests/device/test_replacement.py`, and
 `test_rejection_of_every_upload_raises` in `tests/device/test_device.py`.
 
-**Cost.** A device with an invalid front sends up to 256 uploads before it exits. If it has fewer notes, it skips them all with warnings and idles.
+**Cost.** A device with an invalid front sends up to 256 uploads before it exits. For fewer notes, see [1260](1260-a-device-with-only-invalid-notes-exited-successfully.md).

@@ -122,6 +122,23 @@ def test_rejection_of_every_upload_raises(pool, open_device):
     assert not pool.faults["submit"]
 
 
+def test_rejection_of_every_note_raises_below_the_limit_of_uploads(pool, open_device):
+    pool.faults["submit"].extend([reject_request(RejectionCause.INVALID_PAYLOAD)] * 256)
+    notes = [f"pallet {index} short" for index in range(100)]
+    with open_device(notes=notes) as device, pytest.raises(RejectedError, match="invalid_payload"):
+        device.train(1)
+
+
+@pytest.mark.parametrize("note_length", [1, 8])
+def test_device_with_few_invalid_notes_idles_and_trains_new_ones(pool, open_device, note_length):
+    pool.faults["submit"].extend([reject_request(RejectionCause.INVALID_PAYLOAD)] * 256)
+    with open_device(notes=[f"pallet {index} short " * note_length for index in range(7)]) as device:
+        assert device.run_step().status is StepStatus.IDLE
+        pool.faults["submit"].clear()
+        device.add_notes(["bin empty"])
+        assert device.train(1) == 1
+
+
 @pytest.mark.parametrize("cause", [RejectionCause.REVOKED, RejectionCause.WRONG_BASE])
 def test_final_rejection_raises(pool, open_device, cause):
     pool.faults["begin"].append(reject_request(cause))

@@ -52,6 +52,8 @@ from splittune.protocol.messages import (
 
 # For an invalid front. It must exceed the count of invalid notes, which all come first after a restart.
 _MAX_REJECTED_UPLOADS_PER_STEP = 256
+# The limit once no other note is left, in steps of mean_step_tokens that the skipped notes would fill.
+_MAX_SKIPPED_STEPS = 8
 _NOTES_POLL_SECONDS = 0.1
 _DIGEST_INTERVAL_STEPS = 256
 
@@ -103,6 +105,7 @@ class _StepAttempts:
     sent_steps: dict[bytes, SentStep] = field(default_factory=dict)  # By payload hash; any may commit.
     sent_bytes: int = 0
     rejected_upload_count: int = 0
+    skipped_token_count: int = 0  # A note counts with at most mean_step_tokens.
     history_pages: list[HistoryPage] = field(default_factory=list)  # Newest first.
 
 
@@ -428,11 +431,19 @@ class JobSession:
                 if self._pending.rejected_upload_count >= _MAX_REJECTED_UPLOADS_PER_STEP:
                     raise error
                 if error.cause is RejectionCause.INVALID_PAYLOAD:
-                    is_single_note = len(upload.step.segment_keys) == 1
-                    logger.warning(
-                        "%s: %s", "Skipping a note" if is_single_note else "Splitting a step", error
-                    )
-                    del self._pending.sent_steps[upload.payload_hash]
-                    self.get_state().exclude_segments(upload.step.segment_keys)
+                    self._exclude_upload(upload, error)
             case _:
+                raise error
+
+    def _exclude_upload(self, upload: _EncodedUpload, error: RejectedError) -> None:
+        """Split the step or skip its only note. Raises error if that was the last of too many notes."""
+        state, pending = self.get_state(), self._pending
+        is_single_note = len(upload.step.segment_keys) == 1
+        logger.warning("%s: %s", "Skipping a note" if is_single_note else "Splitting a step", error)
+        del pending.sent_steps[upload.payload_hash]
+        state.exclude_segments(upload.step.segment_keys)
+        if is_single_note:
+            mean_step_tokens = self.runtime.manifest.device.mean_step_tokens
+            pending.skipped_token_count += min(upload.step.token_count, mean_step_tokens)
+            if pending.skipped_token_count >= _MAX_SKIPPED_STEPS * mean_step_tokens and not state.has_notes():
                 raise error
