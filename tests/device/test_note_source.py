@@ -199,3 +199,18 @@ def test_file_whose_start_hides_its_format_is_read_once_it_has_grown(tmp_path, s
         file.write(rest)
 
     assert list_texts(source) == ["bin empty"]
+
+
+@pytest.mark.parametrize("line_count", [1, 100])
+@pytest.mark.parametrize("invalid_line", [b"caf\xe9\n", b"a\0b\n"])
+def test_undecodable_line_is_logged_once_until_it_is_corrected(tmp_path, caplog, line_count, invalid_line):
+    (path := tmp_path / "notes.txt").write_text("bin empty\n" * line_count)
+    source = NoteSource(path)
+    for line in (invalid_line, b"torn label\n", b"torn label\n"):
+        with path.open("ab") as file:
+            file.write(line)
+        assert len(source.get_texts()) == line_count
+    assert len(caplog.records) == 1
+
+    path.write_bytes(path.read_bytes().replace(invalid_line, b""))
+    assert len(source.get_texts()) == line_count + 2

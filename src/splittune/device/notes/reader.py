@@ -80,6 +80,7 @@ class NotesReader:
         self._csv_parser = CsvParser(path, self._columns[0], self._used_columns[1:], _COLUMN_HINT)
         self._has_content = False
         self.is_appendable = True  # False for a JSON array, which only a rewrite can extend.
+        self.is_format_final = True  # False if the text decodes and an appended header can still select CSV.
 
     @property
     def checksum(self) -> int:
@@ -95,12 +96,6 @@ class NotesReader:
     def has_held_line(self) -> bool:
         """Whether a last line without a line ending was held back."""
         return self._text_reader.has_held_line
-
-    @property
-    def is_format_final(self) -> bool:
-        """Whether no appended header can select CSV instead."""
-        is_guessed = self.file_format == "text" and not self._is_format_explicit
-        return not is_guessed or self._text_reader.line_count >= MAX_HEADER_LINE_NUMBER
 
     def read_notes(self, file: BinaryIO, *, is_complete: bool) -> Iterator[Note]:
         """Yield the notes after file's position. Unless is_complete, an unfinished row is held back."""
@@ -140,6 +135,7 @@ class NotesReader:
                 is_tab_separated = delimiter == "\t" and (index == 0 or len(names) > 1)
                 if self._columns[0] in names and (is_tab_separated or len({*names} & {*self._columns}) > 1):
                     self.file_format = "csv"
+        self.is_format_final = self.file_format == "csv" or len(first_lines) == MAX_HEADER_LINE_NUMBER
         return itertools.chain(first_lines, lines)
 
     def _parse_text_lines(self, lines: Iterator[Line]) -> Iterator[Note]:

@@ -67,11 +67,6 @@ class TextReader:
         self.checksum = 0  # The CRC-32 of the bytes that were read.
 
     @property
-    def line_count(self) -> int:
-        """The number of line endings that were read."""
-        return self._line_count
-
-    @property
     def has_unterminated_line(self) -> bool:
         return self._has_returned_partial_line
 
