@@ -12,10 +12,14 @@ of a device that the third had revoked.
 A further such test showed the same effect for two successors of one job. The second now retires the first too, unless that is running: 0.3.0 allowed
 two of them side by side. That applies to the successors of every job in the chain.
 
-**Still open.** An earlier successor that was never confirmed and is not in that chain is not retired, because only a confirmation links a job to its
-successor. Its returning servers answer reads and ack nothing. A search of all prefixes for the predecessor's name has not been tried.
+An unconfirmed successor outside that chain was still missed, because only a confirmation linked a job to its successor. A confirmation and a
+restore now also follow the predecessor's name under every prefix. `recover-metadata` does not: it would need `--allow-possible-loss` to give up
+a pool that has acked nothing.
 
-**Test.** `test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor` and the test after it, in
+A successor that has never served stays valid, since it may be the next one to start. So does one after a return to the old job, which takes no
+command: etcd then holds the same keys as after a trial of a successor that will be started again.
+
+**Test.** `test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor` and the two tests after it, in
 `tests/operations/recovery/test_documented_procedures.py`.
 
-**Cost.** One etcd key. A pool that an earlier release ran does not write it.
+**Cost.** One etcd key. A pool that an earlier release ran does not write it. `restore` refuses while an unconfirmed successor runs.

@@ -35,7 +35,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     async def restore_pool() -> BackupManifest:
         async with (
             open_metadata_store(settings) as metadata,
-            open_previous_pools(settings, job_id, includes_successors=True) as pools,
+            open_previous_pools(
+                settings, job_id, includes_successors=True, includes_unconfirmed=True
+            ) as pools,
         ):
             return await restore_backup(
                 arguments.backup_directory, arguments.data_directory, arguments.member_id, metadata, pools

@@ -9,6 +9,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import JobControl, get_access_version
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
 from splittune.replication.adapters.metadata.previous_pools import (
+    PREDECESSOR_KEY,
     PreviousPool,
     check_pools_stopped,
     open_previous_pools,
@@ -21,7 +22,6 @@ from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
 _POLL_INTERVAL_SECONDS = 0.2
 _DONE_KEY = "predecessor/retired"  # An operator may restore that job afterwards.
-_JOB_KEY = "predecessor/job-id"  # A successor of this job retires that one too, unless _DONE_KEY is set.
 _UPGRADE_KEY = "predecessor/upgrade-version"  # The last version that an earlier release committed.
 _FIRST_FORMAT_VERSION_WITH_DONE_KEY = 4
 _logger = logging.getLogger(__name__)
@@ -53,7 +53,7 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
             with suppress(MetadataUnavailableError):
                 async with open_metadata_store(settings) as metadata:
                     if await metadata.get(_UPGRADE_KEY) is None:
-                        await metadata.put(_JOB_KEY, job_id.encode())
+                        await metadata.put(PREDECESSOR_KEY, job_id.encode())
                 is_job_stored = True
         if member.is_serving and _is_confirmed_after(member.ledger.control, upgrade_version):
             try:
@@ -63,10 +63,11 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
                             upgrade_version = int(value)
                         if not _is_confirmed_after(member.ledger.control, upgrade_version):
                             continue
+                        chain_ids = {member.ledger.job_id, job_id}
                         async with open_previous_pools(settings, job_id) as pools:
                             if upgrade_version is None or await _are_pools_stopped(pools):
-                                await _retire_with_predecessors(pools, settings, member)
-                        await _retire_other_successors(job_id, member, settings)
+                                await _retire_with_predecessors(pools, chain_ids, settings, member)
+                        await _retire_other_successors(job_id, chain_ids, settings, member)
                         await metadata.put(_DONE_KEY, job_id.encode())
                 break
             except (InvalidInputError, MetadataUnavailableError) as error:
@@ -75,22 +76,30 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
 
 
 async def _retire_with_predecessors(
-    pools: list[PreviousPool], settings: EtcdSettings, member: Member
+    pools: list[PreviousPool], chain_ids: set[str], settings: EtcdSettings, member: Member
 ) -> None:
-    """The predecessors are first, because a repetition cannot find them through a retired pool."""
+    """The predecessors are first, because a repetition cannot find them through a retired pool.
+
+    chain_ids are the jobs from that of pools to that of member.
+    """
     for pool in pools:
-        if await pool.metadata.get(_DONE_KEY) is None and (job_id := await pool.metadata.get(_JOB_KEY)):
-            async with open_previous_pools(settings, job_id.decode()) as earlier_pools:
-                await _retire_with_predecessors(earlier_pools, settings, member)
-            await _retire_other_successors(job_id.decode(), member, settings)
+        if await pool.metadata.get(_DONE_KEY) is None and (value := await pool.metadata.get(PREDECESSOR_KEY)):
+            job_id = value.decode()
+            async with open_previous_pools(settings, job_id) as earlier_pools:
+                await _retire_with_predecessors(earlier_pools, chain_ids | {job_id}, settings, member)
+            await _retire_other_successors(job_id, chain_ids | {job_id}, settings, member)
     await retire_pools(pools, member.history_id)
 
 
-async def _retire_other_successors(job_id: str, member: Member, settings: EtcdSettings) -> None:
-    """Retire the stopped pools that have replaced job_id before. A running one may serve another fleet."""
-    async with open_previous_pools(settings, job_id, includes_successors=True) as pools:
+async def _retire_other_successors(
+    job_id: str, chain_ids: set[str], settings: EtcdSettings, member: Member
+) -> None:
+    """Retire the stopped successors of job_id outside chain_ids. A running one may serve another fleet."""
+    async with open_previous_pools(
+        settings, job_id, includes_successors=True, includes_unconfirmed=True
+    ) as pools:
         for pool in pools:
-            if pool.record.job_id not in (job_id, member.ledger.job_id) and await _are_pools_stopped([pool]):
+            if pool.record.job_id not in chain_ids and await _are_pools_stopped([pool]):
                 await retire_pools([pool], member.history_id)
 
 

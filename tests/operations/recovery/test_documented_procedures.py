@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import re
 import shlex
 import shutil
@@ -104,6 +105,22 @@ class Machines:
         settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix=build_default_prefix(job_id))
         async with EtcdMetadataStore(settings) as metadata:
             return await metadata.get(key)
+
+    def wait_for_key(self, job_id, key):
+        wait_until(lambda: asyncio.run(self.read_key(job_id, key)))
+
+    async def damage_record(self, bit_mask=0b11):
+        prefix = build_default_prefix(self.pool.job.load_settings().job_id)
+        async with EtcdMetadataStore(EtcdSettings(endpoints=self.etcd.endpoints, prefix=prefix)) as metadata:
+            value = await metadata.get(POOL_KEY)
+            await metadata.put(POOL_KEY, bytes([value[0] ^ bit_mask]) + value[1:])
+
+    def create_successor(self, job_id, source_job_id):
+        job = copy_tiny_job(self.directory / f"{job_id}-job", job_id=job_id)
+        write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
+        write_checksums(job)
+        options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": self.etcd.endpoints}
+        return LocalPool(job, self.directory / f"{job_id}-pool", **options)
 
     async def wait_until_retired(self):
         settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix="/unused/")
@@ -311,15 +328,11 @@ def test_backup_refuses_a_damaged_job_and_servers_of_two_histories(machines, cap
 
 
 @pytest.mark.parametrize("procedure", ["Restore a backup", "Recover etcd's data"])
-def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, tmp_path, procedure):
+def test_successor_retires_its_predecessor_once_access_is_confirmed(machines, procedure):
     assert machines.create_backup() == 0
     machines.stop_servers()
-    job = copy_tiny_job(tmp_path / "job-2", job_id="successor")
     source_job_id = machines.pool.job.load_settings().job_id
-    write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
-    write_checksums(job)
-    options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
-    with LocalPool(job, tmp_path / "pool-2", **options) as pool, pool.create_client() as client:
+    with machines.create_successor("successor", source_job_id) as pool, pool.create_client() as client:
         pool.start_servers()
         client.execute_command(SetAccessConfirmed())
 
@@ -360,21 +373,17 @@ def test_incomplete_record_of_a_retired_pool_counts_until_it_is_retired_again(tm
         asyncio.run(retire_record(tuple(etcd.endpoints)))
 
 
-def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor(machines, tmp_path):
+def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor(machines):
     machines.stop_servers()
     source_job_id = machines.pool.job.load_settings().job_id
-    options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
     for job_id in ("unconfirmed", "confirmed"):
-        job = copy_tiny_job(tmp_path / f"{job_id}-job", job_id=job_id)
-        write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
-        write_checksums(job)
-        with LocalPool(job, tmp_path / f"{job_id}-pool", **options) as pool, pool.create_client() as client:
+        with machines.create_successor(job_id, source_job_id) as pool, pool.create_client() as client:
             pool.start_servers()
             if job_id == "confirmed":
                 client.execute_command(SetAccessConfirmed())
                 asyncio.run(machines.wait_until_retired())
             else:
-                wait_until(lambda: asyncio.run(machines.read_key("unconfirmed", "predecessor/job-id")))
+                machines.wait_for_key(job_id, "predecessor/job-id")
         source_job_id = job_id
 
     assert "has replaced this pool" in machines.run_refused_server()
@@ -386,37 +395,50 @@ def test_confirmation_also_retires_the_predecessor_of_an_unconfirmed_predecessor
         (False, ["first", "second"]),
         (True, ["first", "second"]),
         (False, ["first", "unconfirmed", "second"]),
-        pytest.param(
-            False,
-            ["abandoned", "second"],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1012"),
-        ),
+        (False, ["abandoned", "second"]),
+        (True, ["abandoned", "second"]),
+        (False, ["abandoned", "unconfirmed", "second"]),
     ],
 )
-def test_second_successor_retires_the_first_unless_that_is_running(machines, tmp_path, is_running, job_ids):
+def test_second_successor_retires_the_first_unless_that_is_running(machines, is_running, job_ids):
     machines.stop_servers()
-    rules = AccessRules(source_job_id=machines.pool.job.load_settings().job_id, is_confirmed=False)
-    options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": machines.etcd.endpoints}
+    source_job_id = machines.pool.job.load_settings().job_id
     with contextlib.ExitStack() as stack:
         for job_id in job_ids:
-            job = copy_tiny_job(tmp_path / f"{job_id}-job", job_id=job_id)
-            write_access_rules(job.path, rules)
-            write_checksums(job)
-            pool = stack.enter_context(LocalPool(job, tmp_path / f"{job_id}-pool", **options))
+            pool = stack.enter_context(machines.create_successor(job_id, source_job_id))
             pool.start_servers()
             if job_id == "unconfirmed":
-                rules, key = replace(rules, source_job_id=job_id), "predecessor/job-id"
+                source_job_id, key = job_id, "predecessor/job-id"
             elif job_id == "abandoned":
                 key = "predecessor/job-id"
             else:
                 stack.enter_context(pool.create_client()).execute_command(SetAccessConfirmed())
                 key = "predecessor/retired"
-            wait_until(lambda job_id=job_id, key=key: asyncio.run(machines.read_key(job_id, key)))
+            machines.wait_for_key(job_id, key)
             if not is_running:
                 pool.stop_servers(signal.SIGKILL)
 
         record = decode_record(asyncio.run(machines.read_key(job_ids[0], POOL_KEY)))
         assert bool(record.replaced_by) != is_running
+
+
+@pytest.mark.parametrize("procedure", ["Restore a backup", "Recover etcd's data"])
+def test_only_a_restore_retires_unconfirmed_successors(machines, procedure):
+    assert machines.create_backup() == 0
+    machines.stop_servers()
+    job_ids = [machines.pool.job.load_settings().job_id, "first", "second"]
+    for source_job_id, job_id in itertools.pairwise(job_ids):
+        with machines.create_successor(job_id, source_job_id) as pool:
+            pool.start_servers()
+            machines.wait_for_key(job_id, "predecessor/job-id")
+    if procedure == "Recover etcd's data":
+        asyncio.run(machines.damage_record())
+
+    machines.run_procedure(procedure)
+
+    for job_id in job_ids[1:]:
+        record = decode_record(asyncio.run(machines.read_key(job_id, POOL_KEY)))
+        assert bool(record.replaced_by) == (procedure == "Restore a backup")
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])

@@ -21,6 +21,8 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.ports import MetadataStore
 from splittune.replication.recovery.startup import probe_member
 
+PREDECESSOR_KEY = "predecessor/job-id"  # A successor job's servers write it as soon as they serve.
+
 
 class PreviousPool(NamedTuple):
     prefix: str
@@ -34,11 +36,13 @@ async def open_previous_pools(
     job_id: str,
     *,
     includes_successors: bool = False,
+    includes_unconfirmed: bool = False,
     includes_retired: bool = False,
 ) -> AsyncIterator[list[PreviousPool]]:
     """Yield the job's records in the same etcd, except the one of settings, and by default retired ones.
 
     includes_successors adds those of each job that has retired one of them, also through further jobs.
+    includes_unconfirmed extends that to each job whose PREDECESSOR_KEY names one of them.
     """
     pools, job_ids = [], {job_id}
     async with contextlib.AsyncExitStack() as stack:
@@ -51,17 +55,31 @@ async def open_previous_pools(
                 if record := decode_intact_record(await store.get(POOL_KEY)):
                     pools.append(PreviousPool(prefix, store, record))
             if includes_successors:
-                job_ids = _add_successor_ids(job_ids, [pool.record for pool in pools])
+                successions = await _read_successions(pools, includes_unconfirmed=includes_unconfirmed)
+                job_ids = _add_successor_ids(job_ids, successions)
             pools = [pool for pool in pools if pool.prefix != settings.prefix]
         pools = [pool for pool in pools if pool.record.job_id in job_ids]
         # An incomplete record may be the only one that shows what its recovery has given up.
         yield [p for p in pools if includes_retired or not p.record.replaced_by or p.record.is_incomplete]
 
 
-def _add_successor_ids(job_ids: set[str], records: Sequence[PoolRecord]) -> set[str]:
-    pool_ids = {get_replacing_pool_id(record) for record in records if record.job_id in job_ids}
-    new_ids = {record.job_id for record in records if record.pool_id in pool_ids} - job_ids
-    return _add_successor_ids(job_ids | new_ids, records) if new_ids else job_ids
+async def _read_successions(
+    pools: Sequence[PreviousPool], *, includes_unconfirmed: bool
+) -> set[tuple[str, str]]:
+    """Return each (predecessor's job_id, successor's job_id)."""
+    job_ids = {pool.record.pool_id: pool.record.job_id for pool in pools}
+    successions = set()
+    for _, metadata, record in pools:
+        if (pool_id := get_replacing_pool_id(record)) in job_ids:
+            successions.add((record.job_id, job_ids[pool_id]))
+        if includes_unconfirmed and (value := await metadata.get(PREDECESSOR_KEY)):
+            successions.add((value.decode(errors="replace"), record.job_id))
+    return successions
+
+
+def _add_successor_ids(job_ids: set[str], successions: set[tuple[str, str]]) -> set[str]:
+    new_ids = {successor_id for job_id, successor_id in successions if job_id in job_ids} - job_ids
+    return _add_successor_ids(job_ids | new_ids, successions) if new_ids else job_ids
 
 
 def get_replacing_pool_id(record: PoolRecord) -> str | None:
