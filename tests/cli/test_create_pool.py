@@ -30,6 +30,15 @@ def read_record(settings):
     return value and decode_record(value)
 
 
+def damage_record(settings, bit_mask):
+    async def flip_bits():
+        async with open_metadata_store(settings) as metadata:
+            value = await metadata.get(POOL_KEY)
+            await metadata.put(POOL_KEY, bytes([value[0] ^ bit_mask]) + value[1:])
+
+    asyncio.run(flip_bits())
+
+
 def test_serve_exits_on_an_empty_store_and_an_empty_disk(job, tmp_path):
     arguments = [f"--job-directory={job.path}", f"--data-directory={tmp_path / 'data'}", "--threads=1"]
     arguments += [
@@ -76,7 +85,8 @@ def test_earlier_copy_of_the_job_is_refused_under_another_prefix(job, tmp_path):
         assert read_record(etcd.build_settings(prefix="/second/", timeout_seconds=60)) is None
 
 
-def test_unmarked_copy_of_the_job_is_refused_after_a_restore_into_a_new_etcd(job, tmp_path):
+@pytest.mark.parametrize("bit_mask", [0, 0b1, 0b11])
+def test_unmarked_copy_of_the_job_is_refused_after_a_restore_into_a_new_etcd(job, tmp_path, bit_mask):
     copy_path, backup_path = shutil.copytree(job.path, tmp_path / "copy"), tmp_path / "backup"
     with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
         pool.start_servers()
@@ -85,10 +95,13 @@ def test_unmarked_copy_of_the_job_is_refused_after_a_restore_into_a_new_etcd(job
     with EtcdCluster(tmp_path / "etcd") as etcd:
         options = f"--backup-directory={backup_path}", f"--data-directory={tmp_path / 'data'}"
         run_json_command("restore", *options, *etcd.build_serve_arguments(), "--etcd-prefix=/restored/")
+        damage_record(etcd.build_settings(prefix="/restored/", timeout_seconds=60), bit_mask)
 
         arguments = ["create-pool", *etcd.build_serve_arguments(), f"--job-directory={copy_path}"]
         for prefix_options in ([], ["--etcd-prefix=/other/"]):
             assert "--etcd-prefix /restored/" in run_failing_command(*arguments, *prefix_options)
+        other_job = copy_tiny_job(tmp_path / "other-job", job_id="other")
+        run_json_command("create-pool", *etcd.build_serve_arguments(), f"--job-directory={other_job.path}")
 
 
 def test_failed_creation_can_be_repeated(job, tmp_path):

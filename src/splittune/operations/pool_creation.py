@@ -21,11 +21,18 @@ import msgspec
 from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobDirectory
-from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_default_prefix
+from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings, build_default_prefix
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
 from splittune.replication.adapters.metadata.stores import open_metadata_store
-from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
+from splittune.replication.formats.pool_record import (
+    POOL_KEY,
+    DamagedRecordError,
+    PoolRecord,
+    decode_record,
+    encode_record,
+)
 from splittune.replication.ports import MetadataStore
+from splittune.server.shared_settings import get_settings_key
 
 MARKER_NAME = "pool.json"
 _MARKER_KEY = "creation"
@@ -103,10 +110,24 @@ async def _find_marker(job: JobDirectory, settings: EtcdSettings | Path) -> Pool
     job_id = job.load_settings().job_id
     async with open_previous_pools(_extend_timeout(settings), job_id, includes_retired=True) as pools:
         if not pools:
+            await _check_no_damaged_record(job_id, settings)
             return None
         prefix, _, record = min(pools, key=lambda pool: bool(pool.record.replaced_by))
     options = _describe_store(dataclasses.replace(settings, prefix=prefix))
     return PoolMarker(pool_id=record.pool_id, metadata_options=options)
+
+
+async def _check_no_damaged_record(job_id: str, settings: EtcdSettings) -> None:
+    """A damaged record's job_id is unreliable, so the key of the shared settings identifies its job."""
+    async with EtcdMetadataStore(_extend_etcd_timeout(settings)) as metadata:
+        prefixes = await metadata.list_prefixes(get_settings_key(job_id))
+    for prefix in prefixes:
+        try:
+            await _read_record(pool_settings := dataclasses.replace(settings, prefix=prefix))
+        except DamagedRecordError as error:
+            raise InvalidInputError(
+                f"job_id={job_id} already has a pool, with {_describe_store(pool_settings)}, but {error}"
+            ) from error
 
 
 async def _write_markers(job: JobDirectory, settings: EtcdSettings | Path, marker: PoolMarker) -> None:
@@ -155,8 +176,10 @@ def _select_default_prefix(job: JobDirectory, settings: EtcdSettings) -> EtcdSet
 
 def _extend_timeout(settings: EtcdSettings | Path) -> EtcdSettings | Path:
     """Unlike a server, a command does not retry, so its timeout must cover an election."""
-    if isinstance(settings, Path):
-        return settings
+    return settings if isinstance(settings, Path) else _extend_etcd_timeout(settings)
+
+
+def _extend_etcd_timeout(settings: EtcdSettings) -> EtcdSettings:
     return dataclasses.replace(settings, timeout_seconds=max(settings.timeout_seconds, _ETCD_TIMEOUT_SECONDS))
 
 

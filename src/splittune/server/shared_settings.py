@@ -17,7 +17,7 @@ _RETRY_SECONDS = 0.5
 
 async def check_shared_settings(settings: JobSettings, metadata: MetadataStore) -> bytes:
     """Record each setting that the store lacks, and return all. Raises PoolMismatchError if one differs."""
-    key, values = _get_key(settings.job_id), msgspec.json.decode(encode_shared_settings(settings))
+    key, values = get_settings_key(settings.job_id), msgspec.json.decode(encode_shared_settings(settings))
     while True:
         try:
             expected_values = _decode_values(key, stored := await metadata.get(key))
@@ -37,10 +37,10 @@ def encode_shared_settings(settings: JobSettings) -> bytes:
 
 
 async def store_shared_settings(job_id: str, encoded_settings: bytes, metadata: MetadataStore) -> None:
-    await metadata.put(_get_key(job_id), encoded_settings)
+    await metadata.put(get_settings_key(job_id), encoded_settings)
 
 
-def _get_key(job_id: str) -> str:
+def get_settings_key(job_id: str) -> str:
     return f"settings/{job_id}"
 
 

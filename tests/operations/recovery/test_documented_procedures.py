@@ -28,6 +28,7 @@ from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, Etcd
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools, retire_pools
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.ticket_evidence import read_ticket_position
+from tests.cli.test_create_pool import damage_record
 from tests.server.test_process import wait_until
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
@@ -109,11 +110,9 @@ class Machines:
     def wait_for_key(self, job_id, key):
         wait_until(lambda: asyncio.run(self.read_key(job_id, key)))
 
-    async def damage_record(self, bit_mask=0b11):
+    def damage_record(self, bit_mask):
         prefix = build_default_prefix(self.pool.job.load_settings().job_id)
-        async with EtcdMetadataStore(EtcdSettings(endpoints=self.etcd.endpoints, prefix=prefix)) as metadata:
-            value = await metadata.get(POOL_KEY)
-            await metadata.put(POOL_KEY, bytes([value[0] ^ bit_mask]) + value[1:])
+        damage_record(self.etcd.build_settings(prefix=prefix, timeout_seconds=TIMEOUT_SECONDS), bit_mask)
 
     def create_successor(self, job_id, source_job_id):
         job = copy_tiny_job(self.directory / f"{job_id}-job", job_id=job_id)
@@ -233,6 +232,19 @@ def test_restore_works_twice_and_retires_the_previous_pool(machines, capsys):
     assert main([*command, *machines.etcd.build_serve_arguments()]) == 1
     assert "still run" in capsys.readouterr().err
     machines.device.take_step()
+
+
+def test_restore_retires_a_record_with_a_flipped_bit(machines):
+    assert machines.create_backup() == 0
+    machines.stop_servers()
+    machines.damage_record(0b1)
+
+    machines.run_procedure("Restore a backup")
+
+    job_id = machines.pool.job.load_settings().job_id
+    old_directory = max(machines.directory.glob("server-2/data.*"))
+    options = f"--etcd-prefix={build_default_prefix(job_id)}", f"--data-directory={old_directory}"
+    assert "has replaced this pool" in machines.run_refused_server(*options)
 
 
 @pytest.mark.parametrize("is_etcd_erased", [False, True])
@@ -432,7 +444,7 @@ def test_only_a_restore_retires_unconfirmed_successors(machines, procedure):
             pool.start_servers()
             machines.wait_for_key(job_id, "predecessor/job-id")
     if procedure == "Recover etcd's data":
-        asyncio.run(machines.damage_record())
+        machines.damage_record(0b11)
 
     machines.run_procedure(procedure)
 

@@ -19,7 +19,7 @@ from splittune.replication.formats.pool_record import (
     encode_record,
 )
 from splittune.replication.ports import MetadataStore
-from splittune.replication.recovery.startup import probe_member
+from splittune.replication.recovery.startup import probe_member, repair_record
 
 PREDECESSOR_KEY = "predecessor/job-id"  # A successor job's servers write it as soon as they serve.
 
@@ -52,6 +52,7 @@ async def open_previous_pools(
             for prefix in sorted(prefixes):
                 store = EtcdMetadataStore(dataclasses.replace(settings, prefix=prefix))
                 stack.push_async_callback(store.close)
+                await repair_record(store)  # Otherwise a starting server would, after the retirement.
                 if record := decode_intact_record(await store.get(POOL_KEY)):
                     pools.append(PreviousPool(prefix, store, record))
             if includes_successors:
