@@ -3,6 +3,7 @@ import pytest
 
 from splittune.protocol.control import SetRevoked
 from splittune.protocol.identifiers import derive_device_key
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.replication.state.outliers import MAX_SUSPECT_COUNT
 from splittune.server.admission.quarantine import is_device_deferred
@@ -42,7 +43,14 @@ def test_one_ordinary_step_ends_the_deferral(ledger):
     assert not is_device_deferred(ledger, FAULTY_KEY, 1000)
 
 
-def test_diverged_model_defers_no_device(ledger):
+@pytest.mark.parametrize("generated_count", [0, 256])
+def test_diverged_model_defers_no_device(ledger, generated_count):
+    generated_steps = [
+        ScoredStep(REHEARSAL_SITE, REHEARSAL_SITE, 2.0, 0, device_key=key)
+        for key in REHEARSAL_DEVICE_KEYS[:generated_count]
+    ]
+    if generated_steps:
+        commit_round(ledger, generated_steps)
     for _ in range(24):
         commit_round(ledger, [ScoredStep(step.device_id, "site", 12.0) for step in HONEST_STEPS])
 

@@ -120,6 +120,11 @@ class Ledger:
         return len(self._sessions)
 
     @property
+    def uploading_device_count(self) -> int:
+        """The part of device_count that is not from rehearsal. Exact after `update_statistics`."""
+        return self.device_count - self.statistics.generated_device_count
+
+    @property
     def is_finished(self) -> bool:
         return self.token_count - self.generated_token_count >= self.control.token_budget
 

@@ -26,5 +26,5 @@ def is_device_deferred(ledger: Ledger, device_key: int, unix_time: float) -> boo
 def _is_model_outlying(ledger: Ledger) -> bool:
     """Return whether half of the devices are outlying, other than those that were revoked for it."""
     device_keys = ledger.statistics.outliers.max_score_times
-    excess_count = 2 * len(device_keys) - ledger.device_count
+    excess_count = 2 * len(device_keys) - ledger.uploading_device_count
     return excess_count >= 0 and excess_count >= sum(key in ledger.revoked_device_keys for key in device_keys)

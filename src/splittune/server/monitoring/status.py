@@ -163,7 +163,7 @@ class StatusCollector:
             token_count=ledger.token_count,
             generated_token_count=ledger.generated_token_count,
             token_budget=ledger.control.token_budget,
-            device_count=ledger.device_count - ledger.statistics.generated_device_count,
+            device_count=ledger.uploading_device_count,
             revoked_device_count=len(ledger.control.revoked_device_ids),
             pinned_checkpoint=ledger.control.pinned_checkpoint,
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
