@@ -28,9 +28,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 f"token_budget={token_budget} is a total and must be at least the current {current_budget}"
             )
         result = client.execute_command(SetTokenBudget(token_budget, after_version=current.version))
-    print_result(
-        arguments,
-        result,
-        f"The budget is {token_budget:,} tokens; {result.token_count:,} are trained, including rehearsal.",
-    )
+    # result.token_count includes rehearsal, which does not spend the budget.
+    message = f"The budget is {token_budget:,} tokens; `splittune status` shows how many are spent."
+    print_result(arguments, result, message)
     return 0

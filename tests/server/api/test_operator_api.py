@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import resource
 
 import numpy as np
@@ -125,7 +126,9 @@ def test_job_ends_at_its_budget_and_continues_when_extended(operator, device, ru
     assert operator.get_status().state == "finished"
     assert predict_token(device, device.build_payload().plus).version > version.version
     assert "token_budget=1 " in run_cli("extend", "--token-budget=1", expected_exit_code=1)
-    run_cli("extend", f"--token-budget={version.budget_changes[-1][1]}")
+    _, token_budget = version.budget_changes[-1]
+    output = run_cli("extend", f"--token-budget={token_budget}")
+    assert re.findall(r"\d[\d,]*", output) == [f"{token_budget:,}"]  # The total would include rehearsal.
     assert device.take_step().sequence == 2
 
 
