@@ -244,9 +244,11 @@ class StepService:
             if result.cause is RejectionCause.BEHIND:
                 self._statistics.conflicts.record_conflict(caller.device_id, sequence)
             raise RequestError(result)
-        if cause := self._get_blocking_cause(caller.site):
+        cause = self._get_blocking_cause(caller.site)
+        if not cause or self._member.stopped_zone_warning:
+            self._statistics.record_step_request()
+        if cause:
             raise build_default_refusal(cause)
-        self._statistics.record_step_request()
         return None
 
     def _count_recent_steps(self, device_key: int) -> float:

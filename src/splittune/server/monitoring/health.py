@@ -42,7 +42,9 @@ def find_warnings(
         yield PoolWarning(WarningKind.ACCESS_UNCONFIRMED, message)
     if stopped_zone_warning:
         yield PoolWarning(WarningKind.LOW_COPY_COUNT, stopped_zone_warning)
-    if stalled_seconds > stall_timeout_seconds and status.state in (JobState.TRAINING, JobState.UNAVAILABLE):
+    # A stopped zone pauses the job without an operator's command.
+    expects_steps = stopped_zone_warning or status.state in (JobState.TRAINING, JobState.UNAVAILABLE)
+    if stalled_seconds > stall_timeout_seconds and expects_steps:
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
         if is_isolated:
             message += f", {_ISOLATION_NOTE}"

@@ -222,7 +222,7 @@ class StatusCollector:
 
     def _compute_stalled_seconds(self, reports: Sequence[ServerReport]) -> float:
         ledger = self._member.ledger
-        if ledger.control.is_paused or ledger.is_finished or self._member.stopped_zone_warning:
+        if ledger.control.is_paused or ledger.is_finished:
             return 0.0
         # A device that reaches only a server which is not serving does not show that the pool is stalled.
         reports = [report for report in reports if report.state == MemberState.SERVING] or reports
