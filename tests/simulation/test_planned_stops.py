@@ -252,3 +252,23 @@ def test_shrink_resumes_a_zone_that_a_planned_stop_left_below_the_minimum():
         assert "zone='zone0'" in member.stopped_zone_warning and "count 2`" in member.stopped_zone_warning
         await member.shrink_pool(ShrinkRequest(server_count=2, epoch=simulation.record.epoch))
         simulation.peak_member_count = 2
+
+
+@pytest.mark.parametrize("server_count", [3, 5, 6])
+def test_advised_shrink_succeeds_while_the_stopped_zone_is_still_exiting(server_count):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def shrink_during_stop():
+        member, processes = simulation.processes[late_names[0]].member, simulation.processes
+        for name in early_names:
+            processes[name].member.leave()
+        while not member.stopped_zone_warning:
+            await asyncio.sleep(0.001)
+        assert any(processes[name].is_alive for name in early_names)
+        assert f"--server-count {len(late_names)}`" in member.stopped_zone_warning
+        await member.shrink_pool(ShrinkRequest(server_count=len(late_names), epoch=simulation.record.epoch))
+        simulation.peak_member_count = len(late_names)
+        await simulation.wait_until(lambda: not any(processes[name].is_alive for name in early_names))
+        await simulation.wait_for_acks()
+        assert simulation.record.get_peak_member_count() == len(late_names)

@@ -80,14 +80,17 @@ def list_unrecorded_stops(context: MemberContext) -> tuple[str, ...]:
     return tuple(member.member_id for member in record.members if member.zone != zone and member in infos)
 
 
+def _list_staying_servers(context: MemberContext) -> list[MemberInfo]:
+    """Return the running servers that are not leaving, members or not; if there are none, this one."""
+    infos = [peer.info for peer in context.peers.get_heartbeats().values() if not peer.is_leaving]
+    return infos if infos and context.history.is_leaving else [context.info, *infos]
+
+
 def describe_stopped_zone(context: MemberContext) -> str:
     """Return why the members commit no step and no command, or an empty string (journal/0881)."""
     if not (stopped_ids := context.view.record.stopped_zone_member_ids):
         return ""
-    # `shrink_pool` counts the running servers, which the record's members need not be.
-    zones = [peer.info.zone for peer in context.peers.get_heartbeats().values() if not peer.is_leaving]
-    if not (zones and context.history.is_leaving):
-        zones.insert(0, context.info.zone)
+    zones = [info.zone for info in _list_staying_servers(context)]
     return (
         f"the planned stop of {', '.join(stopped_ids)} has left only "
         f"zone={mode(zones)!r}, so {describe_zone_remedy(len(zones))}"
@@ -110,14 +113,14 @@ async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSiz
         raise PoolUnavailableError("this server has only just reached the metadata store")
     while (record := await context.view.read_record()).get_peak_member_count() > request.server_count or (
         record.stopped_zone_member_ids
-        and request.server_count in (record.get_peak_member_count(), len(context.peers.get_heartbeats()) + 1)
+        and request.server_count in (record.get_peak_member_count(), len(_list_staying_servers(context)))
     ):
         if record.epoch != request.epoch:
             raise InvalidInputError(
                 f"the pool went from epoch={request.epoch} to epoch={record.epoch} during the request; "
                 "check its status and repeat the command"
             )
-        running_ids = {context.info.member_id, *context.peers.get_heartbeats()}
+        running_ids = [info.member_id for info in _list_staying_servers(context)]
         if len(running_ids) > request.server_count:
             raise InvalidInputError(
                 f"server_count={request.server_count} is less than the {len(running_ids)} running servers "
