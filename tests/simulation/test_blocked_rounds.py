@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from collections import Counter
+from functools import partial
 from itertools import pairwise, permutations, product
 
 import msgspec
@@ -197,6 +198,35 @@ def test_server_whose_fault_no_probe_detects_is_tried_ever_more_rarely(monkeypat
             gaps = await measure_step_gaps(simulation, 150)
         assert 2 < max(gaps) < MAX_GAP_SECONDS
         assert sum(gap for gap in gaps if gap > 2) < 50
+
+
+@pytest.mark.parametrize("name", ["s0", "s1"])
+@pytest.mark.parametrize("server_count", [4, 6])
+def test_server_whose_engine_hangs_between_epochs_stays_evicted_until_it_returns(server_count, name):
+    simulation = Simulation(10, server_count=server_count)
+
+    @run_after_warm_up(simulation)
+    async def block_engine():
+        trainer, is_blocked, is_released = (
+            simulation.processes[name].trainer,
+            asyncio.Event(),
+            asyncio.Event(),
+        )
+
+        async def call_after_release(function, *arguments):
+            is_blocked.set()
+            await is_released.wait()
+            return await function(*arguments)
+
+        # As in `EngineTrainer`, a discard waits for the thread of a cancelled computation.
+        trainer.compute_steps = partial(call_after_release, trainer.compute_steps)
+        trainer.discard_staged = partial(call_after_release, trainer.discard_staged)
+        await is_blocked.wait()
+        simulation.kill_process(killed_name := simulation.names[-1])
+        await check_pool_continues_without(simulation, [name, killed_name])
+        assert max(await measure_step_gaps(simulation, 70)) < 4  # Longer than any back-off.
+        is_released.set()
+        await simulation.wait_for_full_pool()
 
 
 @pytest.mark.parametrize(("server_count", "device_count"), [(3, 4), (5, 4), (5, 30)])

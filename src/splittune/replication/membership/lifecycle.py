@@ -7,8 +7,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from enum import Enum, auto
+from functools import partial
 
-from splittune.common.concurrency import cancel_tasks, get_time, run_all
+from splittune.common.concurrency import cancel_tasks, get_time, run_all, run_until_first
 from splittune.replication.cluster.context import MemberContext
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.ports import MetadataUnavailableError
@@ -70,11 +71,25 @@ class Lifecycle:
 
     async def follow_pool(self, update_availability: Callable[[], None]) -> None:
         """Run until cancelled. Calls update_availability when an epoch starts or ends on this member."""
-        context, runner, record = self._context, self._runner, self._context.view.record
+        await run_until_first(self._watch_evictions(), self._follow_epochs(update_availability))
+
+    async def _watch_evictions(self) -> None:
+        """A separate task, because a hung call blocks `_follow_epochs` while the heartbeats continue."""
+        context = self._context
         while True:
-            previous, record = record, context.view.record
-            if context.info in previous.members and context.info not in record.members:
-                self._record_eviction(previous.epoch)  # It may follow this member's own abort.
+            previous = context.view.record
+            await context.signal.wait_until(partial(self._has_ended, previous.epoch))
+            if context.info in previous.members and context.info not in context.view.record.members:
+                _logger.info("epoch %d does not include this member", context.view.record.epoch)
+                self._record_eviction(previous.epoch)
+
+    def _has_ended(self, epoch: int) -> bool:
+        return self._context.view.record.epoch > epoch
+
+    async def _follow_epochs(self, update_availability: Callable[[], None]) -> None:
+        context, runner = self._context, self._runner
+        while True:
+            record = context.view.record
             context.peers.discard_mailboxes_before(record.epoch, 0)
             await runner.resolve_rounds(record)
             if context.disk.error:
@@ -109,11 +124,8 @@ class Lifecycle:
         task.add_done_callback(lambda _: context.signal.notify())
         try:
             await context.signal.wait_until(
-                lambda: task.done() or context.view.record.epoch > record.epoch or context.disk.error
+                lambda: task.done() or self._has_ended(record.epoch) or context.disk.error
             )
-            if context.info not in context.view.record.members:
-                _logger.info("epoch %d does not include this member", context.view.record.epoch)
-                self._record_eviction(record.epoch)
             async with context.replica.lock:  # The runner must also close a round that it has applied.
                 if task.done():
                     task.result()
