@@ -33,6 +33,9 @@ On a server process without rehearsal, MaintNorm followed Banking77 and raised n
 **Still open.**
 
 - Damage passes if it stays below the limit in each interval, or lasts until the tokens have quadrupled. Healthy training raises the loss by up to 0.5, so the limit cannot be much lower.
+- No limit separates the two. Healthy training from 11,000 to 151,000 tokens raises the loss by 0.75, and half-shuffled labels by 0.78, so an older
+  reference than the pin would also refuse healthy models. The difference is the loss on real notes, which the pool must not keep. With `--heldout` it has
+  such notes, and `regression` then compares with the lowest loss of the whole job.
 - For the same reason, a passed comparison does not overrule a warning. A false one that lasts still keeps the pin old; [0627](0627-warnings-on-honest-text.md) removed two causes.
 
 **Tests.** `test_pin_is_the_last_good_model_without_a_warning` and those after it. `test_gradual_damage_does_not_reach_the_pin` and `test_pin_advances_during_a_false_warning` are expected to fail.

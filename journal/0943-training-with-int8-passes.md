@@ -22,6 +22,7 @@ Those use the base front, and only a device's own front depends on the scalars. 
 | 5 | 61.6 | 75.7 | 75.8 | Not run |
 | 6 | 83.4 | 91.3 | 91.2 | Not run |
 
-**Decision.** Both settings train within the limits, so `prepare` keeps accepting them. The single errors remain; 0654 lists the failed attempts to remove them with int8 products.
+**Decision.** Both settings train within the limits, so `prepare` keeps accepting them. The single errors remain. 0654 measured the attempts to remove them: float16 uploads left 5 in 3,000, 8-bit
+differences 3, and bfloat16 for up to three kinds of layer 2 or 3. Only float32 products removed them all, and those are the default.
 
 **Test.** `test_no_scalar_of_int8_passes_has_a_large_error`, which is expected to fail. **Cost.** None.
