@@ -123,6 +123,32 @@ def test_stopped_zone_keeps_a_copy_while_devices_send_steps_to_the_other_one(ser
         restart_without_disks(simulation, late_names)
 
 
+@pytest.mark.parametrize("server_count", [3, 4, 6])
+def test_commands_that_are_queued_at_the_stop_of_a_zone_do_not_outdate_its_copy(server_count):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_zone():
+        member = simulation.processes[late_names[0]].member
+
+        async def send_commands():
+            with pytest.raises(PoolUnavailableError):
+                while True:
+                    await member.execute_command(SetPaused(False))
+
+        # Several times as many as one round takes.
+        tasks = [asyncio.create_task(send_commands()) for _ in range(2000)]
+        for name in early_names:
+            simulation.processes[name].member.leave()
+        while not simulation.record.stopped_zone_member_ids:
+            await asyncio.sleep(0.001)
+        content_id = simulation.record.get_content_id()
+        await stop_servers(simulation, early_names)
+        await asyncio.gather(*tasks)
+        assert simulation.record.get_content_id() == content_id
+        restart_without_disks(simulation, late_names)
+
+
 @pytest.mark.parametrize("delay_seconds", [0, 0.05, 0.2, 0.4])
 def test_stopped_zone_keeps_a_copy_if_the_other_one_changes_before_its_exit(delay_seconds):
     simulation, early_names, late_names = create_pool(8, has_zones=True)

@@ -119,6 +119,9 @@ class EpochRunner:
         for step in steps + (self._computation.steps if self._computation else []):
             step.set_outcome(RefusalCause.UNAVAILABLE)
         self._context.step_source.refuse_steps(RefusalCause.UNAVAILABLE)
+        self._refuse_commands()
+
+    def _refuse_commands(self) -> None:
         for future in self._commands:
             if not future.done():
                 future.set_result(None)
@@ -126,6 +129,8 @@ class EpochRunner:
     async def run_epoch(self, record: PoolRecord) -> None:
         """Run rounds until cancelled. Raises if this member has to abort one. Then call `resolve_rounds`."""
         context = self._context
+        if record.stopped_zone_member_ids:  # A command would outdate that zone's copy. No new one is queued.
+            self._refuse_commands()
         state = EpochState(
             settings=context.settings,
             trainer=context.replica.trainer,
