@@ -7,8 +7,9 @@ last stopped server had exited, which can take as long as its handover. Nothing 
 
 **Cause.** The advice counted the servers that stay, and the command all that run.
 
-**Fix.** Both use one list, without the servers that are leaving. A leave cannot be cancelled, and no later epoch includes such a server.
+**Fix.** Once the stop of the zone is recorded, both use one list, without the servers that are leaving. Before that, they still count: the first version
+accepted an earlier `shrink`, and the stop then paused the pool after all.
 
-**Test.** `test_advised_shrink_succeeds_while_the_stopped_zone_is_still_exiting`.
+**Tests.** The last two of `tests/simulation/test_planned_stops.py`.
 
 **Cost.** None.

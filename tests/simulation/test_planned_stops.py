@@ -1,10 +1,12 @@
 """A planned stop leaves as many copies and zones as there were, however its signals are spread."""
 
 import asyncio
+import contextlib
 import re
 
 import pytest
 
+from splittune.common.errors import InvalidInputError
 from splittune.operations.recovery.commit_record import recover_record, select_last_round
 from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
@@ -298,3 +300,23 @@ def test_advised_shrink_succeeds_while_the_stopped_zone_is_still_exiting(server_
         await simulation.wait_until(lambda: not any(processes[name].is_alive for name in early_names))
         await simulation.wait_for_acks()
         assert simulation.record.get_peak_member_count() == len(late_names)
+
+
+@pytest.mark.parametrize(("server_count", "stops_larger_half"), [(4, False), (5, False), (5, True)])
+def test_first_shrink_that_succeeds_during_the_stop_of_a_zone_is_not_undone(server_count, stops_larger_half):
+    simulation, *halves = create_pool(server_count, has_zones=True)
+    staying_names, leaving_names = halves if stops_larger_half else reversed(halves)
+
+    @run_after_warm_up(simulation)
+    async def repeat_shrink():
+        member = simulation.processes[staying_names[0]].member
+        stop = asyncio.create_task(stop_servers(simulation, leaving_names))
+        while simulation.record.get_peak_member_count() > len(staying_names):
+            await asyncio.sleep(0.05)
+            request = ShrinkRequest(server_count=len(staying_names), epoch=simulation.record.epoch)
+            with contextlib.suppress(InvalidInputError):
+                await member.shrink_pool(request)
+        simulation.peak_member_count = len(staying_names)
+        await stop
+        await asyncio.sleep(5)
+        assert not member.stopped_zone_warning

@@ -120,7 +120,9 @@ async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSiz
                 f"the pool went from epoch={request.epoch} to epoch={record.epoch} during the request; "
                 "check its status and repeat the command"
             )
-        running_ids = [info.member_id for info in _list_staying_servers(context)]
+        running_ids = {info.member_id for info in _list_staying_servers(context)}
+        if not record.stopped_zone_member_ids:  # A leaving server may yet cause a pause, after this shrink.
+            running_ids |= {context.info.member_id, *context.peers.get_heartbeats()}
         if len(running_ids) > request.server_count:
             raise InvalidInputError(
                 f"server_count={request.server_count} is less than the {len(running_ids)} running servers "
