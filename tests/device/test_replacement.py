@@ -1,6 +1,7 @@
 """Pass counts of a device that starts in an empty directory with an existing credential."""
 
 import itertools
+import shutil
 from collections import Counter
 from types import SimpleNamespace
 
@@ -10,7 +11,7 @@ import pytest
 from splittune.device import StepStatus
 from splittune.device.notes.schedule import SegmentSchedule
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause, SubmitRequest
-from tests.device.fake_pool import refuse_request
+from tests.device.fake_pool import refuse_request, reject_request
 from tests.device.test_recovery import find_file, zero_file
 
 OLD_NOTES = [f"pallet {index} short" for index in range(40)]
@@ -231,15 +232,37 @@ def test_only_the_invalid_note_of_a_rejected_step_is_skipped(pool, open_device, 
     assert count_passes(pool.payloads) == {PASS_COUNT: len(SHORT_NOTES) - 1}
 
 
-@pytest.mark.parametrize("allows_repeats", [True, pytest.param(False, marks=_MARKER_IS_TOO_SMALL)])
-def test_replacement_gives_a_rejected_note_its_passes(pool, open_device, monkeypatch, allows_repeats):
+def test_replacement_gives_a_rejected_note_its_passes(pool, open_device, monkeypatch):
     train_with_a_rejected_note(pool, open_device, monkeypatch)
     with open_device("replacement", SHORT_NOTES) as device:
         device.train(1000)
 
-    counts = count_uploads(pool.payloads).values()
-    assert (len(counts), min(counts)) == (len(SHORT_NOTES), PASS_COUNT)
-    assert allows_repeats or max(counts) == PASS_COUNT
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(SHORT_NOTES)}
+
+
+def test_old_copy_of_a_device_gives_a_rejected_note_its_passes(pool, open_device, tmp_path):
+    """The copy has the step that marks the note as skipped, and downloads only the later ones."""
+    pool.faults["submit"].extend([reject_request(RejectionCause.INVALID_PAYLOAD)] * 2)
+    with open_device(notes=SHORT_NOTES) as device:
+        device.train(1)
+        shutil.copytree(tmp_path / "state", tmp_path / "copy")
+        device.train(1000)
+    assert len(count_uploads(pool.payloads)) < len(SHORT_NOTES)
+    for directory_name in ("copy", "replacement"):
+        with open_device(directory_name, SHORT_NOTES) as device:
+            device.train(1000)
+
+        assert count_passes(pool.payloads) == {PASS_COUNT: len(SHORT_NOTES)}
+
+
+@pytest.mark.xfail(strict=True, reason="that step's marker names the skipped note (journal/1095)")
+def test_replacement_continues_one_step_after_a_rejected_note(pool, open_device):
+    pool.faults["submit"].extend([reject_request(RejectionCause.INVALID_PAYLOAD)] * 2)
+    for directory_name, step_count in (("state", 1), ("replacement", 1000)):
+        with open_device(directory_name, SHORT_NOTES) as device:
+            device.train(step_count)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(SHORT_NOTES)}
 
 
 def test_restarted_device_skips_many_invalid_notes_in_a_row(pool, open_device, monkeypatch):

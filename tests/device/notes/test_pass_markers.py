@@ -42,6 +42,29 @@ def test_replacement_after_any_step_neither_skips_nor_repeats_a_note(create_pack
         assert Counter(counts.values()) == {4: len(texts)}
 
 
+@pytest.mark.parametrize("marker_size_bytes", [8, 11])
+@pytest.mark.parametrize("seed", range(4))
+def test_replacement_skips_no_pass_while_notes_are_rejected(create_packer, seed, marker_size_bytes):
+    """With 11 bytes, the replacement of the idle device also repeats none."""
+    generator, steps = random.Random(seed), []
+    texts = [f"bin {index}" for index in range(60)]
+    packer = create_packer(texts)
+    while packer.has_notes:
+        if len(steps) < 15:
+            for _ in range(generator.choice([0, 0, 0, 1, 2])):
+                packer.exclude_segments(packer.pack_step(0).segment_keys[:1])
+            texts.append(f"label {len(steps)}")
+            packer.set_notes(texts)
+        steps.append(take_step(packer, len(steps)))
+        packer.record_markers([steps[-1].pass_marker])
+
+        replacement = create_packer(texts)
+        replacement.restore_passes(step.pass_marker[-marker_size_bytes:] for step in steps)
+        counts = Counter(key for step in steps + pack_all_steps(replacement) for key in step.segment_keys)
+        assert (len(counts), min(counts.values())) == (len(texts), 4)
+    assert max(counts.values()) == 4 or marker_size_bytes == 8
+
+
 def test_replacement_with_many_notes_continues_with_the_next_note(create_packer):
     texts = [f"bin {index}" for index in range(30_000)]
     packer, replacement = create_packer(texts), create_packer(texts)

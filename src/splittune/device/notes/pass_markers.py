@@ -13,6 +13,10 @@ instead, and they are added to the fingerprint, so that arbitrary bytes match no
 
 n is the number of all segments, except in the first step after a trim. No earlier marker matches then, so
 that step's marker describes the old segments at the start, which are ahead of the others (journal/0977).
+
+A segment that the pool rejects falls behind the threshold. One step then has a skip marker, with the hash and
+the priority of that segment alone. Later steps have partial markers, whose fingerprint is inverted: their
+threshold holds for a segment with a skip marker only up to that priority (journal/1095).
 """
 
 import hashlib
@@ -36,12 +40,15 @@ _THRESHOLD_MASK = (1 << _THRESHOLD_BIT_COUNT) - 1
 _FIRST_THRESHOLD_MASK = (1 << 20) - 1
 _FIRST_PRIORITY_SHIFT = PASS_COUNT_SHIFT - 12
 _MAX_FALSE_MATCH_PROBABILITY = 2**-13
+_FINGERPRINT_MASK = _MARKER_MASK >> _THRESHOLD_BIT_COUNT  # The bits of a hash that a fingerprint has.
+_SKIP_KEY_OFFSET = 1 << 127  # Exceeds any sum of keys.
 
 
 class _Match(NamedTuple):
     segment_index: int  # Of the last segment that the marker covers.
     threshold: int
     hash_bit_count: int  # The number of bits that matched.
+    is_partial: bool
 
 
 class PassMarkers:
@@ -56,6 +63,10 @@ class PassMarkers:
         # In the order of their steps: the highest marker of each run with one fingerprint.
         self._markers = array("Q")
         self._extensions = array("I")  # By index in _markers.
+        # The first marker of each run, also of the device's own steps. Any may be a skip marker.
+        self._acked_markers = array("Q")
+        self._created_skip: tuple[int, int] | None = None  # The priority and key in _created_marker.
+        self._acked_skips: set[tuple[int, int]] = set()
         self.reset_progress()
 
     @property
@@ -73,9 +84,8 @@ class PassMarkers:
 
     def create_marker(self, taken_count: int) -> bytes:
         """Return the marker that holds after a pass over the schedule's next taken_count segments."""
-        key_sum, priority = self._select_prefix(taken_count)
+        segment_hash, priority = self._select_segments(taken_count)
         threshold = priority >> self._priority_shift
-        segment_hash = self._hash_segments(key_sum)
         marker = ((segment_hash << _THRESHOLD_BIT_COUNT) + threshold) & _MARKER_MASK
         extension = threshold >> _THRESHOLD_BIT_COUNT or segment_hash >> _EXTENSION_SHIFT
         extended_marker = marker << _EXTENSION_BIT_COUNT | extension
@@ -85,8 +95,13 @@ class PassMarkers:
     def record_acked_markers(self, markers: Iterable[bytes]) -> None:
         for marker in markers:
             self._last_acked_marker = marker
+            value = int.from_bytes(marker[-PASS_MARKER_SIZE_BYTES:], "little")
+            if not self._acked_markers or self._acked_markers[-1] ^ value > _THRESHOLD_MASK:
+                self._acked_markers.append(value)
         created_suffix = self._created_marker[-PASS_MARKER_SIZE_BYTES:]
         self._has_matching_marker = self._last_acked_marker[-PASS_MARKER_SIZE_BYTES:] == created_suffix != b""
+        if self._has_matching_marker and self._created_skip:
+            self._acked_skips.add(self._created_skip)
 
     def is_exact(self, taken_count: int) -> bool:
         """Return whether that marker implies the pass over each of the taken segments."""
@@ -108,24 +123,43 @@ class PassMarkers:
         """Apply the markers that match a prefix of the segments, and return a key for each added pass."""
         if not self._find_matches() or not (matches := self._select_trusted_matches()):
             return np.empty(0, np.uint64)
-        indexes, values, _ = zip(*matches, strict=True)
-        thresholds = np.zeros(max(indexes) + 1, np.uint64)
-        np.maximum.at(thresholds, list(indexes), np.array(values, np.uint64))
-        return self._schedule.raise_priorities(np.maximum.accumulate(thresholds[::-1])[::-1])
+        indexes, values, _, partial_flags = zip(*matches, strict=True)
+        thresholds = np.zeros((2, max(indexes) + 1), np.uint64)
+        np.maximum.at(thresholds, (np.array(partial_flags, int), list(indexes)), np.array(values, np.uint64))
+        complete, partial = np.maximum.accumulate(thresholds[:, ::-1], axis=1)[:, ::-1]
+        if any(partial_flags):
+            self._limit_skipped_segments(partial)
+        return self._schedule.raise_priorities(np.maximum(complete, partial))
 
-    def _select_prefix(self, taken_count: int) -> tuple[int, int]:
-        """Return the key sum and the lowest priority of the segments that the next marker describes."""
-        schedule = self._schedule
-        threshold = schedule.limit_threshold(schedule.compute_threshold(taken_count))
+    def _select_segments(self, taken_count: int) -> tuple[int, int]:
+        """Return the hash and the lowest priority of the segments that the next marker describes."""
+        schedule, self._created_skip = self._schedule, None
+        threshold = schedule.compute_threshold(taken_count)
+        skips = schedule.find_excluded_segments(threshold)
         if self._last_acked_marker and not self._has_matching_marker:
-            length, priority, implied_count = schedule.find_advanced_prefix(threshold)
+            lowest_priority = min(skips)[0] if skips else threshold
+            length, priority, implied_count = schedule.find_advanced_prefix(lowest_priority)
             if implied_count > taken_count:
                 replacement = PassMarkers(schedule, self._secret)
                 replacement.add_markers([self._last_acked_marker])
                 self._has_matching_marker = replacement._find_matches()
                 if not self._has_matching_marker:
-                    return sum(schedule.keys[:length]), priority
-        return schedule.key_sum, threshold
+                    return self._hash_segments(sum(schedule.keys[:length])), priority
+        if unmarked_skips := skips - self._acked_skips:
+            priority, key = self._created_skip = min(unmarked_skips)
+            max_priority = _THRESHOLD_MASK << self._priority_shift
+            return self._hash_segments(key + _SKIP_KEY_OFFSET), min(priority, max_priority)
+        return self._hash_segments(schedule.key_sum) ^ (_FINGERPRINT_MASK if skips else 0), threshold
+
+    def _limit_skipped_segments(self, thresholds: Keys) -> None:
+        """Lower the threshold of each of the first segments to the highest of its skip markers, if any."""
+        keys = self._schedule.keys[: len(thresholds)]
+        hashes = np.fromiter((self._hash_segments(key + _SKIP_KEY_OFFSET) for key in keys), np.uint64)
+        fingerprints = hashes << _THRESHOLD_BIT_COUNT | _THRESHOLD_MASK
+        markers = np.sort(np.array(self._markers + self._acked_markers, np.uint64))
+        markers = markers[markers.searchsorted(fingerprints, "right") - 1]
+        limits = (markers & _THRESHOLD_MASK) << self._priority_shift
+        np.minimum(thresholds, limits, out=thresholds, where=markers | _THRESHOLD_MASK == fingerprints)
 
     def _find_matches(self) -> bool:
         """Compare the markers with each prefix that is not yet checked, and return whether any matches."""
@@ -147,7 +181,9 @@ class PassMarkers:
         if self._schedule.max_pass_count >> _MAX_PASS_BIT_COUNT:
             upper_bits = np.array(self._extensions, np.uint64) << np.uint64(_THRESHOLD_BIT_COUNT)
             formats.append((*formats[0][:3], upper_bits))
-        for shifted_hashes, mask, shift, upper_bits in formats:
+        formats.append(((hashes ^ _FINGERPRINT_MASK) << _THRESHOLD_BIT_COUNT, *formats[0][1:]))
+        for format_index, (shifted_hashes, mask, shift, upper_bits) in enumerate(formats):
+            is_partial = format_index == len(formats) - 1
             fingerprints, stored_fingerprints = shifted_hashes | mask, (markers - upper_bits) | mask
             order = fingerprints.argsort()
             offsets = order[fingerprints.searchsorted(stored_fingerprints, sorter=order) % len(order)]
@@ -157,7 +193,9 @@ class PassMarkers:
                     offset, bit_count = int(offsets[index]), (_MARKER_MASK ^ mask).bit_count()
                     if int(hashes[offset]) >> _EXTENSION_SHIFT == self._extensions[index]:
                         bit_count += _EXTENSION_BIT_COUNT
-                    self._matches[index] = _Match(start_index + offset, threshold, bit_count)
+                    elif is_partial:  # Earlier releases have none, so every bit must match.
+                        continue
+                    self._matches[index] = _Match(start_index + offset, threshold, bit_count, is_partial)
         return len(self._matches) > match_count
 
     def _select_trusted_matches(self) -> list[_Match]:

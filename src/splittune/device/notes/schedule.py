@@ -78,10 +78,12 @@ class SegmentSchedule:
         raised_priority = compute_priorities(keys, (np.array(priorities) >> PASS_COUNT_SHIFT) + 1).min()
         return int(min(next_entry[0], int(raised_priority), self.max_pass_count << PASS_COUNT_SHIFT))
 
-    def limit_threshold(self, threshold: int) -> int:
-        """Lower threshold to the priorities of the excluded segments, which `compute_threshold` ignores."""
+    def find_excluded_segments(self, threshold: int) -> set[tuple[int, int]]:
+        """Return the priority and key of each segment below threshold that `compute_threshold` ignores."""
         keys = np.fromiter(self._excluded_keys, np.uint64)
-        return int(compute_priorities(keys, self._pass_counts.get_counts(keys)).min(initial=threshold))
+        priorities = compute_priorities(keys, self._pass_counts.get_counts(keys))
+        is_below = priorities < threshold
+        return set(zip(priorities[is_below].tolist(), keys[is_below].tolist(), strict=True))
 
     def find_advanced_prefix(self, threshold: int) -> tuple[int, int, int]:
         """Return the length and the lowest priority of the prefix that is furthest ahead of threshold.
