@@ -214,3 +214,56 @@ def test_undecodable_line_is_logged_once_until_it_is_corrected(tmp_path, caplog,
 
     path.write_bytes(path.read_bytes().replace(invalid_line, b""))
     assert len(source.get_texts()) == line_count + 2
+
+
+def change_file_during_read(monkeypatch, trigger_text, change_file):
+    """Call change_file once, when a reader has parsed the note trigger_text."""
+    changes = [change_file]
+    monkeypatch.setattr(
+        "splittune.device.notes.reader.validate_note_text",
+        lambda text: changes.pop()() if text == trigger_text and changes else None,
+    )
+
+
+@pytest.mark.parametrize("read_kind", ["first", "whole", "appended"])
+def test_trim_during_a_read_splices_no_note(tmp_path, monkeypatch, read_kind):
+    monkeypatch.setattr(note_source, "UNTERMINATED_LINE_DELAY_SECONDS", 0)
+    texts = ["first", *(f"{index} {'x' * 300}" for index in range(10_000))]
+    (path := tmp_path / "notes.txt").write_text("first\n" if read_kind == "appended" else "torn label\n")
+    source = NoteSource(path)
+    earlier_texts = list_texts(source)
+    path.write_text("\n".join([*texts, ""]))
+    change_file_during_read(monkeypatch, texts[1], lambda: path.write_text("\n".join([*texts[1:], ""])))
+    if read_kind == "first":
+        source = NoteSource(path)
+    else:
+        assert list_texts(source) == earlier_texts
+
+    assert list_texts(source) == texts[1:]
+
+
+def test_half_line_that_is_appended_during_a_read_is_held_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(note_source, "UNTERMINATED_LINE_DELAY_SECONDS", 0)
+    (path := tmp_path / "notes.txt").write_text("first\n")
+    source = NoteSource(path)
+    append_text(path, "second\n")
+    source.get_texts()
+
+    def append_and_open(path):
+        monkeypatch.undo()
+        append_text(path, "thi")
+        return path.open("rb")
+
+    monkeypatch.setattr(note_source, "open_input_file", append_and_open)
+    assert list_texts(source) == ["first", "second"]
+    append_text(path, "rd\n")
+    assert list_texts(source) == ["first", "second", "third"]
+
+
+def test_append_during_a_read_discards_no_note(tmp_path, monkeypatch):
+    (path := tmp_path / "notes.txt").write_text("first\n")
+    source = NoteSource(path)
+    append_text(path, "second\n")
+    change_file_during_read(monkeypatch, "second", lambda: append_text(path, "third\nfou"))
+
+    assert list_texts(source) == ["first", "second", "third"]

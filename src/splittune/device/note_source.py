@@ -1,6 +1,7 @@
 """A device's notes: a file that another program appends to, and texts passed through the API."""
 
 import codecs
+import contextlib
 import logging
 import os
 import time
@@ -21,6 +22,10 @@ _MAX_PENDING_DELAY_COUNT = 3  # A writer may leave an unterminated line after ea
 _CHECKSUM_CHUNK_BYTES = 2**18
 
 logger = logging.getLogger(__name__)
+
+
+class _FileChangedError(Exception):
+    """The file changed during a read, which may have joined two versions of it or used half a line."""
 
 
 class NoteSource:
@@ -79,6 +84,8 @@ class NoteSource:
                 self._follow_file(self._path)
             except FileNotFoundError:
                 pass  # The writer is rotating the file.
+            except _FileChangedError:
+                pass  # The next call reads it again.
             except (InvalidInputError, OSError) as error:
                 logger.error("Keeping the notes read earlier until the file is corrected: %s", error)
                 if isinstance(error, OSError):  # It may end without a change of the file.
@@ -108,9 +115,11 @@ class NoteSource:
         except InvalidInputError:
             if not self._wait_for_change():
                 raise
+        except _FileChangedError:
+            pass
         self._delay_completion()
         self._file_state = _get_file_state(path)
-        with open_input_file(path) as file:
+        with open_input_file(path) as file, contextlib.suppress(_FileChangedError):
             self._read_whole_file(path, file, is_complete=False)
 
     def _wait_for_change(self) -> bool:
@@ -156,13 +165,16 @@ class NoteSource:
 
     def _read_notes(self, reader: NotesReader, file: BinaryIO, texts: TextList, *, is_complete: bool) -> None:
         self._reader, self._is_content_invalid = None, False
+        text_count = len(texts)
         try:
             for note in reader.read_notes(file, is_complete=is_complete):
                 texts.append_text(note.text)
+            self._verify_read(reader, file, texts, text_count)
             self._reader = reader
             if not reader.has_held_line:
                 self._pending_deadline = None
         except InvalidInputError:
+            self._verify_read(reader, file, texts, text_count)
             is_encoding_known = not file.seekable() or file.tell() >= len(codecs.BOM_UTF32)
             is_final = is_encoding_known and reader.is_format_final
             self._is_content_invalid = reader.is_appendable and not is_complete and is_final
@@ -173,6 +185,15 @@ class NoteSource:
             else:
                 self._path = None  # A pipe is read once.
 
+    def _verify_read(self, reader: NotesReader, file: BinaryIO, texts: TextList, text_count: int) -> None:
+        """Unless file still has the notes that were read, truncate texts to text_count and raise."""
+        if not file.seekable() or _get_file_state(file.fileno()) == self._file_state:
+            return
+        if reader.has_unterminated_line or _compute_fingerprint(file, file.tell()) != reader.checksum:
+            logger.warning("%s changed while it was read; reading it again", self._path)
+            texts.truncate_blobs(text_count)
+            raise _FileChangedError
+
 
 def validate_text(text: object) -> None:
     """Raise InvalidInputError unless text is a string that is valid as a note."""
@@ -181,8 +202,8 @@ def validate_text(text: object) -> None:
     validate_note_text(text)
 
 
-def _get_file_state(path: Path) -> tuple[int, int, int]:
-    status = path.stat()
+def _get_file_state(path_or_descriptor: Path | int) -> tuple[int, int, int]:
+    status = os.stat(path_or_descriptor)
     return status.st_ino, status.st_size, status.st_ctime_ns  # A writer can preserve st_mtime.
 
 

@@ -1,4 +1,4 @@
-"""Append-only collections that use 8 bytes of memory per item, for devices with millions of notes."""
+"""Collections that use 8 bytes of memory per item, for devices with millions of notes."""
 
 import os
 import tempfile
@@ -39,6 +39,12 @@ class BlobList:
             self._flush_buffer()
         self._buffer += blob
         self._offsets.append(self._file_size_bytes + len(self._buffer))
+
+    def truncate_blobs(self, count: int) -> None:
+        """Keep only the first count blobs."""
+        del self._offsets[count + 1 :]
+        self._file_size_bytes = min(self._file_size_bytes, self._offsets[-1])
+        del self._buffer[self._offsets[-1] - self._file_size_bytes :]
 
     def _flush_buffer(self) -> None:
         if self._file_descriptor < 0:
