@@ -380,3 +380,12 @@ def test_device_without_an_unmatched_marker_does_not_wait_for_the_last_line(
         path.write_text("\n".join(OLD_NOTES))
 
         assert device.run_step(timeout_seconds=30).status is StepStatus.ACKED
+
+
+def test_device_waits_for_the_last_line_before_it_reports_idle(open_device, tmp_path, note_source_clock):
+    (path := tmp_path / "notes.txt").write_text("bin empty\n")
+    with open_device(notes=path) as device:
+        device.train(1000)
+        path.write_text("bin empty\npallet damaged")
+
+        assert device.train(1000) == PASS_COUNT

@@ -161,10 +161,11 @@ class JobSession:
         self._step_due_time = self._client.due_time
         try:
             if pending.upload is None:
-                if not state.has_notes() and not pending.sent_steps:
-                    return StepResult(StepStatus.IDLE)
+                is_idle = not state.has_notes() and not pending.sent_steps
                 if state.is_waiting_for_notes():
                     raise RetryableError("the notes file's last line is incomplete", _NOTES_POLL_SECONDS)
+                if is_idle:
+                    return StepResult(StepStatus.IDLE)
                 reply = self._take_grant() or self._begin_step(state)
                 if isinstance(reply, Ack):
                     return self._finish_step(reply)

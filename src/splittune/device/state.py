@@ -75,7 +75,7 @@ class DeviceState(ABC):
         return True
 
     def is_waiting_for_notes(self) -> bool:
-        """Return whether notes that will follow shortly may raise the pass counts. Call `has_notes` first."""
+        """Return whether a pending note may end idling or raise the pass counts. Call `has_notes` first."""
         return False
 
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:  # noqa: B027
@@ -188,7 +188,7 @@ class FrontState(DeviceState):
         return has_notes
 
     def is_waiting_for_notes(self) -> bool:
-        if self._notes is None or not self.packer.has_unmatched_marker:
+        if self._notes is None or (self.packer.has_notes and not self.packer.has_unmatched_marker):
             return False
         return self._notes.should_wait_for_last_line()
 
