@@ -16,11 +16,16 @@ is refused if the log has that step's round, and the record's ancestry does not.
 Without that log entry, the peers compare the disk's last 64 records with their session tables, which outlast the history. A record must be its
 device's last step, the step that this one links to, or an earlier one. Otherwise the server exits, as after any other difference.
 
-**Still open.** If each of those devices has since taken three or more steps in the pool, its session says nothing about the record, and the links
-between them can be in the gap too. The disk then looks like one with the last copy of lost steps, which must be able to repair the pool. Refusing both
-was rejected, since a server that has left always truncates its log.
+A session says nothing about the record once its device has taken three or more further steps, and a server that has left the pool truncates its
+log. So a server outside the pool now stores its last record with the commit of that record's round, before each truncation and after each write
+to its history. It exits if it still has that record and the pool lacks that commit. The file states a fact about one record, so an outdated one
+proves less, but nothing wrong.
+
+**Still open.** A disk has neither the log nor that file if its log was deleted, or if it left the pool under 0.3.0 or earlier. With sessions that have
+moved on and links that are in the gap, nothing on it or in the pool names the record's history. It then equals a disk with the last copy of the pool's own
+steps, which must be able to fill the gap. Writing the file on members too would only help where a deletion happens to spare it.
 
 **Test.** The two `test_disk_of_another_history_*`, of which one case is expected to fail, in `tests/simulation/test_failed_members.py`.
 
-**Cost.** A new peer query. While every member's disk has failed, a restarted server with steps but no such manifest does not save the model. A backup and a server with
+**Cost.** A new peer query, and on a server outside the pool the file `step-commit`, with one more sync for each round that it follows. While every member's disk has failed, a restarted server with steps but no such manifest does not save the model. A backup and a server with
 an empty data directory do, as the manual says.

@@ -12,6 +12,7 @@ from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.rollbacks import replace_clients, roll_back, start_servers, take_snapshots
 from tests.simulation.test_disk_monitoring import become_idle, break_disk
 from tests.simulation.test_histories import pop_mismatch_errors
+from tests.simulation.test_history_handover import stop_servers
 from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
 
 
@@ -67,10 +68,11 @@ def test_failed_disk_neither_refuses_available_steps_nor_hides_missing_ones(fail
         simulation.is_idle = False
 
 
-async def fail_disks_after_a_rollback(simulation, has_log, later_step_count=0):
+async def fail_disks_after_a_rollback(simulation, has_log, later_step_count=0, has_left=False):
     """Only the last server's disk keeps a step of device 50, which the others have lost. Return its ack.
 
-    That device takes later_step_count steps after the rollback.
+    That device takes later_step_count steps after the rollback. With has_left, that server has stopped as
+    planned before it, and so has deleted the step's log entry.
     """
     *member_names, old_name = simulation.names
     await simulation.wait_for_full_pool()
@@ -82,6 +84,9 @@ async def fail_disks_after_a_rollback(simulation, has_log, later_step_count=0):
     lost_ack = await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version)
     await asyncio.sleep(4)
     assert simulation.record.version == version + 1
+    if has_left:
+        await stop_servers(simulation, [old_name])
+        assert all(e.version != version + 1 for e in parse_entry_names(simulation.disks[old_name].files))
     files = simulation.disks[old_name].files.items()
     simulation.replace_disk(old_name, [i for i in files if has_log or not parse_entry_names(i[:1])])
     roll_back(simulation, snapshots, member_names)
@@ -124,25 +129,27 @@ def test_disk_of_another_history_supplies_no_step_while_no_peer_can_compare_it(h
 
 
 @pytest.mark.parametrize(
-    ("has_log", "later_step_count"),
+    ("has_log", "later_step_count", "has_left"),
     [
-        (True, 3),
-        (False, 0),
-        (False, 1),
-        (False, 2),
+        (True, 3, False),
+        (True, 3, True),
+        (False, 0, False),
+        (False, 1, False),
+        (False, 2, False),
         pytest.param(
             False,
             3,
+            False,
             marks=pytest.mark.xfail(reason="the evidence is in the gap too (journal/1004)", strict=True),
         ),
     ],
 )
-def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log, later_step_count):
+def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log, later_step_count, has_left):
     simulation = Simulation(3, server_count=4, device_count=1, snapshot_interval_versions=1000)
     *member_names, old_name = simulation.names
 
     async def return_old_disk():
-        lost_ack = await fail_disks_after_a_rollback(simulation, has_log, later_step_count)
+        lost_ack = await fail_disks_after_a_rollback(simulation, has_log, later_step_count, has_left)
         for name in member_names:
             break_disk(simulation, name, "empty")
         await asyncio.sleep(20)
@@ -155,7 +162,9 @@ def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log, later_step_co
             lost_ack.step_number, 1
         )
         assert lost_ack not in [build_ack(JOB_ID, record) for record in records]
-        assert ["differs" in error for error in pop_mismatch_errors(simulation)] == [True] * (not has_log)
+        assert ["differs" in error for error in pop_mismatch_errors(simulation)] == [True] * (
+            has_left or not has_log
+        )
 
     simulation.run(return_old_disk)
 

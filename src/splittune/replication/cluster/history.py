@@ -129,7 +129,7 @@ class StepHistory:
                 elif answer.tobytes() == last_record.tobytes():
                     return True
                 else:
-                    raise _build_divergence_error(step_number)
+                    raise DivergedStepsError(step_number)
         is_absent = bool(answered_peers) and answered_peers.issuperset(self.list_current_peers())
         if not (is_absent and await accepts_absence()):
             return False
@@ -139,7 +139,7 @@ class StepHistory:
         ) as answers:
             async for peer, foreign_records in answers:
                 if len(foreign_records):
-                    raise _build_divergence_error(int(foreign_records["step_number"][0]))
+                    raise DivergedStepsError(int(foreign_records["step_number"][0]))
                 answered_peers.discard(peer)
         return not answered_peers
 
@@ -326,14 +326,6 @@ class StepHistory:
             for peer in [*group[offset:], *group[:offset]]:
                 if (answer := await self._peers.send_request(peer, query)) is not None:
                     yield peer, np.frombuffer(answer, STEP_RECORD_DTYPE)
-
-
-def _build_divergence_error(step_number: int) -> DivergedStepsError:
-    return DivergedStepsError(
-        f"this server's record of {step_number=} differs from the pool's: the pool continued from an earlier "
-        "state, as after a restore of its metadata store. This data directory may hold acked steps that the "
-        "pool lacks; to join, use an empty one"
-    )
 
 
 def _merge_records(first: StepRecords, second: StepRecords) -> StepRecords:

@@ -13,7 +13,8 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
-from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
+from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, get_parent_versions
+from splittune.replication.formats.ancestry import Ancestry, CommitId
 from splittune.replication.formats.blob_file import BlobFile, read_unless_damaged, write_blob_file
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
 from splittune.replication.formats.row_checksums import compute_row_checksums
@@ -25,6 +26,7 @@ _ROW_SIZE_BYTES = STEP_RECORD_DTYPE.itemsize + 8
 _BLOCK_SIZE_BYTES = 4096
 _TAIL_RECORD_COUNT = 1 << 10  # Read at a time, in search of the last intact one.
 _CURSOR_NAME = "cursor"
+_STEP_COMMIT_NAME = "step-commit"
 _STEP_NUMBERS = struct.Struct("<QQ")  # A row starts with step_number and previous_step_number.
 
 
@@ -116,6 +118,25 @@ class HistoryFiles:
             "member_step_count": member_step_count.to_bytes(8, "little"),
         }
         await write_blob_file(self._disk, _CURSOR_NAME, blobs)
+
+    async def write_step_commit(self, ancestry: Ancestry) -> None:
+        """Store this disk's last record with the commit of its round. ancestry must include that round."""
+        if len(records := await self.read_records(max(1, await self.get_last_step_number()), 1)):
+            version = int(get_parent_versions(records)[0]) + 1
+            commit = CommitId(ancestry.get_branch_id(version), version)
+            if version <= ancestry.version and commit != await self.read_step_commit():
+                blobs = {"record": records.tobytes(), "commit": msgspec.msgpack.encode(commit)}
+                await write_blob_file(self._disk, _STEP_COMMIT_NAME, blobs)
+
+    async def read_step_commit(self) -> CommitId | None:
+        """Return the commit that `write_step_commit` has stored, if this disk still has that record."""
+        file = await BlobFile.open(self._disk, _STEP_COMMIT_NAME)
+        content, encoded_commit = await file.read_blob("record"), await file.read_blob("commit")
+        if content and encoded_commit:
+            step_number, _ = _STEP_NUMBERS.unpack_from(content)
+            if (await self.read_records(step_number, 1)).tobytes() == content:
+                return msgspec.msgpack.decode(encoded_commit, type=CommitId)
+        return None
 
     async def _read_rows(self, name: str, offset: int, size_bytes: int) -> bytes:
         """Like `Disk.read`, with zeros for each unreadable block."""

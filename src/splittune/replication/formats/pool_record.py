@@ -46,6 +46,13 @@ class LostCommitError(PoolMismatchError):
 class DivergedStepsError(LostCommitError):
     """The pool has another record for one of the steps on this server's disk."""
 
+    def __init__(self, step_number: int) -> None:
+        super().__init__(
+            f"this server's record of {step_number=} differs from the pool's: the pool continued from an "
+            "earlier state, as after a restore of its metadata store. This data directory may hold acked "
+            "steps that the pool lacks; to join, use an empty one"
+        )
+
 
 def get_part_blob_name(part: int) -> str:
     """Return the name of a part's state in a snapshot, and of its update in a round's log entry."""

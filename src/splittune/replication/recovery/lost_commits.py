@@ -13,6 +13,7 @@ from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     MANIFEST_BLOB,
+    DivergedStepsError,
     Manifest,
     PoolRecord,
     get_part_blob_name,
@@ -116,8 +117,13 @@ async def has_ancestor_round(log: RoundLog, record: PoolRecord, min_step_count: 
 
 
 async def may_contain_last_step(record: PoolRecord, log: RoundLog, history_files: HistoryFiles) -> bool:
-    """Return False if log has the round of its disk's last step, but only as one that record lacks."""
+    """Return False if log has the round of its disk's last step, but only as one that record lacks.
+
+    Raises DivergedStepsError if record lacks the commit that `HistoryFiles.write_step_commit` has stored.
+    """
     step_number = await history_files.get_last_step_number()
+    if (commit := await history_files.read_step_commit()) and not record.ancestry.contains_commit(commit):
+        raise DivergedStepsError(step_number)
     parent_versions = get_parent_versions(await history_files.read_records(max(1, step_number), 1))
     entries = [entry for entry in await log.list_entries() if entry.version - 1 in parent_versions]
     results = [
