@@ -10,11 +10,13 @@ testing a backup cannot stop production. A recovery changes the `history_id`, wh
 of two histories, and they and commands name the history in their requests.
 
 A server with another store probes its members' addresses while most are silent. Once most have answered for another history, it refuses reads.
-It does not exit, and a test restore at one reused address is no majority.
+It then starts no epoch either: four old servers of nine had formed one without the others, and served again. It does not exit, and a test restore at one reused address is no majority.
 
 **Still open.** If the new pool is at other addresses or unreachable, the old server reads the same bytes and gets the same silence as the last
-survivor of its pool. That one must answer, since `backup` depends on it. No rule can treat the two differently. The probe also does not reach a
-successor job, whose handshake refuses it, and two old servers with their store can form an epoch before they are told.
+survivor of its pool. That one must answer, since `backup` depends on it. No rule can treat the two differently. Old servers that are a majority probe
+nothing; the same answers come from a test restore on a minority's machines. A successor job's handshake refuses the probe, and does so before its
+confirmation too, while the old job must still be readable. Only a new exchange between jobs could separate those two, and only at reused addresses.
+That was not built.
 
 These options were considered later, and not built:
 
@@ -26,6 +28,7 @@ These options were considered later, and not built:
 | At each start, retire the job's records that have an earlier timeline, for restores by 0.3.0 | That release allowed a test restore under another prefix of the same etcd. It leaves the same two records, so this would stop the real pool. |
 
 **Test.** `tests/operations/recovery/test_documented_procedures.py`, and `test_running_server_does_not_follow_a_recovered_record` and
-`test_server_whose_store_no_recovery_has_reached_answers_no_read` in `tests/simulation/test_histories.py`. Its unreachable case is expected to fail.
+the two `test_server*_whose_store_no_recovery_has_reached_*` in `tests/simulation/test_histories.py`. The unreachable case is expected to fail.
 
 **Cost.** About 3 s for the probe of a previous pool. A recovery under a new prefix that drops commits needs `--allow-possible-loss`.
+A minority that has found a test restore at most of its members' addresses continues only once those return, or after a restart without that test.

@@ -23,7 +23,8 @@ of 2,048. All 22 jobs pass the export's check. Of 300 single-bit flips in a tiny
 a server has neither PyTorch nor `onnx`.
 
 **Still open.** Nothing else in the job has its generation options, special tokens' roles or chat template. A change that leaves them valid is not
-noticed if the server has it too, as after damage before the job was copied.
+noticed if the server has it too, as after damage before the job was copied. Every copy then equals that of an intact job whose model
+had those values, which `export` must accept.
 
 **Test.** The three tests of an earlier job in `tests/cli/test_damaged_job.py`. The case of `tokenizer_config.json` is expected to fail.
 `test_earlier_job_is_compared_with_a_servers_copy` in `tests/cli/test_export.py`.

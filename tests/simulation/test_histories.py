@@ -528,6 +528,33 @@ def test_server_whose_store_no_recovery_has_reached_answers_no_read(unreachable_
     simulation.run(start_with_the_old_store)
 
 
+def test_servers_whose_store_no_recovery_has_reached_form_no_epoch():
+    simulation = Simulation(1, server_count=9)
+    old_names, new_names = simulation.names[:4], simulation.names[4:]
+
+    async def start_with_the_old_store():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks()
+        old_store = (await take_idle_snapshots(simulation)).metadata_values
+        old_value = old_store[POOL_KEY]
+        simulation.peak_member_count = 0  # A recovered record has no members.
+        await recover_store(simulation, old_names, allows_loss=True)
+        start_servers(simulation, new_names)
+        await simulation.wait_for_acks()
+        simulation.stop_clients()
+        for name in old_names:
+            simulation.start_server(name)
+            simulation.processes[name].member._metadata.values = old_store
+        await asyncio.sleep(20)
+
+        assert old_store[POOL_KEY] == old_value
+        for name in old_names:
+            with pytest.raises(PoolUnavailableError, match="another history"):
+                await simulation.processes[name].member.wait_until_current()
+
+    simulation.run(start_with_the_old_store)
+
+
 @pytest.mark.parametrize("later_disks", ["intact", "without step records", "replaced"])
 def test_recovery_from_reports_that_are_all_outdated_answers_nothing(later_disks):
     simulation = Simulation(91, server_count=4)

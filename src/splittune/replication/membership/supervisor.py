@@ -69,6 +69,8 @@ class Supervisor:
         )
 
     def decide_change(self) -> MembershipChange | None:
+        if self._context.peers.is_pool_replaced:  # An epoch without those members would serve again.
+            return None
         return decide_membership(self._build_observation())
 
     def _build_observation(self) -> Observation:
