@@ -1,14 +1,18 @@
 """Every command that passes a job's files on refuses a damaged copy of the job."""
 
 import json
+import shutil
 import subprocess
 
 import pytest
 
 from splittune.cli.main import main
 from splittune.common.checked_file import DamagedFileError
+from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.checksums import verify_job_files, write_checksums
+from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
+from splittune.model.preparation.settings_files import write_settings
 from splittune.model.tensor_files import TensorReader
 from splittune.operations.preflight import check_job
 from tests.device.test_recovery import delete_file, flip_middle_bit, truncate_file
@@ -73,6 +77,24 @@ def test_command_that_reports_on_a_job_refuses_a_damaged_one(tmp_path, capsys, m
 
     assert main([*command.split(), "--job-directory=job"]) == 1
     assert "is damaged" in capsys.readouterr().err
+
+
+def test_commands_refuse_a_fixed_setting_that_differs_from_the_pools(tmp_path, capsys):
+    job = copy_tiny_job(tmp_path / "job")
+    (tmp_path / "history").mkdir()
+    with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
+        pool.start_servers()
+        copy = JobDirectory(shutil.copytree(job.path, tmp_path / "copy"))
+        write_settings(copy, apply_overrides(job.load_settings(), {"training": {"learning_rate": 0.0109}}))
+        options = f"--job-directory={copy.path}", f"--url={pool.urls[0]}"
+        previous_options = f"--previous-job-directory={copy.path}", f"--previous-url={pool.urls[0]}"
+        for command in (
+            ["backup", *options, f"--output-directory={tmp_path / 'backup'}"],
+            ["verify", str(tmp_path), *options],
+            ["prepare", *previous_options, f"--model={tmp_path}", f"--job-directory={tmp_path / 'job-2'}"],
+        ):
+            assert main(command) == 1
+            assert "training.learning_rate=0.0109, but the pool" in capsys.readouterr().err
 
 
 def replace_last_addition(path):

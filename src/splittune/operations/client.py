@@ -196,6 +196,9 @@ class OperatorClient:
         """Return `compute_job_checksums` of one server's copy of the job."""
         return self._request_json("GET", "/job-checksums", dict[str, str])
 
+    def get_fixed_settings(self) -> dict[str, object]:
+        return self._request_json("GET", "/fixed-settings", dict[str, object])
+
     def execute_command(self, command: Command) -> PoolVersion:
         """Commit command and return a version in which it is in effect.
 

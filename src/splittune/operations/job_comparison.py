@@ -1,4 +1,4 @@
-"""Compares a job from before release 0.3.1, which has no checksums, with a server's copy."""
+"""Compares what no checksum covers with a server's copy: job.toml, and a job from before release 0.3.1."""
 
 from pathlib import Path
 
@@ -7,6 +7,14 @@ from splittune.common.errors import InvalidInputError
 from splittune.job.checksums import has_checksums
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
+from splittune.server.shared_settings import build_shared_values, compare_shared_values
+
+
+def compare_job_settings(client: OperatorClient, job: JobDirectory) -> None:
+    """Raise PoolMismatchError if client's pool runs job with another value of a fixed setting."""
+    settings, version = job.load_settings(), client.get_version()
+    if version.history_id and version.job_id == settings.job_id:  # Earlier servers lack the request.
+        compare_shared_values(build_shared_values(settings), client.get_fixed_settings())
 
 
 def compare_job_files(client: OperatorClient, job: JobDirectory, directory: Path, source_path: Path) -> None:

@@ -14,6 +14,7 @@
 | `GET /history-holders`                      | `HistoryHolders`                                     |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
 | `GET /job-checksums`                        | the SHA-256 of the files that checksums.json covers  |
+| `GET /fixed-settings`                       | the settings that are fixed for the pool, by name    |
 | `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |

@@ -17,11 +17,11 @@ _RETRY_SECONDS = 0.5
 
 async def check_shared_settings(settings: JobSettings, metadata: MetadataStore) -> bytes:
     """Record each setting that the store lacks, and return all. Raises PoolMismatchError if one differs."""
-    key, values = get_settings_key(settings.job_id), msgspec.json.decode(encode_shared_settings(settings))
+    key, values = get_settings_key(settings.job_id), build_shared_values(settings)
     while True:
         try:
             expected_values = _decode_values(key, stored := await metadata.get(key))
-            _compare_values(values, expected_values)
+            compare_shared_values(values, expected_values)
             encoded = msgspec.json.encode(values | expected_values)
             if values.keys() <= expected_values.keys() or await metadata.compare_and_swap(
                 key, stored, encoded
@@ -34,6 +34,11 @@ async def check_shared_settings(settings: JobSettings, metadata: MetadataStore) 
 
 def encode_shared_settings(settings: JobSettings) -> bytes:
     return msgspec.json.encode(_select_shared_values(settings))
+
+
+def build_shared_values(settings: JobSettings) -> dict[str, Any]:
+    """Return the values with the types that they have after decoding."""
+    return msgspec.json.decode(encode_shared_settings(settings), type=dict[str, Any])
 
 
 async def store_shared_settings(job_id: str, encoded_settings: bytes, metadata: MetadataStore) -> None:
@@ -53,7 +58,7 @@ def _decode_values(key: str, stored: bytes | None) -> dict[str, Any]:
         ) from error
 
 
-def _compare_values(values: dict[str, Any], expected_values: dict[str, Any]) -> None:
+def compare_shared_values(values: dict[str, Any], expected_values: dict[str, Any]) -> None:
     for name, value in values.items():
         if value != (expected := expected_values.get(name, value)):
             remedy = "use `splittune extend`" if name == "training.token_budget" else "prepare a new job"

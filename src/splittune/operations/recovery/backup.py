@@ -34,7 +34,7 @@ from splittune.operations.client import (
 )
 from splittune.operations.downloads import download_file
 from splittune.operations.enrollment import read_enrolled_device_ids
-from splittune.operations.job_comparison import compare_job_files
+from splittune.operations.job_comparison import compare_job_files, compare_job_settings
 from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
 from splittune.protocol.status import HeldoutPoint, WarningKind, count_missing_steps
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
@@ -88,6 +88,7 @@ def create_backup(
         raise InvalidInputError(f"output_directory={output_directory} must be outside {job.path}")
     with OperatorClient(urls, credential, timeout_seconds) as client:
         job.check_job_id(select_history(client, urls, credential).job_id)
+        compare_job_settings(client, job)
         with stage_directory(output_directory, MANIFEST_NAME) as directory:
             output_directory.chmod(0o700)
             created_at = datetime.now(UTC)

@@ -6,6 +6,7 @@ from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.job.checksums import verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
+from splittune.operations.job_comparison import compare_job_settings
 from splittune.operations.verification.checks import RecordChecker
 from splittune.operations.verification.device_evidence import (
     HISTORY_DIRECTORY_NAME,
@@ -38,6 +39,8 @@ def verify_run(
     job = JobDirectory(job_directory)
     settings = job.load_settings()
     verify_job_files(job)
+    if client:
+        compare_job_settings(client, job)
 
     # The pool is read last, so that its step history must contain everything observed before.
     devices = load_device_evidence(list_event_logs(run_directory), settings.job_id)

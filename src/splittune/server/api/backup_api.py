@@ -12,6 +12,7 @@ from splittune.server.api.downloads import ExportQueue, stream_file, stream_part
 from splittune.server.api.operator_api import require_operator
 from splittune.server.replies import encode_response
 from splittune.server.services import Services
+from splittune.server.shared_settings import build_shared_values
 
 
 class BackupApi:
@@ -26,6 +27,7 @@ class BackupApi:
                 ("/state", self._get_state),
                 ("/access-rules", self._get_access_rules),
                 ("/job-checksums", self._get_job_checksums),
+                ("/fixed-settings", self._get_fixed_settings),
             )
         ]
 
@@ -43,6 +45,10 @@ class BackupApi:
     async def _get_job_checksums(self, request: web.Request) -> web.StreamResponse:
         checksums = await asyncio.to_thread(compute_job_checksums, self._services.job)
         return web.json_response(checksums)
+
+    async def _get_fixed_settings(self, request: web.Request) -> web.StreamResponse:
+        await self._services.member.wait_until_current()  # Its start has compared them with the pool's.
+        return web.json_response(build_shared_values(self._services.settings))
 
     async def _get_state(self, request: web.Request) -> web.StreamResponse:
         member, checkpoints = self._services.member, self._services.checkpoints
