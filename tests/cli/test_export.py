@@ -17,12 +17,14 @@ from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
 from splittune.model.families import convert_to_canonical
 from splittune.model.job_weights import load_base_weights
+from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.operations.client import OperatorClient
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.control import SetAccessConfirmed, SetRevoked, SetSiteLimit
 from splittune.protocol.messages import WeightKind
+from tests.device.test_recovery import flip_middle_bit
 from tests.support.jobs import copy_tiny_job
-from tests.support.models import SAMPLE_NOTES
+from tests.support.models import SAMPLE_NOTES, build_model, save_model
 
 DEVICE_ID = "handheld-1"
 
@@ -201,4 +203,24 @@ def test_earlier_job_is_compared_with_a_servers_copy(pool, tmp_path, capsys, com
     assert f"{path} differs from a server's copy" in capsys.readouterr().err
 
     shutil.copy(path, pool.job.huggingface_directory)  # The remedy after a deliberate edit.
+    (pool.job.huggingface_directory / "chat_template.jinja").write_text("{{ messages }}")
+    assert main(command) == 1
+    assert f"{path.with_name('chat_template.jinja')} is missing" in capsys.readouterr().err
+
+    shutil.copy(pool.job.huggingface_directory / "chat_template.jinja", job.huggingface_directory)
     assert main(command) == 0
+
+
+def test_export_compares_the_position_weights_of_an_earlier_job(tmp_path, capsys):
+    model = save_model(build_model("opt"), tmp_path / "model")
+    job = prepare_job(PrepareOptions(model=model), tmp_path / "job")
+    (job.path / "checksums.json").unlink()
+    copy = JobDirectory(shutil.copytree(job.path, tmp_path / "copy"))
+    flip_middle_bit(copy.position_weights_path)
+    with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
+        pool.start_servers()
+        options = f"--job-directory={copy.path}", f"--output-directory={tmp_path / 'output'}"
+
+        assert main(["export", *options, f"--url={pool.urls[0]}", "--timeout-seconds=120"]) == 1
+
+    assert f"{copy.position_weights_path} differs from a server's copy" in capsys.readouterr().err

@@ -60,7 +60,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     with OperatorClient(arguments.url, credential, timeout_seconds) as client:
         current = select_history(client, arguments.url, credential)
         job.check_job_id(current.job_id)
-        compare_job_files(client, job, job.huggingface_directory, job.path)
+        compare_job_files(client, job, [job.huggingface_directory, job.position_weights_path], job.path)
         access_rules = client.get_access_rules()
         checkpoint_file, kind = _download_checkpoint(client, arguments, existing_directory)
         checkpoint, back_weights = checkpoint_file.pool_version, checkpoint_file.get_weights(kind)

@@ -1,10 +1,12 @@
 """Compares what no checksum covers with a server's copy: job.toml, and a job from before release 0.3.1."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
-from splittune.job.checksums import has_checksums
+from splittune.job.bundle import INT8_GRAPH_FILE_NAME
+from splittune.job.checksums import REMEDY, has_checksums
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
 from splittune.server.shared_settings import build_shared_values, compare_shared_values
@@ -17,8 +19,10 @@ def compare_job_settings(client: OperatorClient, job: JobDirectory) -> None:
         compare_shared_values(build_shared_values(settings), client.get_fixed_settings())
 
 
-def compare_job_files(client: OperatorClient, job: JobDirectory, directory: Path, source_path: Path) -> None:
-    """Raise InvalidInputError if a file of job under directory differs. Call `select_history` first.
+def compare_job_files(
+    client: OperatorClient, job: JobDirectory, paths: Sequence[Path], source_path: Path
+) -> None:
+    """Raise InvalidInputError if a file at or under paths differs or is missing. Call `select_history` first.
 
     The error names the file under source_path, which is job's path or that of its original.
     """
@@ -26,7 +30,12 @@ def compare_job_files(client: OperatorClient, job: JobDirectory, directory: Path
         return
     for name, sha256 in client.get_job_checksums().items():
         path = job.path / name
-        if path.is_relative_to(directory) and path.exists() and hash_file(path) != sha256:
+        if not any(map(path.is_relative_to, paths)):
+            continue
+        if not path.exists():
+            if path.name != INT8_GRAPH_FILE_NAME:  # An operator may delete it.
+                raise InvalidInputError(f"{source_path / name} is missing, but a server has it; {REMEDY}")
+        elif hash_file(path) != sha256:
             raise InvalidInputError(
                 f"{source_path / name} differs from a server's copy, which has {sha256=}; one is damaged, "
                 "unless you have edited the file and must copy it to the servers"
