@@ -156,6 +156,12 @@ class Member:
         """See `PoolRecord.history_id`. Empty until this member has read the record."""
         return self._context.view.record.history_id
 
+    @property
+    def recovered_version(self) -> int | None:
+        """The version that the last `recover-metadata` stored, or None if that has stored none."""
+        recovery = self._context.view.record.recovery
+        return (recovery.version or None) if recovery else None
+
     def get_rollback_evidence(self) -> str:
         """Return the evidence of an unconfirmed rollback, even before the members have committed it."""
         command = self.get_pending_rollback()

@@ -9,6 +9,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import JobControl, get_access_version
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
 from splittune.replication.adapters.metadata.previous_pools import (
+    CONFIRMED_KEY,
     PREDECESSOR_KEY,
     PreviousPool,
     check_pools_stopped,
@@ -21,22 +22,21 @@ from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore, MetadataUnavailableError
 
 _POLL_INTERVAL_SECONDS = 0.2
-_DONE_KEY = "predecessor/retired"  # An operator may restore that job afterwards.
 _UPGRADE_KEY = "predecessor/upgrade-version"  # The last version that an earlier release committed.
-_FIRST_FORMAT_VERSION_WITH_DONE_KEY = 4
+_FIRST_FORMAT_VERSION_WITH_CONFIRMED_KEY = 4
 _logger = logging.getLogger(__name__)
 
 
 async def mark_upgraded_pool(metadata: MetadataStore) -> None:
     """Make a pool that an earlier release ran retire nothing until access is confirmed again.
 
-    The operator may since have returned to the predecessor, and that release stored no _DONE_KEY. Call this
-    before the member changes the record.
+    The operator may since have returned to the predecessor, and that release stored no CONFIRMED_KEY.
+    Call this before the member changes the record.
     """
     while True:
         try:
             record = decode_intact_record(await metadata.get(POOL_KEY))
-            if record and record.version and record.format_version < _FIRST_FORMAT_VERSION_WITH_DONE_KEY:
+            if record and record.version and record.format_version < _FIRST_FORMAT_VERSION_WITH_CONFIRMED_KEY:
                 await metadata.put(_UPGRADE_KEY, str(record.version).encode())
             return
         except MetadataUnavailableError:
@@ -58,7 +58,7 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
         if member.is_serving and _is_confirmed_after(member.ledger.control, upgrade_version):
             try:
                 async with open_metadata_store(settings) as metadata:
-                    if await metadata.get(_DONE_KEY) is None:
+                    if await metadata.get(CONFIRMED_KEY) is None:
                         if value := await metadata.get(_UPGRADE_KEY):
                             upgrade_version = int(value)
                         if not _is_confirmed_after(member.ledger.control, upgrade_version):
@@ -68,7 +68,7 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
                             if upgrade_version is None or await _are_pools_stopped(pools):
                                 await _retire_with_predecessors(pools, chain_ids, settings, member)
                         await _retire_other_successors(job_id, chain_ids, settings, member)
-                        await metadata.put(_DONE_KEY, job_id.encode())
+                        await metadata.put(CONFIRMED_KEY, job_id.encode())
                 break
             except (InvalidInputError, MetadataUnavailableError) as error:
                 _logger.info("cannot retire job_id=%s yet: %s", job_id, error)
@@ -83,7 +83,9 @@ async def _retire_with_predecessors(
     chain_ids are the jobs from that of pools to that of member.
     """
     for pool in pools:
-        if await pool.metadata.get(_DONE_KEY) is None and (value := await pool.metadata.get(PREDECESSOR_KEY)):
+        if await pool.metadata.get(CONFIRMED_KEY) is None and (
+            value := await pool.metadata.get(PREDECESSOR_KEY)
+        ):
             job_id = value.decode()
             async with open_previous_pools(settings, job_id) as earlier_pools:
                 await _retire_with_predecessors(earlier_pools, chain_ids | {job_id}, settings, member)
@@ -95,6 +97,8 @@ async def _retire_other_successors(
     job_id: str, chain_ids: set[str], settings: EtcdSettings, member: Member
 ) -> None:
     """Retire the stopped successors of job_id outside chain_ids. A running one may serve another fleet."""
+    if not _is_confirmed_after(member.ledger.control, member.recovered_version):
+        return  # CONFIRMED_KEY was lost, and they may have been running at that confirmation.
     async with open_previous_pools(
         settings, job_id, includes_successors=True, includes_unconfirmed=True
     ) as pools:

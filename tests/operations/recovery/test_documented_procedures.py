@@ -121,6 +121,13 @@ class Machines:
         options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": self.etcd.endpoints}
         return LocalPool(job, self.directory / f"{job_id}-pool", **options)
 
+    def recover_successor(self, pool):
+        [server], path = pool.servers, self.directory / "successor-report.json"
+        job_option = f"--job-directory={pool.job.path}"
+        options = f"--data-directory={server.data_directory}", f"--member-id={server.member_id}"
+        assert main(["inspect-log", job_option, *options, f"--output-file={path}"]) == 0
+        assert main(["recover-metadata", str(path), job_option, *self.etcd.build_serve_arguments()]) == 0
+
     async def wait_until_retired(self):
         settings = EtcdSettings(endpoints=tuple(self.etcd.endpoints), prefix="/unused/")
         async with asyncio.timeout(TIMEOUT_SECONDS):
@@ -451,6 +458,41 @@ def test_only_a_restore_retires_unconfirmed_successors(machines, procedure):
     for job_id in job_ids[1:]:
         record = decode_record(asyncio.run(machines.read_key(job_id, POOL_KEY)))
         assert bool(record.replaced_by) == (procedure == "Restore a backup")
+
+
+@pytest.mark.parametrize("is_etcd_erased", [False, True])
+def test_confirmed_successors_stay_valid_until_the_return_to_their_predecessor(machines, is_etcd_erased):
+    def list_retired_ids():
+        values = {job_id: asyncio.run(machines.read_key(job_id, POOL_KEY)) for job_id in pools}
+        return [job_id for job_id, value in values.items() if decode_record(value).replaced_by]
+
+    machines.stop_servers()
+    source_job_id = machines.pool.job.load_settings().job_id
+    with contextlib.ExitStack() as stack:
+        pools = {}
+        for job_id in ("first", "second"):
+            pool = pools[job_id] = stack.enter_context(machines.create_successor(job_id, source_job_id))
+            pool.start_servers()
+            stack.enter_context(pool.create_client()).execute_command(SetAccessConfirmed())
+            machines.wait_for_key(job_id, "predecessor/retired")
+        for pool in pools.values():
+            pool.stop_servers(signal.SIGKILL)
+        if is_etcd_erased:
+            machines.erase_etcd()
+            for job_id, pool in pools.items():
+                machines.recover_successor(pool)
+                pool.start_servers()
+                machines.wait_for_key(job_id, "predecessor/retired")
+                pool.stop_servers(signal.SIGKILL)
+    assert list_retired_ids() == []
+
+    with pytest.raises(subprocess.CalledProcessError):
+        machines.run_procedure("Recover etcd's data")
+    assert machines.recover_from_last_reports("--allow-possible-loss") == 0
+
+    assert list_retired_ids() == list(pools)
+    machines.pool.start_servers()
+    assert retry_refusals(machines.device.begin_step, "paused").cause == "paused"
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])

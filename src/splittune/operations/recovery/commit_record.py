@@ -115,6 +115,7 @@ async def recover_record(
         is_deliberate=allows_loss or bool(abandoned) or any(map(_has_uncommitted_choice, old_records)),
         unacked_rounds=unacked_rounds,
         ticket_limit=ticket_limit,
+        version=record.version,
     )
     record = msgspec.structs.replace(record, recovery=recovery, pending_rollback=rollback or msgspec.UNSET)
     if not allows_loss:

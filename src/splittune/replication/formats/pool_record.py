@@ -91,6 +91,7 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True):
     is_deliberate: bool  # See `Branch`.
     unacked_rounds: tuple[tuple[int, int], ...]  # Each (epoch, version) whose parent the recovery dropped.
     ticket_limit: TicketLimit | None = None  # Set if it has ended a rollback without `confirm-access`.
+    version: int | msgspec.UnsetType = msgspec.UNSET  # The recovered one.
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ from splittune.replication.ports import MetadataStore
 from splittune.replication.recovery.startup import probe_member, repair_record
 
 PREDECESSOR_KEY = "predecessor/job-id"  # A successor job's servers write it as soon as they serve.
+CONFIRMED_KEY = "predecessor/retired"  # They have retired that job. An operator may restore it afterwards.
 
 
 class PreviousPool(NamedTuple):
@@ -41,8 +42,8 @@ async def open_previous_pools(
 ) -> AsyncIterator[list[PreviousPool]]:
     """Yield the job's records in the same etcd, except the one of settings, and by default retired ones.
 
-    includes_successors adds those of each job that has retired one of them, also through further jobs.
-    includes_unconfirmed extends that to each job whose PREDECESSOR_KEY names one of them.
+    includes_successors adds those of each job that has retired one of them or is its confirmed successor,
+    also through further jobs. includes_unconfirmed extends that to the unconfirmed successors.
     """
     pools, job_ids = [], {job_id}
     async with contextlib.AsyncExitStack() as stack:
@@ -73,7 +74,8 @@ async def _read_successions(
     for _, metadata, record in pools:
         if (pool_id := get_replacing_pool_id(record)) in job_ids:
             successions.add((record.job_id, job_ids[pool_id]))
-        if includes_unconfirmed and (value := await metadata.get(PREDECESSOR_KEY)):
+        value = await metadata.get(PREDECESSOR_KEY)
+        if value and (includes_unconfirmed or await metadata.get(CONFIRMED_KEY)):
             successions.add((value.decode(errors="replace"), record.job_id))
     return successions
 
