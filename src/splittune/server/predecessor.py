@@ -60,7 +60,9 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
                 async with open_metadata_store(settings) as metadata:
                     if await metadata.get(CONFIRMED_KEY) is None:
                         if value := await metadata.get(_UPGRADE_KEY):
-                            upgrade_version = int(value)
+                            # If value is damaged, only a later confirmation is known to be new.
+                            fallback_version = upgrade_version or member.ledger.version
+                            upgrade_version = int(value) if value.isdigit() else fallback_version
                         if not _is_confirmed_after(member.ledger.control, upgrade_version):
                             continue
                         chain_ids = {member.ledger.job_id, job_id}
@@ -86,7 +88,7 @@ async def _retire_with_predecessors(
         if await pool.metadata.get(CONFIRMED_KEY) is None and (
             value := await pool.metadata.get(PREDECESSOR_KEY)
         ):
-            job_id = value.decode()
+            job_id = value.decode(errors="replace")
             async with open_previous_pools(settings, job_id) as earlier_pools:
                 await _retire_with_predecessors(earlier_pools, chain_ids | {job_id}, settings, member)
             await _retire_other_successors(job_id, chain_ids | {job_id}, settings, member)

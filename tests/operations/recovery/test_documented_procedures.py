@@ -9,6 +9,8 @@ import shutil
 import signal
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -28,6 +30,7 @@ from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, Etcd
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools, retire_pools
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.ticket_evidence import read_ticket_position
+from splittune.replication.recovery.startup import repair_record
 from tests.cli.test_create_pool import damage_record
 from tests.server.test_process import wait_until
 from tests.support.etcd import EtcdCluster
@@ -493,6 +496,43 @@ def test_confirmed_successors_stay_valid_until_the_return_to_their_predecessor(m
     assert list_retired_ids() == list(pools)
     machines.pool.start_servers()
     assert retry_refusals(machines.device.begin_step, "paused").cause == "paused"
+
+
+@pytest.mark.parametrize("has_upgrade_key", [False, True])
+def test_damaged_predecessor_key_stops_no_server(machines, has_upgrade_key):
+    async def damage_key(job_id, key):
+        settings = machines.etcd.build_settings(prefix=build_default_prefix(job_id), timeout_seconds=60)
+        async with EtcdMetadataStore(settings) as metadata:
+            await metadata.put(key, b"\xff")
+
+    def confirm_access():
+        client.execute_command(SetAccessConfirmed())
+        return asyncio.run(machines.read_key("successor", "predecessor/retired"))
+
+    machines.stop_servers()
+    source_job_id = machines.pool.job.load_settings().job_id
+    asyncio.run(damage_key(source_job_id, "predecessor/job-id"))
+    if has_upgrade_key:
+        asyncio.run(damage_key("successor", "predecessor/upgrade-version"))
+    with machines.create_successor("successor", source_job_id) as pool, pool.create_client() as client:
+        pool.start_servers()
+
+        wait_until(confirm_access)
+
+    assert decode_record(asyncio.run(machines.read_key(source_job_id, POOL_KEY))).replaced_by
+
+
+def test_search_for_a_flipped_bit_lets_other_tasks_run():
+    async def repair_large_record():
+        store = SimpleNamespace(get=AsyncMock(return_value=bytes(4096)))
+        task, iteration_count = asyncio.create_task(repair_record(store)), 0
+        while not task.done():
+            await asyncio.sleep(0)
+            iteration_count += 1
+        await task
+        return iteration_count
+
+    assert asyncio.run(repair_large_record()) >= 16
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])

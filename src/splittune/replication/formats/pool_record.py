@@ -1,5 +1,6 @@
 """The pool's commit record in the metadata store, and the manifest that identifies a round."""
 
+import asyncio
 import hashlib
 from collections.abc import Collection, Sequence
 
@@ -27,6 +28,7 @@ MANIFEST_BLOB = "manifest"
 # From this size on, a pool survives two failures and still has COPY_COUNT members (journal/0112).
 _LARGE_POOL_MEMBER_COUNT = 5
 _ROUND_CHECKSUM_BYTES = 4
+_BYTES_PER_YIELD = 256  # Trying their bits takes about 6 ms in a record of 8 kB.
 _FIRST_CHECKSUMMED_FORMAT_VERSION = 4
 _CHECKSUM_SUFFIX = b',"checksum":"%s"}'
 _CHECKSUM_SUFFIX_BYTES = len(_CHECKSUM_SUFFIX % compute_checksum(b"").hex().encode())
@@ -436,14 +438,15 @@ def decode_intact_record(value: bytes | None) -> PoolRecord | None:
         return None
 
 
-def correct_flipped_bit(value: bytes) -> bytes | None:
+async def correct_flipped_bit(value: bytes) -> bytes | None:
     """Return the encoded record with a valid checksum that differs from value in one bit, if there is one."""
-    candidates = (
-        value[:index] + bytes([byte ^ 1 << bit]) + value[index + 1 :]
-        for index, byte in enumerate(value)
-        for bit in range(8)
-    )
-    return next(filter(_is_intact, candidates), None)
+    for index, byte in enumerate(value):
+        if index % _BYTES_PER_YIELD == 0:
+            await asyncio.sleep(0)
+        for bit in range(8):
+            if _is_intact(candidate := value[:index] + bytes([byte ^ 1 << bit]) + value[index + 1 :]):
+                return candidate
+    return None
 
 
 def _append_checksum(content: bytes) -> bytes:

@@ -41,7 +41,7 @@ _logger = logging.getLogger(__name__)
 async def repair_record(metadata: MetadataStore) -> None:
     """Correct one flipped bit of the stored record. Decoding the record reports any other damage."""
     value = await metadata.get(POOL_KEY)
-    if value and not decode_intact_record(value) and (repaired := correct_flipped_bit(value)):
+    if value and not decode_intact_record(value) and (repaired := await correct_flipped_bit(value)):
         _logger.warning("correcting a flipped bit of the pool record; check the metadata store's disk")
         await metadata.compare_and_swap(POOL_KEY, value, repaired)
 
