@@ -73,10 +73,9 @@ def list_unrecorded_stops(context: MemberContext) -> tuple[str, ...]:
     )
     if has_other_zone or record.stopped_zone_member_ids or context.info not in record.members:
         return ()
-    # A later epoch with the same members is that of `shrink`, which accepts one zone.
-    infos = {
-        peer.info for peer in context.peers.get_leaving_heartbeats().values() if peer.epoch == record.epoch
-    }
+    # Earlier stops were recorded, and `shrink` has accepted them. A delayed swap can follow an exit.
+    heartbeats = context.peers.get_leaving_heartbeats().values()
+    infos = {peer.info for peer in heartbeats if peer.epoch > context.view.stopped_zone_epoch}
     return tuple(member.member_id for member in record.members if member.zone != zone and member in infos)
 
 

@@ -93,7 +93,26 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
     can_decide = not incumbent_ids or own_id in incumbent_ids
     change = _decide_change(observation, connected_ids, joiner_ids) if can_decide else None
     change = change or _replace_unreachable_members(observation, connected_ids, joiner_ids)
-    return None if change and record.excludes_stopped_zone(change.members) else change
+    if change and (
+        record.excludes_stopped_zone(change.members) or _outdates_leaving_zone(observation, change)
+    ):
+        return None
+    return change
+
+
+def _outdates_leaving_zone(observation: Observation, change: MembershipChange) -> bool:
+    """Return whether change omits a zone that has the last version only in its logs, and cannot write it.
+
+    Once that zone has exited, `excludes_stopped_zone` protects those logs.
+    """
+    record = observation.record
+    if change.is_planned or record.stopped_zone_member_ids:
+        return False
+    leavers = {key: peer for key, peer in observation.heartbeats.items() if peer.is_leaving}
+    stopped_ids = record.raise_epoch(change.members, leavers).stopped_zone_member_ids or ()
+    return bool(stopped_ids) and not any(
+        leavers[key].is_eligible and leavers[key].state_version == record.version for key in stopped_ids
+    )
 
 
 def _decide_change(

@@ -103,12 +103,33 @@ class VersionRescue:
         # Even with nothing to write, a leaving peer needs these heartbeats, and any peer those of a holder.
         is_holder = context.view.record.has_holder(context.info.member_id)
         is_awaited = any(is_holder or peer.is_leaving for peer in context.peers.get_heartbeats().values())
-        if is_awaited or self._select_entry(self._find_last_record(), 0):
+        if is_awaited or self._is_last_of_zone() or self._select_entry(self._find_last_record(), 0):
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             copy_count = self._count_copies(heartbeats)
-            if copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
-                await self._write_version(self._find_last_record(), copy_count)
+            ignores_log = self._is_last_of_zone()
+            if ignores_log or copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
+                await self._write_version(self._find_last_record(), copy_count, ignores_log=ignores_log)
+
+    def _is_last_of_zone(self) -> bool:
+        """Return whether this holder leaves no working member in its zone, unless the whole pool stops.
+
+        The other zone's empty first commit makes this log obsolete, but not a snapshot with a content id.
+        The swap that starts that epoch may take effect only after this exit.
+        """
+        context, record, info = self._context, self._context.view.record, self._context.info
+        leaving_infos = {peer.info for peer in context.peers.get_leaving_heartbeats().values()}
+        staying_infos = set(record.members) - leaving_infos - {info}
+        return (
+            context.history.is_leaving
+            and record.has_holder(info.member_id)
+            and any(holder.zone != info.zone for holder in record.holders)
+            and bool(staying_infos or info.member_id in (record.stopped_zone_member_ids or ()))
+            and not any(
+                peer.info in staying_infos and peer.info.zone == info.zone and peer.is_eligible
+                for peer in context.peers.get_heartbeats().values()
+            )
+        )
 
     def _has_current_content(self) -> bool:
         replica = self._context.replica
@@ -163,7 +184,9 @@ class VersionRescue:
         log_writer = self._context.log_writer
         return await log_writer.reclaim_space() or (copy_count == 0 and await log_writer.has_snapshot_space())
 
-    def _select_entry(self, record: PoolRecord, copy_count: int) -> LogEntry | None:
+    def _select_entry(
+        self, record: PoolRecord, copy_count: int, *, ignores_log: bool = False
+    ) -> LogEntry | None:
         """Return the snapshot with which this member can add a copy, if there is one."""
         context = self._context
         version = min(part_version or 0 for part_version in context.replica.part_versions.values())
@@ -184,9 +207,9 @@ class VersionRescue:
         )
         coverage = context.committed_log.get_coverage(record)
         has_copy = coverage.has_all_pieces(record.snapshot_version, version, is_holder=holds_all_tiles)
-        return None if has_copy else entry
+        return None if has_copy and not ignores_log else entry
 
-    async def _write_version(self, record: PoolRecord, copy_count: int) -> bool:
+    async def _write_version(self, record: PoolRecord, copy_count: int, *, ignores_log: bool = False) -> bool:
         """Return False if the disk failed."""
         context = self._context
         parts = list(context.replica.part_versions)
@@ -198,7 +221,7 @@ class VersionRescue:
             )
 
         async with self._lock:
-            if (entry := self._select_entry(record, copy_count)) is None:
+            if (entry := self._select_entry(record, copy_count, ignores_log=ignores_log)) is None:
                 return True
             version = entry.version - 1
             content_id = record.get_content_id() if context.replica.version == record.version else b""

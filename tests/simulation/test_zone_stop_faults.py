@@ -1,0 +1,107 @@
+"""A fault during the planned stop of a zone. That zone must keep a copy, so the other's disks may be lost."""
+
+import asyncio
+
+import pytest
+
+from splittune.replication.formats.pool_record import POOL_KEY, decode_record, encode_record
+from splittune.replication.ports import MetadataUnavailableError
+from splittune.replication.recovery.rescue import VersionRescue
+from tests.simulation.ports import SimulatedMetadata
+from tests.simulation.test_disk_monitoring import restart_without_disks
+from tests.simulation.test_history_handover import stop_servers
+from tests.simulation.test_planned_stops import create_pool
+from tests.simulation.test_scenarios import run_after_warm_up
+
+
+async def pause_store(simulation, monkeypatch, is_trigger, should_resume):
+    """Pause at the first swap for whose record is_trigger holds. That swap takes effect after the pause."""
+    compare_and_swap, swaps = SimulatedMetadata.compare_and_swap, []
+
+    async def delay_swap(metadata, key, expected, value):
+        if swaps or key != POOL_KEY or not is_trigger(decode_record(value)):
+            return await compare_and_swap(metadata, key, expected, value)
+        swaps.append((expected, value))
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        await asyncio.sleep(metadata.TIMEOUT_SECONDS)
+        raise MetadataUnavailableError("simulated timeout")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(SimulatedMetadata, "compare_and_swap", delay_swap)
+        await simulation.wait_until(lambda: swaps and should_resume())
+    [(expected, value)] = swaps
+    if simulation.metadata_values[POOL_KEY] == expected:
+        simulation.metadata_values[POOL_KEY] = value
+        simulation.check_record_change()
+    simulation.cut_links.clear()
+
+
+async def lose_staying_zone(simulation, stop, staying_names):
+    await stop
+    await asyncio.sleep(15)
+    assert simulation.processes[staying_names[0]].member.stopped_zone_warning
+    restart_without_disks(simulation, staying_names)
+
+
+@pytest.mark.parametrize("server_count", [4, 5, 6])
+def test_stopped_zone_keeps_a_copy_if_a_server_restarts_before_the_first_commit_without_it(server_count):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def restart_server():
+        stop = asyncio.create_task(stop_servers(simulation, early_names))
+        while not simulation.record.stopped_zone_member_ids:
+            await asyncio.sleep(0.001)
+        simulation.kill_process(late_names[-1])
+        await stop
+        simulation.start_server(late_names[-1])
+        await lose_staying_zone(simulation, stop, late_names)
+
+
+@pytest.mark.parametrize("server_count", [4, 5, 6])
+def test_stopped_zone_keeps_a_copy_if_the_epoch_without_it_starts_after_its_exit(monkeypatch, server_count):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def delay_epoch():
+        stop = asyncio.create_task(stop_servers(simulation, early_names))
+        await pause_store(simulation, monkeypatch, lambda record: record.stopped_zone_member_ids, stop.done)
+        await lose_staying_zone(simulation, stop, late_names)
+
+
+@pytest.mark.parametrize("server_count", [4, 5, 6])
+def test_stop_of_a_zone_counts_if_an_epoch_with_its_members_starts_after_its_exit(server_count):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def delay_epoch():
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        await (stop := asyncio.create_task(stop_servers(simulation, early_names)))
+        record = simulation.record  # A member that aborted its round has requested the next epoch.
+        simulation.metadata_values[POOL_KEY] = encode_record(record.raise_epoch(record.members))
+        simulation.cut_links.clear()
+        await lose_staying_zone(simulation, stop, late_names)
+
+
+@pytest.mark.parametrize("server_count", [4, 5, 6])
+def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(monkeypatch, server_count):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+    secure_version, exiting_names = VersionRescue.secure_version, set()
+
+    async def secure_version_slowly(rescue):
+        exiting_names.add(rescue._context.info.member_id)
+        await secure_version(rescue)
+        await asyncio.sleep(10)  # The write of a large model.
+
+    @run_after_warm_up(simulation)
+    async def delay_commit():
+        with monkeypatch.context() as patch:
+            patch.setattr(VersionRescue, "secure_version", secure_version_slowly)
+            stop = asyncio.create_task(stop_servers(simulation, early_names))
+            await pause_store(
+                simulation,
+                monkeypatch,
+                lambda record: record.step_count > simulation.record.step_count,
+                lambda: exiting_names == set(early_names),
+            )
+            await lose_staying_zone(simulation, stop, late_names)
