@@ -20,6 +20,9 @@ from tests.support.scheduling import PAYLOADS, Conditions, SchedulingSimulation
 
 ACK_TIMEOUT_SECONDS = 4.9  # Of a grant, with the default settings.
 QUEUE_SECONDS = 2.8
+ROUND_EXCEEDS_TIMEOUT = pytest.mark.xfail(
+    strict=True, reason="A step that a round has taken cannot be refused (journal/1201)."
+)
 
 
 def create_scheduler(**settings):
@@ -172,3 +175,69 @@ def test_idle_servers_take_over_size_limited_rounds_at_their_full_rate(seed):
 
     assert initial_rate > 0.8 * 390 / 32 / PoolSettings().get_min_round_seconds()
     assert simulation.run_for(20).steps_per_second > 0.8 * initial_rate
+
+
+def create_slow_scheduler(clock, ack_seconds):
+    """Return a scheduler with a full queue, whose capacity estimate predates rounds of ack_seconds."""
+    scheduler = StepScheduler(PoolSettings(), 32, "url", random.Random(0), lambda: clock[0])
+    scheduler.capacity.set_initial_speed(5_000, 0.5)
+    scheduler.capacity.round_ack_seconds = ack_seconds
+    return scheduler, fill_queue(scheduler, 32)
+
+
+def list_refused_steps(steps):
+    return [step for step in steps if step.outcome.set_result.call_args == ((RefusalCause.OVERLOADED,),)]
+
+
+def test_steps_that_slow_rounds_cannot_ack_in_time_are_refused():
+    clock = [0.1]
+    scheduler, steps = create_slow_scheduler(clock, ack_seconds=2.5)
+    taken_steps = scheduler.take_steps(0)
+    scheduler.return_steps(taken_steps[10:])  # A truncation.
+    assert not list_refused_steps(steps)
+
+    clock[0] = 2.5
+
+    assert scheduler.take_steps(1) == []
+    assert list_refused_steps(steps) == steps[10:]
+
+
+def test_slowest_rounds_still_take_steps_and_refuse_the_rest():
+    clock = [0.1]
+    scheduler, steps = create_slow_scheduler(clock, ack_seconds=10.0)
+    clock[0] = 10.0
+
+    taken_steps = scheduler.take_steps(0)
+
+    assert taken_steps
+    assert list_refused_steps(steps) == steps[len(taken_steps) :]
+
+
+def test_steps_of_an_aborted_round_are_not_refused_for_their_wait():
+    clock = [0.1]
+    scheduler, steps = create_slow_scheduler(clock, ack_seconds=1.0)
+    scheduler.return_steps(scheduler.take_steps(0))
+    scheduler.record_abort()
+    clock[0] = 6.0
+
+    assert scheduler.take_steps(0)
+    assert not list_refused_steps(steps)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("commit_seconds", [2.0, pytest.param(4.0, marks=ROUND_EXCEEDS_TIMEOUT)])
+def test_overload_of_slow_rounds_is_acked_in_time_or_refused(commit_seconds, seed):
+    conditions = Conditions(commit_seconds=commit_seconds)
+    simulation = SchedulingSimulation([200.0] * 3, conditions, seed=seed)
+    simulation.warm_up_servers()
+    simulation.add_devices(24)
+    simulation.run_for(20)
+    for server in simulation.servers.values():
+        server.steps_per_second /= 4
+    simulation.run_for(5)
+    simulation.add_devices(2_000, start_seconds=0.2)
+
+    result = simulation.run_for(30)
+
+    assert max(result.upload_latencies) < ACK_TIMEOUT_SECONDS
+    assert result.steps_per_second > 40

@@ -47,6 +47,9 @@ _FAILOVER_WAIT_ROUNDS = 0.4  # How long their steps have waited there (journal/0
 _TAKEN_FRACTION = 1.35
 # Of the queue's limit. Truncated steps can return to a full queue; a larger excess is refused.
 _MAX_QUEUE_FILL = 1.25
+ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
+_MIN_ACK_DEADLINE_SECONDS = 4.9  # With shorter rounds, the Python client still waits for 5 s.
+_ACK_TIME_MARGIN = 1.5  # A full round takes longer than the median of the recent ones.
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -75,6 +78,7 @@ class StepScheduler:
         self._upload_count = self._peer_count = 0
         self._failover_end_time = -math.inf
         self._scored_version: float = -1  # Of the last take.
+        self._take_time = -math.inf
         self._has_taken_steps = False
         self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
@@ -208,7 +212,10 @@ class StepScheduler:
         # The limit falls with the capacity, which may have been overestimated when these steps arrived.
         if self.queue.token_count > _MAX_QUEUE_FILL * self._controller.max_queue_tokens:
             self.queue.refuse_newest_steps(RefusalCause.OVERLOADED, self._controller.max_queue_tokens)
+        self._refuse_late_steps(scored_version, now)
         steps = self._pop_steps(now, self._short_fractions.get(scored_version, 0.0))
+        self._take_time = now
+        self._refuse_late_steps(scored_version, now)
         self._has_taken_steps |= bool(steps)
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version)
         for step in steps:
@@ -268,6 +275,21 @@ class StepScheduler:
     def _is_shedding(self) -> bool:
         """Return whether this server sends each step elsewhere once, because it delays the pool."""
         return self.is_demoted and self._router.has_other_url()
+
+    def _refuse_late_steps(self, scored_version: int, now: float) -> None:
+        """Refuse the steps whose ack would follow their device's timeout, whatever the capacity estimate.
+
+        Only a step that has missed a take is refused, so a pool with slow rounds still makes progress.
+        """
+        if scored_version in self._short_fractions or now < self._failover_end_time:
+            return  # A failure, not an overload, has delayed them.
+        capacity = self.capacity
+        deadline_seconds = max(_MIN_ACK_DEADLINE_SECONDS, ACK_TIMEOUT_ROUNDS * capacity.target_round_seconds)
+        max_wait_seconds = deadline_seconds - _ACK_TIME_MARGIN * capacity.round_ack_seconds
+        min_received_time = min(self._take_time, now - max_wait_seconds)
+        self.queue.refuse_matching_steps(
+            RefusalCause.OVERLOADED, lambda step: step.times.received < min_received_time
+        )
 
     def _pop_steps(self, now: float, short_fraction: float) -> list[QueuedStep]:
         capacity, is_short = self.capacity, short_fraction > 0

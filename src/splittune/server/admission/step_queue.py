@@ -69,9 +69,12 @@ class StepQueue:
 
     def refuse_steps(self, cause: RefusalCause, below_ticket_version: float = math.inf) -> None:
         """Remove the steps whose ticket is older than below_ticket_version, resolving each with cause."""
+        self.refuse_matching_steps(cause, lambda step: step.ticket_version < below_ticket_version)
+
+    def refuse_matching_steps(self, cause: RefusalCause, is_refused: Callable[[QueuedStep], bool]) -> None:
         steps, self._steps = self._steps, deque()
         for step in steps:
-            if step.ticket_version < below_ticket_version:
+            if is_refused(step):
                 self.token_count -= step.payload.token_count
                 step.set_outcome(cause)
             else:

@@ -23,7 +23,7 @@ from splittune.server.admission.pacing import CommitTimes
 from splittune.server.admission.quarantine import is_device_deferred
 from splittune.server.admission.rollback import RollbackDetector
 from splittune.server.admission.routing import DecayingCount
-from splittune.server.admission.scheduler import StepScheduler, build_default_refusal
+from splittune.server.admission.scheduler import ACK_TIMEOUT_ROUNDS, StepScheduler, build_default_refusal
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.interface import (
@@ -42,7 +42,6 @@ _MEMBER_POLL_SECONDS = 0.1  # Peers report their loads every 0.16 s.
 _UPLOAD_RATE_ROUNDS = 3.0
 _NEAR_CAPACITY_FRACTION = 0.85
 _QUARANTINE_RETRY_SECONDS = 10.0
-_ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 
 
 def _wake_request(waiter: asyncio.Future[None]) -> None:
@@ -263,7 +262,7 @@ class StepService:
             version=self._member.ledger.version,
             upload_url=upload_url,
             server_list_hash=self._announced_servers.list_hash,
-            ack_timeout_seconds=_ACK_TIMEOUT_ROUNDS * self._settings.target_round_seconds,
+            ack_timeout_seconds=ACK_TIMEOUT_ROUNDS * self._settings.target_round_seconds,
             lifetime_seconds=self._grant_lifetime_seconds,
             timeline=self._member.ledger.control.timeline,
         )
