@@ -195,3 +195,21 @@ def test_pin_commits_only_with_a_copy_in_a_second_zone(tmp_path, is_other_zone_r
         asyncio.run(store.pin_file(tmp_path / "export", PinnedCheckpoint(1, "0" * 64), 0))
 
     assert len(commands) == is_other_zone_reachable
+
+
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_retry_succeeds_only_if_the_pin_of_the_earlier_attempt_has_its_copies(tmp_path, has_copy):
+    pinned, requests = PinnedCheckpoint(1, hashlib.sha256(b"first").hexdigest()), []
+    store = create_store(tmp_path, b"first" if has_copy else b"", pinned, requests)
+    servers = [SimpleNamespace(member_id=name, zone="") for name in "ab"]
+    status = SimpleNamespace(member_id="a", members=servers, registered_members=servers)
+    store._member.get_status = lambda: status
+    (tmp_path / "export").write_bytes(b"second")
+    store.export_latest = lambda _: contextlib.nullcontext((tmp_path / "export", SimpleNamespace(version=2)))
+    store.pin_file = lambda *_: asyncio.sleep(0)  # The ledger ignores the command of a retry.
+
+    with contextlib.nullcontext() if has_copy else pytest.raises(PoolUnavailableError, match=pinned.sha256):
+        asyncio.run(store.pin_latest(0, WeightKind.AVERAGE))
+
+    assert requests == ["GET", "PUT"]
+    assert store.get_path(pinned.sha256).exists() == has_copy

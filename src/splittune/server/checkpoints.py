@@ -122,6 +122,10 @@ class CheckpointStore:
             await self.pin_file(
                 path, PinnedCheckpoint(pool_version.version, sha256, default_kind), after_version
             )
+        # A retry returns the pin of an earlier attempt, which may have ended before its last check.
+        if (pinned := self._member.ledger.control.pinned_checkpoint) and pinned.sha256 != sha256:
+            await self.fetch_verified_file(pinned.sha256)
+            await self._replicate_file(pinned.sha256, [])
 
     async def pin_file(self, path: Path, checkpoint: PinnedCheckpoint, after_version: int) -> None:
         """Like pin_latest, for a file in this store's directory, which is renamed."""
