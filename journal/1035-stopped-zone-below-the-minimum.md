@@ -10,7 +10,7 @@ took the stop for a failure.
 
 **Fix.** A member remembers which peers stopped as planned in its epoch. Once only its zone has working members, it records them in `stopped_zone_member_ids`, with
 the same members and a higher epoch. No epoch of that zone alone may follow, since even an empty commit would outdate the stopped servers' logs.
-If all staying members end before they have recorded the stop, it counts as one of the whole pool. A zone that
+If all staying members stop as planned before they have recorded the stop, it counts as one of the whole pool; for a crash, see [1250](1250-zone-stop-during-a-power-loss.md). A zone that
 then starts alone continues, because that is how the pool survives the loss of the other zone.
 
 At first any running server of the other zone prevented that record, even one with a failed disk. A further independent test found that.

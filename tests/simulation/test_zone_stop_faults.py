@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from splittune.replication.formats.pool_record import POOL_KEY, decode_record, encode_record
+from splittune.replication.formats.round_log import parse_entry_names
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.rescue import VersionRescue
 from tests.simulation.ports import SimulatedMetadata
@@ -105,3 +106,48 @@ def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(
                 lambda: exiting_names == set(early_names),
             )
             await lose_staying_zone(simulation, stop, late_names)
+
+
+@pytest.mark.parametrize(
+    ("server_count", "is_store_down"),
+    [
+        *((server_count, False) for server_count in (3, 4, 6)),
+        pytest.param(
+            4, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1250")
+        ),
+    ],
+)
+def test_stop_of_a_zone_counts_if_the_other_one_loses_power_meanwhile(server_count, is_store_down):
+    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def cut_power():
+        stop = asyncio.create_task(stop_servers(simulation, early_names))
+        await asyncio.sleep(1)
+        simulation.cut_power(late_names)
+        if is_store_down:
+            simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        await stop
+        simulation.cut_links.clear()
+        for name in late_names:
+            simulation.start_server(name)
+        await lose_staying_zone(simulation, stop, late_names)
+
+
+def test_servers_keep_their_outdated_logs_while_no_disk_has_the_last_version():
+    simulation, early_names, late_names = create_pool(6, has_zones=True)
+
+    def list_log_files():
+        return [parse_entry_names(simulation.disks[name].files) for name in early_names]
+
+    async def lose_both_zones_in_turn():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks(4)
+        simulation.cut_power(early_names)
+        await simulation.wait_for_acks(4)
+        log_files = list_log_files()
+        restart_without_disks(simulation, late_names)
+        await asyncio.sleep(30)
+        assert all(log_files) and list_log_files() == log_files
+
+    simulation.run(lose_both_zones_in_turn)

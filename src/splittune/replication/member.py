@@ -36,7 +36,13 @@ from splittune.replication.interface import (
     PoolUnavailableError,
     StepSource,
 )
-from splittune.replication.membership.copies import count_copies, describe_stopped_zone, shrink_pool
+from splittune.replication.membership.copies import (
+    count_copies,
+    describe_stopped_zone,
+    is_last_of_zone,
+    record_own_stop,
+    shrink_pool,
+)
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
 from splittune.replication.ports import (
@@ -129,7 +135,9 @@ class Member:
         self._metadata = metadata
         self._shared_settings = b""
         self._is_start_recorded = False
-        self._rescue = VersionRescue(self._context, self._count_copies)
+        self._rescue = VersionRescue(
+            self._context, self._count_copies, partial(is_last_of_zone, self._context)
+        )
         self._transfer = StateTransfer(self._context)
         self._runner = EpochRunner(self._context, self._transfer)
         self._lifecycle = Lifecycle(self._context, self._runner, self._transfer, rng)
@@ -186,8 +194,10 @@ class Member:
         try:
             await run_until_first(self._run_tasks(check_settings), self._hand_over_copies())
             await self._secure_version()
-            if not self._is_holder():
-                with suppress(MetadataUnavailableError):
+            with suppress(MetadataUnavailableError):
+                if self._is_holder():
+                    await record_own_stop(self._context)
+                else:
                     await self._context.view.deregister_member()
         except PoolMismatchError as error:
             if isinstance(error, LostCommitError):
@@ -517,6 +527,8 @@ class Member:
 
     async def _truncate_log_forever(self) -> None:
         await self.history.is_verified.wait()  # Otherwise the log may be the only copy of acked rounds.
+        # If every copy of the last version is lost, an obsolete log is the best that a recovery can use.
+        await self._context.signal.wait_until(lambda: self._lifecycle.state.is_caught_up)
         truncated_at = None
         while True:
             record = self._context.view.record

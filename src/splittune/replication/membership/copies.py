@@ -79,6 +79,42 @@ def list_unrecorded_stops(context: MemberContext) -> tuple[str, ...]:
     return tuple(member.member_id for member in record.members if member.zone != zone and member in infos)
 
 
+def is_last_of_zone(context: MemberContext) -> bool:
+    """Return whether this holder is leaving no working member in its zone, unless the whole pool stops."""
+    record, info = context.view.record, context.info
+    return (
+        context.history.is_leaving
+        and record.has_holder(info.member_id)
+        and any(holder.zone != info.zone for holder in record.holders)
+        and bool(_find_staying_members(context) or info.member_id in (record.stopped_zone_member_ids or ()))
+        and not any(
+            peer.info.zone == info.zone and peer.is_eligible for peer in _list_staying_heartbeats(context)
+        )
+    )
+
+
+async def record_own_stop(context: MemberContext) -> None:
+    """Record the stop of this exiting member's zone if no member can, since all that stay are silent.
+
+    Raises MetadataUnavailableError or PoolMismatchError.
+    """
+    record = context.view.record
+    is_unrecorded = context.info in record.members and not record.stopped_zone_member_ids
+    if is_unrecorded and is_last_of_zone(context) and not _list_staying_heartbeats(context):
+        await context.view.swap_record(record, record.mark_stopped_zone((context.info.member_id,)))
+
+
+def _find_staying_members(context: MemberContext) -> set[MemberInfo]:
+    """Return the other members that have announced no planned stop, including those that have failed."""
+    leaving_infos = {peer.info for peer in context.peers.get_leaving_heartbeats().values()}
+    return set(context.view.record.members) - leaving_infos - {context.info}
+
+
+def _list_staying_heartbeats(context: MemberContext) -> list[Heartbeat]:
+    infos = _find_staying_members(context)
+    return [peer for peer in context.peers.get_heartbeats().values() if peer.info in infos]
+
+
 def _list_staying_servers(context: MemberContext) -> list[MemberInfo]:
     """Return the running servers that are not leaving, members or not; if there are none, this one."""
     infos = [peer.info for peer in context.peers.get_heartbeats().values() if not peer.is_leaving]

@@ -30,11 +30,15 @@ _logger = logging.getLogger(__name__)
 
 class VersionRescue:
     def __init__(
-        self, context: MemberContext, count_copies: Callable[[Mapping[str, Heartbeat]], int]
+        self,
+        context: MemberContext,
+        count_copies: Callable[[Mapping[str, Heartbeat]], int],
+        is_last_of_zone: Callable[[], bool],
     ) -> None:
         """count_copies returns the copy count of `context.view.record`, given the peers' heartbeats."""
         self._context = context
         self._count_copies = count_copies
+        self._is_last_of_zone = is_last_of_zone
         self._lock = asyncio.Lock()
 
     async def watch_copies_forever(self) -> None:
@@ -107,29 +111,11 @@ class VersionRescue:
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             copy_count = self._count_copies(heartbeats)
+            # The other zone's empty first commit makes a log obsolete, but not a snapshot with a content id.
+            # The swap that starts its epoch may take effect only after this exit.
             ignores_log = self._is_last_of_zone()
             if ignores_log or copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
                 await self._write_version(self._find_last_record(), copy_count, ignores_log=ignores_log)
-
-    def _is_last_of_zone(self) -> bool:
-        """Return whether this holder leaves no working member in its zone, unless the whole pool stops.
-
-        The other zone's empty first commit makes this log obsolete, but not a snapshot with a content id.
-        The swap that starts that epoch may take effect only after this exit.
-        """
-        context, record, info = self._context, self._context.view.record, self._context.info
-        leaving_infos = {peer.info for peer in context.peers.get_leaving_heartbeats().values()}
-        staying_infos = set(record.members) - leaving_infos - {info}
-        return (
-            context.history.is_leaving
-            and record.has_holder(info.member_id)
-            and any(holder.zone != info.zone for holder in record.holders)
-            and bool(staying_infos or info.member_id in (record.stopped_zone_member_ids or ()))
-            and not any(
-                peer.info in staying_infos and peer.info.zone == info.zone and peer.is_eligible
-                for peer in context.peers.get_heartbeats().values()
-            )
-        )
 
     def _has_current_content(self) -> bool:
         replica = self._context.replica
