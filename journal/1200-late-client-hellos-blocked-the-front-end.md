@@ -8,21 +8,25 @@
 nothing until its ClientHello arrives. It accepted 1,400 silent ones within a second, and their key exchanges then ran together.
 Each took 5 ms, since the script's client prefers P-384 on the test machine ([0152](0152-handshakes-and-storms.md)).
 
-**Fix.** With `TCP_DEFER_ACCEPT`, the kernel delivers a connection with its first data, so the limit applies to key exchanges.
+**Fix.** A handshake starts once its socket is readable, and at most 64 start in two iterations.
 
 **Test.** `test_late_client_hellos_are_spread_over_iterations_of_the_event_loop`.
 
 The rest of the delay is the script's. Its one process needs 12 to 18 s of CPU time, mostly for its own key exchanges, and its event loop stalls for up
-to 5.5 s. So we also took each response's arrival time from the client's socket (`TCP_INFO`). Six alternating runs with the script's load:
+to 5.5 s. So we also took each response's arrival time from the client's socket (`TCP_INFO`). Six runs each with the script's load, of which the first two
+columns alternated:
 
-| | Before | After |
-|---|---|---|
-| The slowest response, until its arrival | 2.8 to 5.9 s | 1.2 to 1.9 s |
-| Responses that arrived after 5 s | 0 to 245 | 0 |
-| Responses that the script read after 5 s; it fails above 300 | 157 to 1,038 | 0 to 643 |
+| | Before | `TCP_DEFER_ACCEPT` | The fix |
+|---|---|---|---|
+| The slowest response, until its arrival | 2.8 to 5.9 s | 1.2 to 1.9 s | 1.0 to 1.6 s |
+| Responses that arrived after 5 s | 0 to 245 | 0 | 0 |
+| Responses that the script read after 5 s; it fails above 300 | 157 to 1,038 | 0 to 643 | 0, with maxima of 3.6 to 4.7 s |
 
-The unchanged script can therefore still fail. With the Python client's TLS context, which offers P-256, it read every response within 0.9 s in
-three runs after the fix.
+The unchanged script can therefore still fail on a busier machine. With the Python client's TLS context, which offers P-256, it read every response within
+0.7 s in two runs after the fix.
 
-**Cost.** A silent socket stays in the kernel for 15 s before the handshake's timeout starts. Connections still wait in the backlog while
-key exchanges fill the front end's core: up to 8 s in these runs. A client that sends its ClientHello in parts still evades the limit.
+**What failed.** The first fix was `TCP_DEFER_ACCEPT`. An independent, model-labelled review showed that silent sockets then stay in the kernel's SYN
+queue, where the listener cannot evict them. Without SYN cookies, 6,000 of them blocked new connections for 14 s. Its script now passes.
+
+**Cost.** A handshake starts a few iterations later. Connections still wait in the backlog while key exchanges fill the front end's core, and a
+client that sends its ClientHello in parts evades the limit.

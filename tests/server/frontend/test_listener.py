@@ -166,15 +166,27 @@ def test_stalled_sockets_neither_evict_nor_block_clients(tmp_path, monkeypatch, 
     assert not caplog.records
 
 
+def test_silent_socket_is_closed_after_the_handshake_timeout(tmp_path, monkeypatch):
+    async def run_test():
+        async with serve_uploads(tmp_path) as server:
+            assert await read_status(await server.send_bytes(format_upload(0))) == 200
+            monkeypatch.setattr("splittune.server.frontend.listener._HANDSHAKE_TIMEOUT_SECONDS", 0.1)
+            reader, writer = await asyncio.open_connection(*server.address)
+            server.writers.append(writer)
+            assert await reader.read() == b""
+            assert server.listener.count_connections() == 1
+
+    uvloop.run(run_test())
+
+
 def test_late_client_hellos_are_spread_over_iterations_of_the_event_loop(tmp_path, monkeypatch):
     async def run_test():
         async with serve_uploads(tmp_path) as server:
-            assert await read_status(await server.send_bytes(format_upload(0))) == 200  # It has started.
             poller, client_hello = select.poll(), build_client_hello(server.context)
             with contextlib.ExitStack() as stack:
                 clients = [stack.enter_context(socket.create_connection(server.address)) for _ in range(100)]
-                # Connections are accepted in order, so the listener has accepted all that it will.
-                assert await read_status(await server.send_bytes(format_upload(0))) == 200
+                while server.listener.count_connections() < len(clients):
+                    await asyncio.sleep(0.01)
                 for client in clients:
                     client.sendall(client_hello)
                     poller.register(client, select.POLLIN)

@@ -128,6 +128,8 @@ class HttpsListener:
             _MAX_ANONYMOUS_BYTES, _MAX_ANONYMOUS_COUNT, self._abort_connection
         )
         self._head_limit = _MemoryLimit(_MAX_HEAD_BYTES, _MAX_AUTHENTICATED_COUNT, self._abort_connection)
+        # A slot is reused every second iteration. At a lower rate than accepts, sockets would accumulate.
+        self._handshake_slots = asyncio.Semaphore(2 * _ACCEPT_BATCH_SIZE)
         self._closed_count = 0  # Since the last collection.
         # A forwarded request takes a second descriptor.
         descriptor_count = (resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_DESCRIPTOR_COUNT) // 2
@@ -156,8 +158,6 @@ class HttpsListener:
         loop, server = asyncio.get_running_loop(), _Server(handle_request, self._remove_connection)
         loop.set_exception_handler(_log_loop_error)
         self._socket.setblocking(False)
-        # Accept a connection only with its ClientHello, so that _ACCEPT_BATCH_SIZE limits the key exchanges.
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(_HANDSHAKE_TIMEOUT_SECONDS))
         self._socket.listen(_BACKLOG)
         try:
             while True:
@@ -204,8 +204,28 @@ class HttpsListener:
         elif connection in self._authenticated:
             self._head_limit.set_charge(connection, connection.max_head_bytes)
 
+    async def _wait_for_handshake_slot(self, accepted_socket: socket.socket) -> None:
+        """Limit the key exchanges of an iteration, even if many ClientHellos arrive long after their accepts.
+
+        Closes accepted_socket if it raises TimeoutError or is cancelled.
+        """
+        loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+        try:
+            loop.add_reader(accepted_socket, is_readable.set)
+            try:
+                async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
+                    await is_readable.wait()
+            finally:
+                loop.remove_reader(accepted_socket)
+            await self._handshake_slots.acquire()
+        except BaseException:
+            accepted_socket.close()
+            raise
+        loop.call_soon(self._handshake_slots.release)
+
     async def _start_tls(self, connection: _Connection) -> asyncio.Transport | None:
         try:
+            await self._wait_for_handshake_slot(connection.accepted_socket)
             transport, _ = await aiofastnet.connect_accepted_socket(
                 asyncio.get_running_loop(),
                 lambda: connection,
@@ -216,7 +236,7 @@ class HttpsListener:
                 ssl_incoming_bio_size=_TLS_RECORD_BYTES,  # Anonymous connections have these buffers too.
                 ssl_outgoing_bio_size=_TLS_RECORD_BYTES,
             )
-        except OSError as error:  # The event loop has closed the socket.
+        except OSError as error:  # The socket is closed.
             traceback.clear_frames(error.__traceback__)  # They are in a reference cycle with the transport.
             self._remove_connection(connection)
             return None
