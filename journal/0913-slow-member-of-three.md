@@ -21,3 +21,8 @@ A delay below two target rounds is tolerated, since taking a third of the capaci
 processes, an uplink of 150 kB/s first caused several evictions. The server then stayed at `NO_TILES`, and the pool acked 8 steps/s instead of 58,
 in rounds of 0.7 s. A larger pool also waits for such delays if its devices cannot follow redirects, as behind a load balancer.
 The test is expected to fail in these three cases.
+
+We looked again for a small fix, by reading, and built none. The only lever is `_TOLERATED_DELAY_ROUNDS`. The measured rounds of 0.7 s equal the target, and
+a full round of a healthy pool takes as long, so a lower tolerance would take the steps from a member that is merely busy. At the pool's capacity that
+costs a third of the rate for up to 3 minutes, and refuses every device that reaches only that member. Telling the two apart needs the pool's demand in each
+plan, which changes the peer protocol.
