@@ -20,10 +20,11 @@ every second one beside a busy process on the same two cores:
 | The slowest ack of a burst | 4.3 to 5.5 s | 3.0 to 4.4 s |
 | Bursts with a timeout | 1, and 1 of 2 in an earlier run | 0 |
 
-The runs were consecutive, on a machine whose load varied.
+The runs were consecutive, on a machine whose load varied. Four later bursts, two of them beside two busy processes, had no timeout either, but
+their slowest acks took 3.6 to 5.0 s.
 
 **Cost.** Such a device has computed its step in vain. In the scheduling model, nothing changes with the usual commits of 0.18 s, except more refusals after
 a pause of 4 s. With commits of 1.2 to 4 s, the rate of an overloaded pool falls by up to a tenth.
 
 **Open.** A step in a round cannot be refused, since the round may commit it. It can also wait most of a round for its first take. So acks are still late once
-a round takes over about 3 s, as beside two busy processes, and the audit then fails. Refusing at the first take would stop such a pool. The test's slowest case is expected to fail.
+a round takes over about 3 s, and the audit can then fail. Refusing at the first take would stop such a pool. The test's slowest case is expected to fail.
