@@ -12,6 +12,7 @@ from splittune.device import StepStatus
 from splittune.device.notes.schedule import SegmentSchedule
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause, SubmitRequest
 from tests.device.fake_pool import refuse_request, reject_request
+from tests.device.test_note_source import count_trained_notes
 from tests.device.test_recovery import find_file, zero_file
 
 OLD_NOTES = [f"pallet {index} short" for index in range(40)]
@@ -184,6 +185,39 @@ def test_resets_keep_the_passes_that_a_replacement_had_recovered(pool, open_devi
             device.train(1000)
 
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
+@pytest.mark.parametrize("kept_step_counts", [[9], [9, 3], [0]])
+def test_resets_keep_the_passes_from_before_a_later_replacement(pool, open_device, kept_step_counts):
+    with open_device(notes=OLD_NOTES) as device:
+        device.train(1000)
+        device.add_notes(NEW_NOTES[:2])
+        device.train(1000)
+    with open_device("replacement", OLD_NOTES + NEW_NOTES[:2]) as device:
+        device.train(1000)
+    notes = OLD_NOTES[1:] + NEW_NOTES
+    for step_count in kept_step_counts:
+        del pool.acks[step_count:], pool.payloads[step_count:]
+        with open_device("replacement", notes, reset_on_divergence=True) as device:
+            device.synchronize()
+        with open_device("replacement", notes) as device:
+            device.train(1000)
+
+        counts = count_trained_notes(pool)
+        assert {counts[note] for note in notes} == {PASS_COUNT}
+
+
+def test_damaged_recovered_segment_keys_skip_no_pass(pool, open_device, tmp_path):
+    for directory_name in ("state", "replacement"):
+        with open_device(directory_name, OLD_NOTES) as device:
+            device.train(1000)
+    [path] = tmp_path.glob("replacement/*/recovered-segment-keys")
+    path.write_bytes(bytes(8) + path.read_bytes()[3:])
+    del pool.acks[3:], pool.payloads[3:]
+    with open_device("replacement", OLD_NOTES, reset_on_divergence=True) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
 
 
 _MARKER_IS_TOO_SMALL = pytest.mark.xfail(strict=True, reason="a marker has one threshold (journal/0977)")

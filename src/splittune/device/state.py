@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Annotated, NamedTuple
 
 import msgspec
+import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import save_file
 
@@ -34,6 +35,8 @@ SNAPSHOT_FILE_NAME = "snapshot.safetensors"
 TICKET_FILE_NAME = "ticket"
 UPLOAD_LOG_FILE_NAME = "uploads.log"
 RECOVERED_PASS_LOG_FILE_NAME = "recovered-passes.log"
+# The notes from which passes were last recovered, as little-endian uint64. Markers match no damaged key.
+RECOVERED_KEYS_FILE_NAME = "recovered-segment-keys"
 _ARCHIVE_FILE_NAME = "acks.diverged-{}.log"
 
 logger = logging.getLogger(__name__)
@@ -182,9 +185,10 @@ class FrontState(DeviceState):
             if texts is not None:
                 packer.set_notes(texts)
             has_notes = packer.has_notes
-        while self._unstored_passes:
-            self._recovered_passes.append_keys(self.step_count, self._unstored_passes[-1])
-            self._unstored_passes.pop()
+        if self._unstored_passes:
+            with contextlib.suppress(OSError):  # Only a reset needs it.
+                self.packer.segment_keys.astype("<u8").tofile(self._directory / RECOVERED_KEYS_FILE_NAME)
+            self._store_recovered_passes()
         return has_notes
 
     def is_waiting_for_notes(self) -> bool:
@@ -232,6 +236,8 @@ class FrontState(DeviceState):
         self.packer.record_markers(record.pass_marker for record in records)
         if markers := list(_select_markers(records)):
             self.packer.restore_passes(markers)
+            if self.step_count == len(records):
+                self._restore_earlier_passes()
             self.has_notes()  # Stores the counts while the file still has the notes that the markers cover.
 
     def save_snapshot_if_due(self) -> str | None:
@@ -297,6 +303,20 @@ class FrontState(DeviceState):
             self._recovered_passes.copy_passes(_get_pass_archive_path(path), len(shared_records))
             self.packer.record_passes(self._recovered_passes.read_keys())
         return [*shared_records, *records[len(shared_records) :]]
+
+    def _restore_earlier_passes(self) -> None:
+        """Recount after a reset to a step before the last recovery. The file may have been trimmed since."""
+        try:
+            segment_keys = np.fromfile(self._directory / RECOVERED_KEYS_FILE_NAME, "<u8")
+        except OSError:
+            return
+        self.packer.restore_earlier_passes(segment_keys)
+        self._store_recovered_passes()
+
+    def _store_recovered_passes(self) -> None:
+        while self._unstored_passes:
+            self._recovered_passes.append_keys(self.step_count, self._unstored_passes[-1])
+            self._unstored_passes.pop()
 
     @contextlib.contextmanager
     def _update_packer(self) -> Iterator[NotePacker]:

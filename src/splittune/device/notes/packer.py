@@ -119,6 +119,11 @@ class NotePacker:
     def has_unmatched_marker(self) -> bool:
         return self._markers.has_unmatched_marker
 
+    @property
+    def segment_keys(self) -> Keys:
+        """A copy of the keys of all segments, in the order of their notes."""
+        return np.array(self._schedule.keys, np.uint64)
+
     def set_notes(self, texts: Sequence[str] | TextList) -> None:
         """Replace the notes. Keeps a reference to texts: after appending to it, pass it again."""
         if texts is not self._texts:
@@ -182,6 +187,14 @@ class NotePacker:
         """Count the passes that the markers of earlier steps imply, now and when their notes arrive."""
         self._markers.add_markers(markers)
         self._apply_markers()
+
+    def restore_earlier_passes(self, segment_keys: Keys) -> None:
+        """Also count the passes that those markers imply for earlier notes, given by their `segment_keys`."""
+        texts = self._texts
+        self.set_notes([])
+        self._schedule.add_segments(map(int, segment_keys))
+        self._apply_markers()
+        self.set_notes(texts)
 
     def exclude_segments(self, segment_keys: Iterable[int]) -> None:
         """Stop selecting the segment of a step that the pool rejected. Of several, try each alone first."""
