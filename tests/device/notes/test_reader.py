@@ -72,10 +72,9 @@ def test_single_column_keeps_punctuation(name, header):
         ("a.tsv", b'site\ttext\nx\t"wet box\ny\tok\nz\tpipe 12"\n', "line 2: .* quote joins .* to line 4"),
         ("a.csv", b'site,text\nx,"wet box\nz,pipe 12"\n', "line 2: .* quote joins .* to line 3"),
         ("a.txt", "ok\r\n".encode("utf-16") + b"torn\r\n", "line 2: text in another encoding was appended"),
-        (
-            "a.txt",
-            "ok\n".encode("utf-16") + b"torn pallet\n",
-            "line 2: text in another encoding was appended",
+        *(
+            ("a.txt", "ok\n".encode("utf-16") + line.encode(), "line 2: text in another encoding was")
+            for line in ["torn pallet\n", "carton endommagé\n", "boîte cassée.\n", "zwei Stück\n", "20 €.\n"]
         ),
         ("a.txt", b'ok\n"12"" pipe"\n', "line 2: .* looks like a quoted cell; add the header 'text'"),
         ("a.txt", 'ok\r\n"two\nlines"\r\n'.encode("utf-16"), "line 2: .* looks like a quoted cell"),

@@ -30,7 +30,7 @@ _MARKUP_FORMAT_NAMES = {
 }
 _CONVERSION_HINT = "the file is {}; extract or save it as CSV, JSON Lines or plain text"
 # How UTF-16 decodes 8-bit text that ends with CRLF or LF, as `echo >>` appends it to a file from PowerShell.
-_APPENDED_8_BIT_LINE = re.compile("\u0a0d|[\u2027-\u7e7e]{2}[\u0a20-\u0a7e]")
+_APPENDED_8_BIT_LINE = re.compile("\u0a0d|[\u2027-\uf4ff]{2}[\u0a20-\u0a7e]|[\u8000-\ud7ff][\u0a80-\u0abf]")
 
 Line = tuple[int, str]  # The line number, and the content without its line ending.
 
