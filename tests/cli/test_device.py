@@ -19,7 +19,7 @@ from splittune.device.replay.front import replay_front
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.protocol.control import SetPinnedCheckpoint
 from splittune.protocol.events import AckEvent, GrantEvent, read_events, read_payload
-from splittune.protocol.messages import Encoding
+from splittune.protocol.messages import Encoding, WeightKind
 from tests.support.commands import build_command, read_ack_rows, run_failing_command, run_json_command
 from tests.support.jobs import copy_tiny_job
 
@@ -181,16 +181,17 @@ def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(
     assert {grant.sent_time for grant in grants} & {ack.sent_time for ack in acks}
 
 
-@pytest.mark.parametrize("change", ["set", "replace", "clear"])
+@pytest.mark.parametrize("change", ["set", "replace", "clear", "weights"])
 def test_completion_starts_again_when_the_pin_changes(tmp_path, monkeypatch, change):
     job, predict_token, row_counts = copy_tiny_job(tmp_path / "job"), DeviceClient.predict_token, []
 
     def predict_and_change_pin(client, request):
         row_counts.append(len(request.activations) // (2 * job.load_settings().architecture.hidden_size))
         if len(row_counts) == 2:
-            operator.execute_command(
-                SetPinnedCheckpoint(None)
-            ) if change == "clear" else operator.pin_checkpoint()
+            if change == "clear":
+                operator.execute_command(SetPinnedCheckpoint(None))
+            else:
+                operator.pin_checkpoint(WeightKind.LIVE if change == "weights" else WeightKind.AVERAGE)
             raise RetryableError("refused", 0.0)
         return predict_token(client, request)
 
