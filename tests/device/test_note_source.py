@@ -267,3 +267,18 @@ def test_append_during_a_read_discards_no_note(tmp_path, monkeypatch):
     change_file_during_read(monkeypatch, "second", lambda: append_text(path, "third\nfou"))
 
     assert list_texts(source) == ["first", "second", "third"]
+
+
+def test_device_is_not_idle_while_its_reads_are_discarded(open_device, tmp_path, monkeypatch):
+    (path := tmp_path / "notes.txt").touch()
+    rewrite_indexes = iter(range(1, 4))
+
+    def rewrite_file(text):
+        if (index := next(rewrite_indexes, None)) is not None:
+            path.write_text("bin empty\n" * index + "torn label\n")
+
+    with open_device(notes=path) as device:
+        path.write_text("torn label\n")
+        monkeypatch.setattr("splittune.device.notes.reader.validate_note_text", rewrite_file)
+
+        assert device.train(1) == 1

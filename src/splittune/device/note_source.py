@@ -45,6 +45,7 @@ class NoteSource:
         self._reader: NotesReader | None = None  # None after an error.
         self._offset = self._fingerprint = 0  # The size and fingerprint of the content that was read.
         self._is_content_invalid = False  # No append can correct it.
+        self.is_read_discarded = False  # The last `get_texts` may lack notes that the file has.
         self._completion_time: float | None = None
         self._pending_deadline: float | None = None  # None until a caller waits for the held line.
         if isinstance(notes, str | os.PathLike):
@@ -80,12 +81,13 @@ class NoteSource:
     def get_texts(self) -> TextList:
         """Return the current notes: the same object for as long as notes are only appended."""
         if self._path is not None:
+            self.is_read_discarded = False
             try:
                 self._follow_file(self._path)
             except FileNotFoundError:
                 pass  # The writer is rotating the file.
             except _FileChangedError:
-                pass  # The next call reads it again.
+                self.is_read_discarded = True  # The next call reads it again.
             except (InvalidInputError, OSError) as error:
                 logger.error("Keeping the notes read earlier until the file is corrected: %s", error)
                 if isinstance(error, OSError):  # It may end without a change of the file.

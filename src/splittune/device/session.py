@@ -163,7 +163,7 @@ class JobSession:
             if pending.upload is None:
                 is_idle = not state.has_notes() and not pending.sent_steps
                 if state.is_waiting_for_notes():
-                    raise RetryableError("the notes file's last line is incomplete", _NOTES_POLL_SECONDS)
+                    raise RetryableError("the notes file is still being written", _NOTES_POLL_SECONDS)
                 if is_idle:
                     return StepResult(StepStatus.IDLE)
                 reply = self._take_grant() or self._begin_step(state)

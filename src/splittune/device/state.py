@@ -194,7 +194,7 @@ class FrontState(DeviceState):
     def is_waiting_for_notes(self) -> bool:
         if self._notes is None or (self.packer.has_notes and not self.packer.has_unmatched_marker):
             return False
-        return self._notes.should_wait_for_last_line()
+        return self._notes.is_read_discarded or self._notes.should_wait_for_last_line()
 
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:
         self._uploads.record_upload(payload_hash, step)
