@@ -1,6 +1,7 @@
 """A fault during the planned stop of a zone. That zone must keep a copy, so the other's disks may be lost."""
 
 import asyncio
+from itertools import product
 
 import pytest
 
@@ -109,15 +110,15 @@ def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(
 
 
 @pytest.mark.parametrize(
-    ("server_count", "is_store_down"),
+    ("server_count", "store_outage_seconds"),
     [
-        *((server_count, False) for server_count in (3, 4, 6)),
+        *product((3, 4, 6), (0, 8)),  # The second value exceeds an election of etcd's leader.
         pytest.param(
-            4, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1250")
+            4, 60, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1250")
         ),
     ],
 )
-def test_stop_of_a_zone_counts_if_the_other_one_loses_power_meanwhile(server_count, is_store_down):
+def test_stop_of_a_zone_counts_if_the_other_one_loses_power_meanwhile(server_count, store_outage_seconds):
     simulation, early_names, late_names = create_pool(server_count, has_zones=True)
 
     @run_after_warm_up(simulation)
@@ -125,12 +126,12 @@ def test_stop_of_a_zone_counts_if_the_other_one_loses_power_meanwhile(server_cou
         stop = asyncio.create_task(stop_servers(simulation, early_names))
         await asyncio.sleep(1)
         simulation.cut_power(late_names)
-        if is_store_down:
-            simulation.cut_links.update((name, "metadata") for name in simulation.names)
-        await stop
-        simulation.cut_links.clear()
+        simulation.cut_links.update((name, "metadata") for name in simulation.names)
+        simulation.schedule_action(store_outage_seconds, simulation.cut_links.clear)
+        await asyncio.sleep(6)
         for name in late_names:
             simulation.start_server(name)
+        await simulation.wait_until(lambda: not simulation.cut_links)
         await lose_staying_zone(simulation, stop, late_names)
 
 

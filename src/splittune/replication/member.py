@@ -40,6 +40,7 @@ from splittune.replication.membership.copies import (
     count_copies,
     describe_stopped_zone,
     is_last_of_zone,
+    must_record_own_stop,
     record_own_stop,
     shrink_pool,
 )
@@ -194,10 +195,15 @@ class Member:
         try:
             await run_until_first(self._run_tasks(check_settings), self._hand_over_copies())
             await self._secure_version()
-            with suppress(MetadataUnavailableError):
-                if self._is_holder():
-                    await record_own_stop(self._context)
-                else:
+            if must_record_own_stop(self._context):
+                timeout_seconds = _LEAVE_TIMEOUT_FACTOR * self._context.settings.lag_timeout_seconds
+                # The heartbeats keep returning servers from starting an epoch without this zone.
+                await run_until_first(
+                    record_own_stop(self._context, timeout_seconds),
+                    self._supervisor.send_heartbeats_forever(),
+                )
+            if not self._is_holder():
+                with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
         except PoolMismatchError as error:
             if isinstance(error, LostCommitError):

@@ -1,17 +1,21 @@
 """Counts the durable copies of the last committed round, and lowers the number that a commit needs."""
 
+import asyncio
 import logging
 from collections.abc import Mapping, Sequence
 from statistics import mode
 
+from splittune.common.concurrency import get_time
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.context import MemberContext
+from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS
 from splittune.replication.formats.log_coverage import get_all_pieces
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import MemberInfo, PoolUnavailableError
+from splittune.replication.ports import MetadataUnavailableError
 
 _logger = logging.getLogger(__name__)
 
@@ -93,15 +97,28 @@ def is_last_of_zone(context: MemberContext) -> bool:
     )
 
 
-async def record_own_stop(context: MemberContext) -> None:
-    """Record the stop of this exiting member's zone if no member can, since all that stay are silent.
-
-    Raises MetadataUnavailableError or PoolMismatchError.
-    """
+def must_record_own_stop(context: MemberContext) -> bool:
+    """Return whether no other member can record this zone's stop, since all that stay are silent."""
     record = context.view.record
     is_unrecorded = context.info in record.members and not record.stopped_zone_member_ids
-    if is_unrecorded and is_last_of_zone(context) and not _list_staying_heartbeats(context):
-        await context.view.swap_record(record, record.mark_stopped_zone((context.info.member_id,)))
+    return is_unrecorded and is_last_of_zone(context) and not _list_staying_heartbeats(context)
+
+
+async def record_own_stop(context: MemberContext, timeout_seconds: float) -> None:
+    """Retry until timeout_seconds, since etcd's leader may have failed too. Raises PoolMismatchError."""
+    deadline = get_time() + timeout_seconds
+    while must_record_own_stop(context):
+        if get_time() >= deadline:
+            _logger.warning(
+                "cannot record the stop of zone=%r in the metadata store; start it with the other zones",
+                context.info.zone,
+            )
+            return
+        record = context.view.record
+        try:
+            await context.view.swap_record(record, record.mark_stopped_zone((context.info.member_id,)))
+        except MetadataUnavailableError:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 def _find_staying_members(context: MemberContext) -> set[MemberInfo]:
