@@ -15,3 +15,6 @@ an independent, model-labelled test showed that a single swap fails if etcd's le
 
 **Open.** If etcd is down for longer, the server exits with a warning, and only the stopped zone's disks could store the stop. The returning zone cannot tell that from the loss of the other zone, after which
 it must continue. That case of the test is expected to fail.
+
+The same test found a second gap: a zone that has lost power less than a peer timeout before the exit still counts as heard, so nobody records the stop.
+Recording it regardless of the heartbeats was not tried. `test_stop_of_a_zone_counts_if_the_other_one_loses_power_just_before_its_exit` is expected to fail.

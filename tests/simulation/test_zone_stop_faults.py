@@ -135,6 +135,22 @@ def test_stop_of_a_zone_counts_if_the_other_one_loses_power_meanwhile(server_cou
         await lose_staying_zone(simulation, stop, late_names)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its heartbeats still count (journal/1250).")
+def test_stop_of_a_zone_counts_if_the_other_one_loses_power_just_before_its_exit():
+    simulation, staying_names, leaving_names = create_pool(5, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def cut_power():
+        stop = asyncio.create_task(stop_servers(simulation, leaving_names))
+        while any(simulation.processes[name].is_alive for name in leaving_names):
+            await asyncio.sleep(0.01)
+        simulation.cut_power(staying_names)
+        await stop
+        for name in staying_names:
+            simulation.start_server(name)
+        await lose_staying_zone(simulation, stop, staying_names)
+
+
 def test_servers_keep_their_outdated_logs_while_no_disk_has_the_last_version():
     simulation, early_names, late_names = create_pool(6, has_zones=True)
 
