@@ -8,7 +8,8 @@ of the second would read "too few copies: 3".
 **Cause.** The status treated that state like an operator's pause, and counted no refused request towards a stall.
 
 **Fix.** Those requests count, so `stall` and `SplittuneStalled` follow their documented condition. An operator's pause still suppresses both. The summary names
-the zone's stop too.
+the zone's stop too. The first version also counted the requests of a paused site or job, as an independent, model-labelled test found
+(`test_request_counts_only_if_no_operator_has_paused_it`).
 
 **Tests.** `test_refused_devices_raise_a_stall_until_the_second_zone_returns` and `test_stopped_zone_raises_a_stall_unless_an_operator_has_paused_the_job`.
 

@@ -123,6 +123,7 @@ class StepService:
         if (
             requests_next_grant
             and self._get_blocking_cause(caller.site) is None
+            and not self._member.stopped_zone_warning
             and not is_device_deferred(self._member.ledger, caller.device_key, time.time())
             and self._scheduler.can_admit_next_step(device)
         ):
@@ -243,11 +244,11 @@ class StepService:
             if result.cause is RejectionCause.BEHIND:
                 self._statistics.conflicts.record_conflict(caller.device_id, sequence)
             raise RequestError(result)
-        cause = self._get_blocking_cause(caller.site)
-        if not cause or self._member.stopped_zone_warning:
-            self._statistics.record_step_request()
-        if cause:
+        if cause := self._get_blocking_cause(caller.site):
             raise build_default_refusal(cause)
+        self._statistics.record_step_request()
+        if member.stopped_zone_warning:  # No operator has asked for this pause, so it counts as a stall.
+            raise build_default_refusal(RefusalCause.PAUSED)
         return None
 
     def _count_recent_steps(self, device_key: int) -> float:
@@ -273,7 +274,7 @@ class StepService:
         if ledger.is_finished:
             return RefusalCause.FINISHED
         is_paused = ledger.control.is_paused or ledger.control.site_steps_per_second.get(site) == 0
-        return RefusalCause.PAUSED if is_paused or self._member.stopped_zone_warning else None
+        return RefusalCause.PAUSED if is_paused else None
 
     def _enqueue_step(self, device: DeviceAdmission, upload: Upload) -> QueuedStep:
         now, ticket, ledger = self._loop.time(), upload.ticket, self._member.ledger
