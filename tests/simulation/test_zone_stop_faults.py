@@ -135,7 +135,6 @@ def test_stop_of_a_zone_counts_if_the_other_one_loses_power_meanwhile(server_cou
         await lose_staying_zone(simulation, stop, late_names)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its heartbeats still count (journal/1250).")
 def test_stop_of_a_zone_counts_if_the_other_one_loses_power_just_before_its_exit():
     simulation, staying_names, leaving_names = create_pool(5, has_zones=True)
 

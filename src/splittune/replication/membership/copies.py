@@ -98,10 +98,11 @@ def is_last_of_zone(context: MemberContext) -> bool:
 
 
 def must_record_own_stop(context: MemberContext) -> bool:
-    """Return whether no other member can record this zone's stop, since all that stay are silent."""
+    """Return whether this zone's stop leaves at most one zone, which may fail before it records that."""
     record = context.view.record
     is_unrecorded = context.info in record.members and not record.stopped_zone_member_ids
-    return is_unrecorded and is_last_of_zone(context) and not _list_staying_heartbeats(context)
+    staying_zones = {peer.info.zone for peer in _list_staying_heartbeats(context)}
+    return is_unrecorded and is_last_of_zone(context) and len(staying_zones) <= 1
 
 
 async def record_own_stop(context: MemberContext, timeout_seconds: float) -> None:
