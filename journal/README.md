@@ -295,6 +295,10 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1120 Damaged secrets entered backups](1120-damaged-secrets.md)
 - [1121 A successor job without `access.json` served revoked devices](1121-missing-inherited-revocations.md)
 - [1130 A second pool beside a restored one](1130-a-second-pool-beside-a-restored-one.md)
+- [1220 A damaged record under another prefix was ignored](1220-a-damaged-record-under-another-prefix.md)
+- [1221 Two upgraded servers beside an old pool (not reproduced)](1221-two-upgraded-servers-beside-an-old-pool.md)
+- [1222 The operator's tools trusted a damaged `job.toml`](1222-tools-trusted-a-damaged-job-toml.md)
+- [1223 Missing files and position weights of an earlier job went unnoticed](1223-missing-files-of-an-earlier-job.md)
 
 ## Bugs: copies, disks and pins
 
@@ -352,6 +356,12 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1040 A new disk could not take the last copy without etcd](1040-new-disk-needs-the-store.md)
 - [1094 A hung write outlasted the replacement of its disk](1094-a-hung-write-outlasted-its-disk.md)
 - [1138 A peer's empty copy of the pin was not repaired](1138-an-empty-copy-of-the-pin-was-not-repaired.md)
+- [1246 Commands that were queued at the stop of a zone left it without a copy](1246-queued-commands-outdated-a-stopped-zone.md)
+- [1248 A brief fault during the stop of a zone left that zone without a copy](1248-fault-during-a-zone-stop-left-no-copy.md)
+- [1249 After a pause of etcd, the stop of a zone counted as a failure](1249-zone-stop-counted-as-a-failure.md)
+- [1250 Nobody recorded the stop of a zone if the other one crashed meanwhile (partly open)](1250-zone-stop-during-a-power-loss.md)
+- [1251 Servers deleted their outdated logs although the last version had no copy](1251-outdated-logs-deleted-without-a-copy.md)
+- [1252 A retried pin reported success without checking its copies](1252-retried-pin-without-copies.md)
 
 ## Bugs: membership and monitoring
 
@@ -390,6 +400,13 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1140 A device with easier notes hid a regression](1140-a-device-with-easier-notes-hid-a-regression.md)
 - [1141 A gap before the last point hid the divergence of few devices](1141-a-gap-delayed-the-divergence-of-few-devices.md)
 - [1142 An outage prevented the backup of a pool that had lost its pin](1142-an-outage-prevented-a-backup-without-the-pin.md)
+- [1240 A member with a hung computation was admitted again at once](1240-hung-member-readmitted-at-once.md)
+- [1241 The advised `shrink` was refused while servers were exiting](1241-advised-shrink-was-refused.md)
+- [1242 The quarantine counted rehearsal's keys as devices](1242-quarantine-counted-rehearsal-keys.md)
+- [1243 `extend` showed a total that includes rehearsal beside the budget](1243-extend-reported-rehearsal-tokens.md)
+- [1244 A pool that a stopped zone had paused fired no critical alert](1244-stopped-zone-raised-no-stall.md)
+- [1245 A brief `low_copy_count` after a disk replacement (no bug)](1245-brief-low-copy-count.md)
+- [1247 A server hangs if a thread starts exactly at its memory limit (open)](1247-thread-start-hangs-at-a-memory-limit.md)
 
 ## Bugs: numerics, rehearsal and models
 
@@ -444,6 +461,9 @@ later one on the same topic takes precedence, and module names may have changed.
 - [0725 Service was uneven in a deep overload at one URL](0725-uneven-service-in-an-overload-at-one-url.md)
 - [1062 A lone device was paced behind a round-robin balancer](1062-a-lone-device-was-paced-behind-a-balancer.md)
 - [1064 Anonymous handshakes exceeded the memory estimate](1064-anonymous-handshakes-exceeded-the-memory-estimate.md)
+- [1200 Late ClientHellos blocked the front end](1200-late-client-hellos-blocked-the-front-end.md)
+- [1201 Slow rounds acked queued steps after their timeout (partly open)](1201-slow-rounds-acked-after-the-timeout.md)
+- [1202 A connection burst expels no server (not reproduced)](1202-a-connection-burst-expels-no-server.md)
 
 ## Bugs: devices, proxies and tools
 
@@ -546,3 +566,9 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1161 A split text was truncated if two spaces or a quote followed its comma](1161-a-split-text-before-a-quote-was-truncated.md)
 - [1162 A closed generator keeps the directory locked (open)](1162-a-closed-generator-kept-the-directory-locked.md)
 - [1163 `fleet --first-device` was ignored with `--notes`](1163-first-device-was-ignored-with-notes.md)
+- [1260 A device with only invalid notes exited successfully](1260-a-device-with-only-invalid-notes-exited-successfully.md)
+- [1261 An invalid byte was logged at each append](1261-an-invalid-byte-was-logged-at-each-append.md)
+- [1262 A rewrite during a read spliced notes](1262-a-rewrite-during-a-read-spliced-notes.md)
+- [1263 A device reported idle while a last line was unused](1263-a-device-was-idle-beside-an-unused-last-line.md)
+- [1264 A reset to before a replacement repeated every pass](1264-a-reset-to-before-a-replacement-repeated-passes.md)
+- [1265 An accented UTF-8 line in a UTF-16 file was trained garbled](1265-an-accented-utf-8-line-in-a-utf-16-file.md)
