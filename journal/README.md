@@ -299,6 +299,9 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1221 Two upgraded servers beside an old pool (not reproduced)](1221-two-upgraded-servers-beside-an-old-pool.md)
 - [1222 The operator's tools trusted a damaged `job.toml`](1222-tools-trusted-a-damaged-job-toml.md)
 - [1223 Missing files and position weights of an earlier job went unnoticed](1223-missing-files-of-an-earlier-job.md)
+- [1224 A job and its successor of 0.3.0 do not both survive an erased etcd (open)](1224-two-fleets-after-an-erased-etcd.md)
+- [1225 A flipped bit in the saved access rules drops a revocation (open)](1225-damaged-access-rules.md)
+- [1226 Deep mode passes P4 without recomputing a checkpoint (open)](1226-deep-mode-passes-unchecked-checkpoints.md)
 
 ## Bugs: copies, disks and pins
 
@@ -362,6 +365,7 @@ later one on the same topic takes precedence, and module names may have changed.
 - [1250 Nobody recorded the stop of a zone if the other one crashed meanwhile (partly open)](1250-zone-stop-during-a-power-loss.md)
 - [1251 Servers deleted their outdated logs although the last version had no copy](1251-outdated-logs-deleted-without-a-copy.md)
 - [1252 A retried pin reported success without checking its copies](1252-retried-pin-without-copies.md)
+- [1253 A stop of all servers with a short skew counts as a zone's stop (open)](1253-a-skewed-stop-counts-as-a-zone-stop.md)
 
 ## Bugs: membership and monitoring
 

@@ -150,6 +150,18 @@ def test_stop_of_a_zone_counts_if_the_other_one_loses_power_just_before_its_exit
         await lose_staying_zone(simulation, stop, staying_names)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1253")
+def test_stop_of_all_servers_within_two_seconds_is_no_stop_of_a_zone():
+    simulation, late_names, early_names = create_pool(5, has_zones=True)
+
+    @run_after_warm_up(simulation)
+    async def stop_pool():
+        stop = asyncio.create_task(stop_servers(simulation, early_names))
+        await asyncio.sleep(2)
+        await asyncio.gather(stop, stop_servers(simulation, late_names))
+        assert not simulation.record.stopped_zone_member_ids
+
+
 def test_servers_keep_their_outdated_logs_while_no_disk_has_the_last_version():
     simulation, early_names, late_names = create_pool(6, has_zones=True)
 

@@ -522,6 +522,36 @@ def test_damaged_predecessor_key_stops_no_server(machines, has_upgrade_key):
     assert decode_record(asyncio.run(machines.read_key(source_job_id, POOL_KEY))).replaced_by
 
 
+@pytest.mark.xfail(strict=True, raises=(AssertionError, subprocess.CalledProcessError), reason="journal/1224")
+@pytest.mark.parametrize("is_successor_first", [False, True])
+def test_job_and_its_successor_of_an_earlier_release_both_survive_an_erased_etcd(
+    machines, is_successor_first
+):
+    async def mark_successor_as_upgraded():
+        settings = machines.etcd.build_settings(prefix=build_default_prefix("successor"), timeout_seconds=60)
+        async with EtcdMetadataStore(settings) as metadata:
+            await metadata.put("predecessor/upgrade-version", b"1000000")
+
+    source_job_id = machines.pool.job.load_settings().job_id
+    asyncio.run(mark_successor_as_upgraded())
+    with machines.create_successor("successor", source_job_id) as pool:
+        pool.start_servers()
+        with pool.create_client() as client:
+            client.execute_command(SetAccessConfirmed())
+        pool.stop_servers(signal.SIGKILL)
+        machines.stop_servers()
+        machines.erase_etcd()
+        if not is_successor_first:
+            machines.run_procedure("Recover etcd's data")
+        machines.recover_successor(pool)
+        pool.start_servers()
+        machines.wait_for_key("successor", "predecessor/retired")
+        if is_successor_first:
+            machines.run_procedure("Recover etcd's data")
+
+    assert not decode_record(asyncio.run(machines.read_key(source_job_id, POOL_KEY))).replaced_by
+
+
 def test_search_for_a_flipped_bit_lets_other_tasks_run():
     async def repair_large_record():
         store = SimpleNamespace(get=AsyncMock(return_value=bytes(4096)))

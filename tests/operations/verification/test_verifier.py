@@ -192,6 +192,11 @@ def test_deep_mode_without_payloads_is_unverified(build_report) -> None:
     assert "--keep-payloads" in report.format_text()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1226")
+def test_deep_mode_without_payloads_leaves_checkpoints_unverified(build_report) -> None:
+    assert build_report(is_deep=True).verdicts["P4"] is PromiseOutcome.UNVERIFIED
+
+
 def test_sampled_replay_is_reported(build_report) -> None:
     assert "a random sample of 1 of 4 fronts" in build_report(replay_seconds=1e-9).format_text()
 
