@@ -11,12 +11,12 @@ import numpy as np
 import torch
 from tokenizers import Tokenizer
 
-from splittune.device.notes.reader import read_notes
 from splittune.device.replay.front import replay_front
 from splittune.job.settings import JobDirectory
 from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_front_weights
 from splittune.model.transformer import TorchOperations, build_positions
+from splittune.notes.reader import read_notes
 
 
 def main() -> None:

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from benchmarks.scalar_fidelity import StepSample, train_back
+from benchmarks.engine.scalar_fidelity import StepSample, train_back
 from splittune.device import FrontRuntime
 from splittune.device.replay.front import Front
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator

@@ -18,7 +18,7 @@ import torch
 from torch.nn import functional
 
 from splittune.device import FrontRuntime
-from splittune.device.notes.packer import PackedStep
+from splittune.device.passes.packer import PackedStep
 from splittune.device.replay.directions import generate_signs
 from splittune.device.replay.front import replay_front
 from splittune.job.settings import JobDirectory

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from splittune.device import FrontRuntime
-from splittune.device.notes.packer import NotePacker
+from splittune.device.passes.packer import NotePacker
 from splittune.device.replay.front import replay_front
 
 FRONT_COUNT, STEP_COUNT = 24, 120

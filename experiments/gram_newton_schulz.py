@@ -1,4 +1,4 @@
-"""Run benchmarks/full_training.py with a Muon step that needs a third less time (journal/0450).
+"""Run benchmarks.training_quality.full_training with a Muon step that is a third shorter (journal/0450).
 
     python -m experiments.gram_newton_schulz ARGUMENTS_OF_FULL_TRAINING
 
@@ -11,7 +11,7 @@ import math
 import torch
 from torch import Tensor
 
-from benchmarks import full_training as benchmark
+from benchmarks.training_quality import full_training as benchmark
 from splittune.evaluation import full_training
 
 _BLOCK_ROW_COUNT = 256

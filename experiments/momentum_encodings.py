@@ -21,7 +21,7 @@ from benchmarks.training_quality.large_rounds import RoundSource
 from splittune.engine.codecs import allocate_matrices, build_update
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
-from splittune.engine.kernels.elements import ElementType
+from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.engine.schedule import (

@@ -26,7 +26,7 @@ from torch.nn import functional
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress
-from splittune.engine.kernels.precision import LAYER_KINDS, Product, ProductTypes
+from splittune.engine.kernels.products.precision import LAYER_KINDS, Product, ProductTypes
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import TensorEncoding
 from splittune.model.definition import run_back, run_blocks

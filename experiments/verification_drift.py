@@ -10,7 +10,7 @@ from pathlib import Path
 import torch
 
 from splittune.device import FrontRuntime
-from splittune.device.notes.packer import NotePacker
+from splittune.device.passes.packer import NotePacker
 from splittune.device.replay.front import replay_front
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.engine.arithmetic import detect_arithmetic

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from splittune.device.notes.reader import Note
 from splittune.evaluation.corpus import read_corpus
+from splittune.notes.reader import Note
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ import numpy as np
 import torch
 
 from splittune.common.buffers import Buffer
-from splittune.device.notes.packer import TokenIds
+from splittune.device.passes.packer import TokenIds
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.progress import RunningTotals, build_round_progress

@@ -11,15 +11,15 @@ from pathlib import Path
 
 import safetensors.numpy
 
-from benchmarks.quality_monitoring import FaultyRuntime
+from benchmarks.operations.quality_monitoring import FaultyRuntime
 from benchmarks.training_quality.cases import Case
 from splittune.common.credentials import Credential
 from splittune.common.machine import list_usable_cores
 from splittune.device import Device, DeviceOptions, FrontRuntime
-from splittune.device.notes.reader import Note
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
 from splittune.model.weight_arrays import WeightArrays, load_front_arrays
+from splittune.notes.reader import Note
 
 _OPTIONS = DeviceOptions(sync_writes=False, snapshot_interval_steps=None)
 _worker_state = {}

@@ -14,7 +14,6 @@ from benchmarks.training_quality.cases import Case, RunKind
 from benchmarks.training_quality.corpora import assign_devices, read_sites
 from benchmarks.training_quality.large_rounds import LargeRoundTraining
 from benchmarks.training_quality.pool_training import start_pool_training
-from splittune.device.notes.reader import Note
 from splittune.evaluation.corpus import divide_notes
 from splittune.evaluation.options import Arm, FullTrainingSettings
 from splittune.evaluation.runs import Run, execute_run, plan_turns
@@ -22,6 +21,7 @@ from splittune.evaluation.scores import compute_site_scores
 from splittune.evaluation.service_training import ServiceTraining
 from splittune.job.settings import JobDirectory
 from splittune.model.scoring import NoteScorer, Score
+from splittune.notes.reader import Note
 
 _PROGRESS_INTERVAL_SECONDS = 60
 

@@ -19,7 +19,7 @@ import time
 
 import numpy as np
 
-from benchmarks.lossy_link import REMOTE_HOST, open_lossy_link
+from benchmarks.support.lossy_link import REMOTE_HOST, open_lossy_link
 
 DEVICE_COUNT, STEP_COUNT, INTERVAL_SECONDS = 100, 12, 1.2
 REPLY_DELAY_SECONDS = 0.5  # After a prompt reply, Linux delays the next acknowledgements by itself.

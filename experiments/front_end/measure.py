@@ -34,11 +34,11 @@ from splittune.common.secrets import SecretsDirectory
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.activations import encode_passes
 from splittune.protocol.messages import Ack, BeginRequest, Encoding, Grant, StepPayload, SubmitRequest
-from splittune.server import frontend_supervisor as supervisor
+from splittune.server.frontend import supervisor
 from splittune.server.frontend.link import Start
-from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
+from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.interface import Permit, Receipt
-from splittune.server.statistics import ServerStatistics
+from splittune.server.statistics.counters import ServerStatistics
 from tests.support.jobs import copy_tiny_job
 
 ROUND_SECONDS = 0.5

@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.lossy_link import REMOTE_HOST, open_lossy_link
+from benchmarks.support.lossy_link import REMOTE_HOST, open_lossy_link
 from splittune.emulation.fleet.report import format_stage
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.job.settings import JobDirectory

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from benchmarks.server_load import Device, Worker, start_pool
+from benchmarks.support.server_load import Device, Worker, start_pool
 
 
 def run_shard(target, arguments, device_count):

@@ -1,4 +1,4 @@
-"""Decodes the formats of `engine/codecs.py` and `engine/kernels/compression.py`."""
+"""Decodes the formats of `engine/codecs.py` and `engine/kernels/updates/compression.py`."""
 
 import math
 

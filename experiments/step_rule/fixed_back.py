@@ -15,7 +15,7 @@ import numpy as np
 import torch
 import variants
 
-from splittune.device.notes.packer import NotePacker
+from splittune.device.passes.packer import NotePacker
 from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator

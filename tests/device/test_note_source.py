@@ -107,7 +107,7 @@ def test_append_parses_only_new_rows_and_rewrite_replaces_notes(tmp_path, monkey
     source = NoteSource(path, temporary_directory=tmp_path)
     source.add_texts(["added"])
     parsed_texts = []
-    monkeypatch.setattr("splittune.device.notes.reader.validate_note_text", parsed_texts.append)
+    monkeypatch.setattr("splittune.notes.reader.validate_note_text", parsed_texts.append)
     append_text(path, "\nappended\n")
     assert list_texts(source) == [*texts, "appended", "added"]
     assert parsed_texts == ["appended"]
@@ -220,7 +220,7 @@ def change_file_during_read(monkeypatch, trigger_text, change_file):
     """Call change_file once, when a reader has parsed the note trigger_text."""
     changes = [change_file]
     monkeypatch.setattr(
-        "splittune.device.notes.reader.validate_note_text",
+        "splittune.notes.reader.validate_note_text",
         lambda text: changes.pop()() if text == trigger_text and changes else None,
     )
 
@@ -279,6 +279,6 @@ def test_device_is_not_idle_while_its_reads_are_discarded(open_device, tmp_path,
 
     with open_device(notes=path) as device:
         path.write_text("torn label\n")
-        monkeypatch.setattr("splittune.device.notes.reader.validate_note_text", rewrite_file)
+        monkeypatch.setattr("splittune.notes.reader.validate_note_text", rewrite_file)
 
         assert device.train(1) == 1

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from splittune.device import StepStatus
-from splittune.device.notes.schedule import SegmentSchedule
+from splittune.device.passes.schedule import SegmentSchedule
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause, SubmitRequest
 from tests.device.fake_pool import refuse_request, reject_request
 from tests.device.test_note_source import count_trained_notes
@@ -138,7 +138,7 @@ def test_marker_has_the_size_that_the_pool_accepts(pool, open_device):
 
 def test_isolated_marker_returns_whole_from_the_history(pool, open_device, monkeypatch):
     """The limit makes this history long for 38 bits of hash, but not for 62."""
-    monkeypatch.setattr("splittune.device.notes.pass_markers._MAX_FALSE_MATCH_PROBABILITY", 2**-45)
+    monkeypatch.setattr("splittune.device.passes.pass_markers._MAX_FALSE_MATCH_PROBABILITY", 2**-45)
     for notes in (NEW_NOTES[:2], OLD_NOTES, NEW_NOTES[2:4]):
         with open_device(notes=notes) as device:
             device.train(1000)

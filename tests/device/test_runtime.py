@@ -5,7 +5,7 @@ import pytest
 
 from splittune.device import FrontRuntime
 from splittune.device.int8_front import QuantizedWeights
-from splittune.device.notes.packer import NotePacker, PackedStep
+from splittune.device.passes.packer import NotePacker, PackedStep
 from splittune.device.replay.front import Front, replay_front
 from splittune.job.bundle import INT8_GRAPH_FILE_NAME
 from splittune.protocol.activations import decode_passes

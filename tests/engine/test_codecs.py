@@ -3,7 +3,7 @@ import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.engine.codecs import compute_max_magnitude
-from splittune.engine.kernels.elements import ElementType
+from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from tests.support.engines import decode_values, encode_values, open_engine
 

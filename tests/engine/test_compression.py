@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from splittune.engine.codecs import allocate_gradient, view_matrices
 from splittune.engine.engine import Engine
-from splittune.engine.kernels.compilation import compile_entry_point
-from splittune.engine.kernels.elements import ElementType
-from splittune.engine.kernels.encodings import sum_encoded
-from splittune.engine.kernels.low_rank import get_factors_size
-from splittune.engine.kernels.matrices import Arena, build_table, view_array
+from splittune.engine.kernels.codegen.compilation import compile_entry_point
+from splittune.engine.kernels.codegen.elements import ElementType
+from splittune.engine.kernels.codegen.matrices import Arena, build_table, view_array
+from splittune.engine.kernels.updates.encodings import sum_encoded
+from splittune.engine.kernels.updates.low_rank import get_factors_size
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from tests.support.engines import (
     ARCHITECTURES,

@@ -11,10 +11,10 @@ import torch
 from splittune.common.errors import InvalidInputError
 from splittune.engine.engine import Engine
 from splittune.engine.interface import NonFiniteStepsError
-from splittune.engine.kernels import precision as precision_module
-from splittune.engine.kernels import tracing
-from splittune.engine.kernels.precision import LAYER_KINDS, Product
-from splittune.engine.kernels.row_sampling import EXACT_TOKEN_COUNT
+from splittune.engine.kernels.products import precision as precision_module
+from splittune.engine.kernels.products.precision import LAYER_KINDS, Product
+from splittune.engine.kernels.products.row_sampling import EXACT_TOKEN_COUNT
+from splittune.engine.kernels.program import tracing
 from splittune.engine.scheduler import RoundControl
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from splittune.protocol.activations import encode_passes

@@ -12,7 +12,7 @@ import torch
 from experiments.promise_audit.transformer import apply_attention
 from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
-from splittune.engine.kernels.precision import select_product_types
+from splittune.engine.kernels.products.precision import select_product_types
 from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
 from splittune.protocol.messages import Encoding, StepPayload

@@ -7,8 +7,8 @@ import torch
 from msgspec.structs import replace
 
 from splittune.engine.codecs import select_element_type
-from splittune.engine.kernels import tile_update
-from splittune.engine.kernels.elements import ElementType, get_element_size
+from splittune.engine.kernels.codegen.elements import ElementType, get_element_size
+from splittune.engine.kernels.updates import tile_update
 from splittune.engine.optimizer import NEWTON_SCHULZ_COEFFICIENTS, TileKind, compute_update
 from splittune.engine.schedule import compute_learning_rate_factor
 from splittune.job.setting_limits import SETTING_LIMITS

@@ -3,7 +3,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from benchmarks.scalar_fidelity import StepSample
+from benchmarks.engine.scalar_fidelity import StepSample
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.engine.engine_settings import EngineSettings
 from splittune.model.job_weights import load_base_weights

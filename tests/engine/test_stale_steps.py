@@ -7,7 +7,7 @@ import pytest
 
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
-from splittune.engine.kernels import precision as precision_module
+from splittune.engine.kernels.products import precision as precision_module
 from splittune.engine.scheduler import RoundControl
 from tests.support.engines import ARCHITECTURES, build_settings, generate_payloads, generate_weights
 

@@ -11,7 +11,7 @@ import pytest
 
 from splittune.engine.engine import Engine
 from splittune.engine.interface import ComputeReport, NonFiniteStepsError
-from splittune.engine.kernels import tracing
+from splittune.engine.kernels.program import tracing
 from splittune.engine.trainer import EngineTrainer
 from tests.support.engines import ARCHITECTURES, build_settings, generate_payloads, generate_weights
 

@@ -1,8 +1,8 @@
 import pytest
 
 from splittune.common.errors import InvalidInputError
-from splittune.device.notes.reader import Note
 from splittune.evaluation.corpus import assign_heldout_notes, divide_notes, split_validation_notes
+from splittune.notes.reader import Note
 
 
 def test_validation_split_partitions_the_notes() -> None:

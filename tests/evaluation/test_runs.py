@@ -1,9 +1,9 @@
 import pytest
 
-from splittune.device.notes.reader import Note
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.options import Arm
 from splittune.evaluation.runs import Run, execute_run
+from splittune.notes.reader import Note
 from tests.support.jobs import copy_tiny_job
 
 

@@ -11,10 +11,11 @@ from splittune.engine.batches import partition_notes
 from splittune.engine.codecs import allocate_gradient
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, RoundProgress
-from splittune.engine.kernels import packed_weights, precision, task_graph
-from splittune.engine.kernels.layouts import get_row_capacity
-from splittune.engine.kernels.matrices import Arena
-from splittune.engine.kernels.tracing import Trace
+from splittune.engine.kernels.codegen.matrices import Arena
+from splittune.engine.kernels.products import precision
+from splittune.engine.kernels.products.layouts import get_row_capacity
+from splittune.engine.kernels.program import packed_weights, task_graph
+from splittune.engine.kernels.program.tracing import Trace
 from splittune.engine.optimizer import compute_update
 from splittune.engine.round_resources import RoundResources
 from splittune.engine.tiles import build_tiles

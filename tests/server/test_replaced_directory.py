@@ -11,8 +11,8 @@ from splittune.protocol.status import HeldoutPoint
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.server.automatic_pin import AutomaticPin
 from splittune.server.monitoring import curves
-from splittune.server.teacher_store import TEACHER_DIRECTORY_NAME, TeacherStore
-from tests.server.test_automatic_pin import FakeServices
+from splittune.server.rehearsal.teacher_store import TEACHER_DIRECTORY_NAME, TeacherStore
+from tests.server.checkpoints.test_automatic_pin import FakeServices
 
 
 @pytest.fixture

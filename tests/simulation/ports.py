@@ -17,7 +17,7 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.formats.peer_messages import Envelope, RoundMessage, RoundPlan, Topic
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.replication.state.monitored_disk import MARKER_NAME
+from splittune.replication.storage.monitored_disk import MARKER_NAME
 
 TILE_COUNT = 4
 NON_FINITE_ACTIVATIONS = b"nan"

@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.protocol.control import SetPaused, SetRevoked
-from splittune.replication.cluster.history import StepHistory
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats import placement
 from splittune.replication.formats.log_coverage import LogCoverage
@@ -22,6 +21,7 @@ from splittune.replication.formats.pool_record import (
     encode_record,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
+from splittune.replication.history.step_history import StepHistory
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.member import Member
 from splittune.replication.membership import decision as membership
@@ -29,9 +29,9 @@ from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.plan import StepSelection
 from splittune.replication.rounds.runner import EpochRunner
-from splittune.replication.state import log_writer
 from splittune.replication.state.replica import Replica
 from splittune.replication.state.session_table import SessionTable
+from splittune.replication.storage import log_writer
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.schedules import run_schedule

@@ -14,11 +14,11 @@ from splittune.engine.codecs import allocate_matrices, view_matrices
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress, StepScore
-from splittune.engine.kernels.compilation import compile_entry_point
-from splittune.engine.kernels.elements import ElementType
-from splittune.engine.kernels.encodings import encode_rows
-from splittune.engine.kernels.low_rank import get_factors_size
-from splittune.engine.kernels.matrices import Arena, view_array
+from splittune.engine.kernels.codegen.compilation import compile_entry_point
+from splittune.engine.kernels.codegen.elements import ElementType
+from splittune.engine.kernels.codegen.matrices import Arena, view_array
+from splittune.engine.kernels.updates.encodings import encode_rows
+from splittune.engine.kernels.updates.low_rank import get_factors_size
 from splittune.engine.tiles import TiledTensors
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding

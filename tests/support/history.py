@@ -3,8 +3,8 @@
 import contextlib
 from unittest import mock
 
-from splittune.replication.cluster import history_store
 from splittune.replication.formats import history_files
+from splittune.replication.history import store as history_store
 
 
 @contextlib.contextmanager

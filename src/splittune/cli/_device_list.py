@@ -5,9 +5,9 @@ from pathlib import Path
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import parse_name
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
-from splittune.device.notes.tables import CsvParser
-from splittune.device.notes.text_files import build_line_error
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.notes.tables import CsvParser
+from splittune.notes.text_files import build_line_error
 
 # How a spreadsheet saves a long number, such as an IMEI, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)

@@ -5,7 +5,7 @@ from typing import get_args
 
 import msgspec
 
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, FileFormat, NotesFormat
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, FileFormat, NotesFormat
 
 
 def add_notes_arguments(

@@ -11,7 +11,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.engine.kernels.code_cache import get_storage_error
+    from splittune.engine.kernels.codegen.code_cache import get_storage_error
     from splittune.engine.precompilation import compile_kernels
 
     start_time = time.monotonic()

@@ -10,7 +10,7 @@ from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count, parse_index
 from splittune.common.errors import InvalidInputError
 from splittune.common.machine import count_usable_cores
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT
 
 _FULL_SIZE_CORE_COUNT = 8
 _FULL_DEVICE_COUNT = 32

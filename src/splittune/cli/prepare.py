@@ -80,8 +80,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.device.notes.reader import read_notes
     from splittune.job.settings import JobDirectory
+    from splittune.notes.reader import read_notes
 
     if arguments.text and arguments.vocabulary_size is None:
         raise InvalidInputError("--text has no effect without --vocabulary-size")

@@ -2,10 +2,10 @@
 
 from splittune.device.client import RejectedError
 from splittune.device.device import Device
-from splittune.device.notes.formats import NotesFormat
 from splittune.device.options import DeviceOptions
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import Completion, StepResult, StepStatus
+from splittune.notes.formats import NotesFormat
 
 __all__ = [
     "Completion",

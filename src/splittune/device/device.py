@@ -21,12 +21,12 @@ from splittune.device.data_directory import DataDirectory
 from splittune.device.download import download_bundle, find_missing_files
 from splittune.device.files import lock_directory
 from splittune.device.note_source import NoteSource, validate_text
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.session import Completion, JobSession, PartialCompletion, StepResult, StepStatus
 from splittune.device.state import DeviceState, FrontState
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.protocol.messages import JobDescription, RefusalCause, RejectionCause, WeightKind
 
 _FLAG_POLL_SECONDS = 0.1

@@ -11,10 +11,10 @@ from pathlib import Path
 from typing import BinaryIO
 
 from splittune.common.errors import InvalidInputError
-from splittune.device.notes.compact import TextList
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
-from splittune.device.notes.reader import NotesReader, validate_note_text
-from splittune.device.notes.text_files import LineExtendedError, open_input_file
+from splittune.device.passes.compact import TextList
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.notes.reader import NotesReader, validate_note_text
+from splittune.notes.text_files import LineExtendedError, open_input_file
 
 # A last line with no newline may be half written. It is read once the file is unchanged for this long.
 UNTERMINATED_LINE_DELAY_SECONDS = 2.0

@@ -19,7 +19,7 @@ from splittune.device.int8_front import (
     Int8Front,
     QuantizedWeights,
 )
-from splittune.device.notes.packer import NoteTokenizer, PackedStep
+from splittune.device.passes.packer import NoteTokenizer, PackedStep
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.front import Front
 from splittune.job import bundle

@@ -21,7 +21,7 @@ from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.ack_log import AckRecord
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.options import DeviceOptions
-from splittune.device.pass_logs import SentStep
+from splittune.device.passes.pass_logs import SentStep
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import ComputedStep, DeviceState, FrontState

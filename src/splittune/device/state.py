@@ -19,10 +19,10 @@ from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
 from splittune.device.ack_log import AckLog, AckRecord, read_records
 from splittune.device.note_source import NoteSource
-from splittune.device.notes.compact import Keys
-from splittune.device.notes.packer import NotePacker
 from splittune.device.options import DeviceOptions
-from splittune.device.pass_logs import RecoveredPassLog, SentStep, UploadLog
+from splittune.device.passes.compact import Keys
+from splittune.device.passes.packer import NotePacker
+from splittune.device.passes.pass_logs import RecoveredPassLog, SentStep, UploadLog
 from splittune.device.replay.front import Front, read_header
 from splittune.device.runtime import FrontRuntime
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps

@@ -12,13 +12,13 @@ import msgspec
 
 from splittune.common.credentials import write_private_file
 from splittune.common.errors import InvalidInputError
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.emulation.demo_budget import BudgetPlanner
 from splittune.emulation.fleet.assignment import DeviceNotes
 from splittune.emulation.fleet.pick_notes import DEFAULT_NOTE_COUNT, PickNoteGenerator
 from splittune.emulation.model_choice import ModelChoice
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.preparation.settings_files import write_settings
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 
 _HELDOUT_NOTE_COUNT = 1600
 

@@ -8,7 +8,7 @@ import numpy as np
 from llvmlite import binding  # type: ignore[import-untyped]
 from threadpoolctl import threadpool_info  # type: ignore[import-untyped]
 
-from splittune.engine.kernels.compilation import TARGET_FEATURES
+from splittune.engine.kernels.codegen.compilation import TARGET_FEATURES
 from splittune.protocol.arithmetic import Arithmetic
 
 # The x86-64 features that select the kernels' instructions. The others do not affect any result:

@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from splittune.engine.kernels.elements import ElementType
-from splittune.engine.kernels.matrices import Matrix
+from splittune.engine.kernels.codegen.elements import ElementType
+from splittune.engine.kernels.codegen.matrices import Matrix
 
 
 class CompactValues(NamedTuple):

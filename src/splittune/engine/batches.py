@@ -9,11 +9,11 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
-from splittune.engine.kernels.clipping import SEGMENT_LENGTH
-from splittune.engine.kernels.losses import RESULT_COUNT
-from splittune.engine.kernels.matrices import round_up
-from splittune.engine.kernels.task_graph import Int64Array, Tokens
-from splittune.engine.kernels.uploads import IS_INT8
+from splittune.engine.kernels.codegen.matrices import round_up
+from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
+from splittune.engine.kernels.layers.losses import RESULT_COUNT
+from splittune.engine.kernels.layers.uploads import IS_INT8
+from splittune.engine.kernels.program.task_graph import Int64Array, Tokens
 from splittune.job.architecture import Architecture
 from splittune.protocol.activations import get_row_size
 from splittune.protocol.messages import Encoding, StepPayload

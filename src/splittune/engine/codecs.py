@@ -19,10 +19,10 @@ import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.engine.kernels import compression
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType, get_element_size
-from splittune.engine.kernels.encodings import INT4_GROUP_SIZE, find_max_bits
-from splittune.engine.kernels.matrices import ABSENT_MATRIX, Matrix, round_up
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType, get_element_size
+from splittune.engine.kernels.codegen.matrices import ABSENT_MATRIX, Matrix, round_up
+from splittune.engine.kernels.updates import compression
+from splittune.engine.kernels.updates.encodings import INT4_GROUP_SIZE, find_max_bits
 from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
 from splittune.job.training_settings import TensorEncoding
 

@@ -15,8 +15,8 @@ from splittune.engine.codecs import build_update, view_update
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
-from splittune.engine.kernels.losses import IS_CORRECT, MINUS_LOSS, PLUS_LOSS, PROJECTION
-from splittune.engine.kernels.packed_weights import PackedWeights
+from splittune.engine.kernels.layers.losses import IS_CORRECT, MINUS_LOSS, PLUS_LOSS, PROJECTION
+from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.optimizer import compute_update
 from splittune.engine.outliers import compute_outlier_loss
 from splittune.engine.schedule import compute_average_weight, compute_decay_fraction

@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import Self
 
 from splittune.common.errors import InvalidInputError
-from splittune.engine.kernels.precision import Precision, ProductTypes, select_product_types
+from splittune.engine.kernels.products.precision import Precision, ProductTypes, select_product_types
 from splittune.job.architecture import Architecture
 from splittune.job.server_cost import MAX_ACTIVATION_BYTES
 from splittune.job.settings import JobSettings

@@ -16,8 +16,8 @@ import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
 from splittune.engine.codecs import MatrixShape, allocate_gradient, view_matrices
-from splittune.engine.kernels.matrices import build_table, round_up
-from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.kernels.codegen.matrices import build_table, round_up
+from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.job.training_settings import TensorEncoding
 
 _MAX_FREE_COUNT = 2

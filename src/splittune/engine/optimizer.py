@@ -20,9 +20,9 @@ from splittune.engine.codecs import (
     view_matrices,
 )
 from splittune.engine.interface import RoundProgress
-from splittune.engine.kernels import tile_update
-from splittune.engine.kernels.elements import ElementType
-from splittune.engine.kernels.matrices import ThreadArena, build_table
+from splittune.engine.kernels.codegen.elements import ElementType
+from splittune.engine.kernels.codegen.matrices import ThreadArena, build_table
+from splittune.engine.kernels.updates import tile_update
 from splittune.engine.schedule import compute_learning_rate_factor, compute_round_fraction
 from splittune.job.training_settings import MatrixOptimizer, TrainingSettings
 

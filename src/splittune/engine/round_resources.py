@@ -11,9 +11,9 @@ import numpy as np
 import numpy.typing as npt
 import psutil
 
-from splittune.engine.kernels.matrices import Arena, round_up
-from splittune.engine.kernels.synchronization import EventCount
-from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.kernels.codegen.matrices import Arena, round_up
+from splittune.engine.kernels.codegen.synchronization import EventCount
+from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 
 CANCELLATION_POLL_SECONDS = 0.02
 

@@ -26,16 +26,16 @@ from splittune.engine.batches import (
 )
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_buffers import GradientBuffers
-from splittune.engine.kernels import task_graph
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
-from splittune.engine.kernels.layouts import get_row_capacity
-from splittune.engine.kernels.losses import PROJECTION
-from splittune.engine.kernels.matrices import Matrix, ThreadArena
-from splittune.engine.kernels.packed_weights import PackedWeights
-from splittune.engine.kernels.row_sampling import EXACT_TOKEN_COUNT
-from splittune.engine.kernels.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
-from splittune.engine.kernels.tracing import Trace
-from splittune.engine.kernels.truncation import Truncation, create_truncation, get_kept_count
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena
+from splittune.engine.kernels.layers.losses import PROJECTION
+from splittune.engine.kernels.products.layouts import get_row_capacity
+from splittune.engine.kernels.products.row_sampling import EXACT_TOKEN_COUNT
+from splittune.engine.kernels.program import task_graph
+from splittune.engine.kernels.program.packed_weights import PackedWeights
+from splittune.engine.kernels.program.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
+from splittune.engine.kernels.program.tracing import Trace
+from splittune.engine.kernels.program.truncation import Truncation, create_truncation, get_kept_count
 from splittune.engine.optimizer import TileKind
 from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundLease, RoundResources
 from splittune.engine.tiles import VECTORS_NAME, Tile

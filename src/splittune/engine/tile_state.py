@@ -12,7 +12,7 @@ import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
-from splittune.engine.kernels.elements import FLOAT32_BYTES
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES
 from splittune.engine.tiles import Tile
 
 _HEADER = struct.Struct("<4sHH")  # A float32 NaN, the format version and the matrix count.

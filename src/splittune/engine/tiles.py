@@ -8,7 +8,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
-from splittune.engine.kernels.layouts import DEPTH_BLOCK_SIZE
+from splittune.engine.kernels.products.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.optimizer import TileKind
 from splittune.job.architecture import Architecture, WeightShapes
 from splittune.model.weight_arrays import WeightSource

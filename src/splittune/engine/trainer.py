@@ -16,7 +16,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.held_version import HeldVersion
 from splittune.engine.interface import ComputeReport, RoundProgress, StepScore, TileDelta
-from splittune.engine.kernels.task_graph import WAITING
+from splittune.engine.kernels.program.task_graph import WAITING
 from splittune.engine.scheduler import RoundControl
 from splittune.job.settings import JobDirectory
 from splittune.model.weight_arrays import open_base_arrays

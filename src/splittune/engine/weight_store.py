@@ -19,11 +19,11 @@ from splittune.engine.base_weights import compact_values
 from splittune.engine.codecs import UpdateView, copy_without_state, view_update
 from splittune.engine.held_version import Array, HeldVersion
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, TileDelta
-from splittune.engine.kernels import weight_tiles
-from splittune.engine.kernels.matrices import Matrix, build_table, view_array
-from splittune.engine.kernels.packed_weights import PackedWeights
-from splittune.engine.kernels.synchronization import EventCount, get_element_address
-from splittune.engine.kernels.weight_tiles import NO_VERSION, WeightTiles
+from splittune.engine.kernels.codegen.matrices import Matrix, build_table, view_array
+from splittune.engine.kernels.codegen.synchronization import EventCount, get_element_address
+from splittune.engine.kernels.program.packed_weights import PackedWeights
+from splittune.engine.kernels.updates import weight_tiles
+from splittune.engine.kernels.updates.weight_tiles import NO_VERSION, WeightTiles
 from splittune.engine.optimizer import TileKind
 from splittune.engine.tile_state import join_exported_tile, split_exported_tile
 from splittune.engine.tiles import TILE_SIDE, Tile, TiledTensors

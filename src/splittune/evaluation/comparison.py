@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from splittune.common.errors import InvalidInputError
-from splittune.device.notes.reader import Note
 from splittune.evaluation.corpus import split_validation_notes
 from splittune.evaluation.options import Arm, ComparisonOptions, FullTrainingSettings
 from splittune.evaluation.report import ComparisonReport, TuningResult, build_report
@@ -15,6 +14,7 @@ from splittune.evaluation.workers import execute_runs
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.scoring import load_tokenizer
+from splittune.notes.reader import Note
 
 _DEFAULT_PASS_COUNT = 3
 _MAX_DEFAULT_TOKEN_BUDGET = 500_000

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.common.errors import InvalidInputError
-from splittune.device.notes.assignment import assign_notes
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
-from splittune.device.notes.reader import Note, read_notes
+from splittune.notes.assignment import assign_notes
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.notes.reader import Note, read_notes
 
 _DEFAULT_DEVICE_COUNT = 32
 _VALIDATION_FRACTION = 0.15

@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from splittune.device.notes.packer import TokenIds
+from splittune.device.passes.packer import TokenIds
 from splittune.evaluation.options import FullTrainingSettings
 from splittune.evaluation.prefix_operations import PrefixOperations
 from splittune.evaluation.roofline import select_gemm_dtype

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.common.machine import count_usable_cores
-from splittune.device.notes.packer import NoteTokenizer
+from splittune.device.passes.packer import NoteTokenizer
 from splittune.job.bundle import TOKENIZER_FILE_NAME
 from splittune.job.settings import JobDirectory
 from splittune.model.families import read_architecture

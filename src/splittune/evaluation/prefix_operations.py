@@ -12,7 +12,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from splittune.device.notes.packer import TokenIds
+from splittune.device.passes.packer import TokenIds
 from splittune.job.architecture import Architecture
 from splittune.model.transformer import TorchOperations, Weights
 

@@ -9,7 +9,7 @@ from functools import partial
 
 import torch
 
-from splittune.engine.kernels.precision import Precision, select_product_types
+from splittune.engine.kernels.products.precision import Precision, select_product_types
 from splittune.engine.workers import WorkerPool
 from splittune.job.architecture import Architecture
 from splittune.job.settings import JobDirectory

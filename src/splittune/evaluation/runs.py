@@ -10,7 +10,6 @@ from itertools import accumulate
 import msgspec
 import torch
 
-from splittune.device.notes.reader import Note
 from splittune.evaluation.corpus import assign_heldout_notes, divide_notes, divide_notes_by_site
 from splittune.evaluation.full_training import FullTraining
 from splittune.evaluation.options import Arm, FullTrainingSettings
@@ -19,6 +18,7 @@ from splittune.evaluation.service_training import ServiceTraining
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer, Score, load_tokenizer
+from splittune.notes.reader import Note
 
 _CURVE_POINT_COUNT = 6
 _CURVE_NOTE_COUNT = 400

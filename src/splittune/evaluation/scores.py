@@ -6,8 +6,8 @@ from statistics import fmean
 
 import msgspec
 
-from splittune.device.notes.reader import Note
 from splittune.model.scoring import NoteTotals, Score
+from splittune.notes.reader import Note
 
 
 class SubsetScores(msgspec.Struct, frozen=True, kw_only=True):

@@ -4,7 +4,7 @@ import random
 from collections import Counter
 from collections.abc import Sequence
 
-from splittune.device.notes.packer import NotePacker, PackedStep
+from splittune.device.passes.packer import NotePacker, PackedStep
 from splittune.device.replay.front import Front
 from splittune.device.runtime import FrontRuntime
 from splittune.engine.engine import Engine

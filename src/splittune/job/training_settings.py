@@ -33,7 +33,7 @@ class TensorEncoding(StrEnum):
     BFLOAT16 = "bfloat16"
     FLOAT32 = "float32"
     INT4 = "int4"  # Only for Muon's updates. Other updates use int8.
-    # 2 to 5 bits a value, see `engine.kernels.compression`. Vectors and narrow matrices use int8 or int4.
+    # 2 to 5 bits a value, see `kernels.updates.compression`. Vectors and narrow matrices use int8 or int4.
     COMPRESSED = "compressed"
 
 

@@ -5,7 +5,7 @@ With one BLAS thread, on one CPU type, the results are a pure function of the we
 
 import numpy as np
 
-from splittune.device.notes.packer import TokenIds
+from splittune.device.passes.packer import TokenIds
 from splittune.job.architecture import Architecture
 from splittune.job.settings import JobSettings
 from splittune.model.definition import run_back, run_blocks

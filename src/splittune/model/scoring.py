@@ -13,7 +13,7 @@ import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.machine import count_usable_cores
-from splittune.device.notes.packer import NoteTokenizer, TokenIds
+from splittune.device.passes.packer import NoteTokenizer, TokenIds
 from splittune.job.architecture import Architecture
 from splittune.job.bundle import TOKENIZER_FILE_NAME, load_manifest
 from splittune.job.settings import JobDirectory

@@ -8,7 +8,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from splittune.device.notes.packer import TokenIds
+from splittune.device.passes.packer import TokenIds
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.model.definition import run_back
 from splittune.model.scoring import group_segments

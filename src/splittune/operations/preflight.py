@@ -193,7 +193,7 @@ def check_file_limit() -> Finding:
 
 
 def check_cpu(thread_count: int) -> Finding:
-    from splittune.engine.kernels.compilation import HAS_AVX2, HAS_AVX512, HAS_VNNI  # Imports Numba.
+    from splittune.engine.kernels.codegen.compilation import HAS_AVX2, HAS_AVX512, HAS_VNNI  # Imports Numba.
 
     if thread_count > (core_count := count_usable_cores()):
         return Severity.WARNING, f"{thread_count=} exceeds the usable {core_count=}"

@@ -16,17 +16,16 @@ from splittune.protocol.control import Command, RecordRollback
 from splittune.protocol.messages import Ack, Rejection
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.activity import ActivityMonitor
-from splittune.replication.cluster.context import MemberContext
-from splittune.replication.cluster.history import StepHistory
-from splittune.replication.cluster.history_handover import hand_over_history, wait_until_history_checked
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.pool_record import LostCommitError, PoolRecord, TicketLimit
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.formats.start_files import START_FILE_NAMES, StartFiles
+from splittune.replication.history.step_history import StepHistory
 from splittune.replication.interface import (
     MemberInfo,
     MemberSettings,
@@ -36,6 +35,8 @@ from splittune.replication.interface import (
     PoolUnavailableError,
     StepSource,
 )
+from splittune.replication.lineage.lost_commits import has_ancestor_round, may_contain_last_step
+from splittune.replication.lineage.report_checks import wait_until_reports_checked
 from splittune.replication.membership.copies import (
     count_copies,
     describe_stopped_zone,
@@ -44,6 +45,7 @@ from splittune.replication.membership.copies import (
     record_own_stop,
     shrink_pool,
 )
+from splittune.replication.membership.history_handover import hand_over_history, wait_until_history_checked
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
 from splittune.replication.ports import (
@@ -54,8 +56,6 @@ from splittune.replication.ports import (
     Network,
 )
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
-from splittune.replication.recovery.lost_commits import has_ancestor_round, may_contain_last_step
-from splittune.replication.recovery.report_checks import wait_until_reports_checked
 from splittune.replication.recovery.rescue import VersionRescue
 from splittune.replication.recovery.roll_forward import roll_record_forward
 from splittune.replication.recovery.startup import (
@@ -66,12 +66,12 @@ from splittune.replication.recovery.startup import (
 )
 from splittune.replication.recovery.state_export import HeldState, hold_state
 from splittune.replication.rounds.runner import EpochRunner
-from splittune.replication.state.committed_log import CommittedLog
 from splittune.replication.state.ledger import Ledger
-from splittune.replication.state.log_scrub import scrub_log_forever
-from splittune.replication.state.log_writer import LogWriter
-from splittune.replication.state.monitored_disk import MARKER_NAME, MonitoredDisk
 from splittune.replication.state.replica import Replica
+from splittune.replication.storage.committed_log import CommittedLog
+from splittune.replication.storage.log_scrub import scrub_log_forever
+from splittune.replication.storage.log_writer import LogWriter
+from splittune.replication.storage.monitored_disk import MARKER_NAME, MonitoredDisk
 
 _WRITE_TIMEOUT_FACTOR = 4  # Of the lag timeout. Commits do not wait for a slow disk, but its reads hang too.
 _LEAVE_TIMEOUT_FACTOR = 3  # Of the lag timeout: for catching up, and again for the epoch without this member.

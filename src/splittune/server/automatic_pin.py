@@ -22,10 +22,10 @@ from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 from splittune.protocol.status import PoolStatus, WarningKind
 from splittune.replication.interface import PoolUnavailableError
+from splittune.server.checkpoints.pin_comparison import PinComparison
 from splittune.server.disk_calls import run_disk_call
 from splittune.server.monitoring.curves import has_first_point
 from splittune.server.monitoring.training_warnings import has_regressed
-from splittune.server.pin_comparison import PinComparison
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)

@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.job.settings import JobDirectory
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
 
 

@@ -8,9 +8,9 @@ import logging
 import time
 
 from splittune.protocol.status import ServerMetrics
-from splittune.replication.cluster.history_handover import SPARE_COPY_TIMEOUT_SECONDS
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
+from splittune.replication.membership.history_handover import SPARE_COPY_TIMEOUT_SECONDS
 from splittune.server.services import Services
 
 _logger = logging.getLogger(__name__)

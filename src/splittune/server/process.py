@@ -22,9 +22,9 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.isolation import run_isolated
 from splittune.common.linux import reserve_heap, retain_free_memory
 from splittune.common.secrets import SecretsDirectory
-from splittune.device.notes.reader import read_notes
 from splittune.job.server_cost import estimate_server_cost
 from splittune.model.weight_arrays import FrontLoader
+from splittune.notes.reader import read_notes
 from splittune.protocol.access import read_access_rules
 from splittune.replication.member import Member
 from splittune.server.api.backup_api import BackupApi
@@ -36,11 +36,11 @@ from splittune.server.automatic_pin import AutomaticPin
 from splittune.server.certificate_watcher import watch_certificate
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.link import Start
-from splittune.server.frontend_supervisor import Backend, FrontEndSupervisor
+from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.heldout import HeldoutEvaluator
 from splittune.server.predecessor import mark_upgraded_pool, retire_predecessor
-from splittune.server.rehearsal import RehearsalService
+from splittune.server.rehearsal.submission import RehearsalService
 from splittune.server.replies import HTTP_SERVER_OPTIONS, hide_client_errors
 from splittune.server.services import Services, open_services
 from splittune.server.shared_settings import check_shared_settings

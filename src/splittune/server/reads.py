@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from splittune.engine.held_version import HeldVersion
-from splittune.engine.kernels.elements import FLOAT32_BYTES
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES
 from splittune.engine.trainer import EngineTrainer
 from splittune.model.weight_arrays import WeightArrays
 from splittune.protocol.messages import HistoryPage, WeightKind

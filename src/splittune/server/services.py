@@ -27,17 +27,17 @@ from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.steps import StepService
-from splittune.server.checkpoints import CheckpointStore
+from splittune.server.checkpoints.pins import CheckpointStore
+from splittune.server.checkpoints.prediction import Predictor
 from splittune.server.config import ServerConfig
-from splittune.server.frontend_supervisor import FrontEndSupervisor
+from splittune.server.frontend.supervisor import FrontEndSupervisor
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.reports import ServerReporter
 from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.status import StatusCollector
 from splittune.server.peers import PeerClient
-from splittune.server.prediction import Predictor
 from splittune.server.reads import PoolReader
-from splittune.server.statistics import ServerStatistics
+from splittune.server.statistics.counters import ServerStatistics
 from splittune.server.warm_up import warm_up_trainer
 
 CHECKPOINT_DIRECTORY_NAME = "checkpoints"

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splittune.engine.arithmetic import build_environment, detect_arithmetic
 from splittune.engine.engine import Engine
-from splittune.engine.kernels.compilation import HAS_AMX_BFLOAT16, HAS_AMX_INT8
+from splittune.engine.kernels.codegen.compilation import HAS_AMX_BFLOAT16, HAS_AMX_INT8
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from tests.support.engines import ARCHITECTURES, PROGRESS, build_settings, generate_payloads, generate_weights
 

@@ -9,8 +9,8 @@ import numba
 import pytest
 
 from splittune.cli.main import main
-from splittune.engine.kernels import code_cache
-from splittune.engine.kernels.compilation import compile_entry_point
+from splittune.engine.kernels.codegen import code_cache
+from splittune.engine.kernels.codegen.compilation import compile_entry_point
 
 
 def double_value(value):
@@ -86,6 +86,6 @@ def test_failed_compilation_releases_the_file_lock(cache_path):
 
 
 def test_checksum_covers_every_module_that_a_kernel_imports():
-    sources = "".join(path.read_text() for path in Path(code_cache.__file__).parent.glob("*.py"))
+    sources = "".join(path.read_text() for path in Path(code_cache.__file__).parents[1].rglob("*.py"))
     for name in set(re.findall(r"^from (splittune\S+) import", sources, re.MULTILINE)):
         assert Path(importlib.import_module(name).__file__).read_bytes() in code_cache._SOURCES, name

@@ -1,6 +1,6 @@
 import pytest
 
-from splittune.engine.kernels import compilation
+from splittune.engine.kernels.codegen import compilation
 
 
 @pytest.mark.parametrize(("environment", "has_amx"), [({}, False), ({"SPLITTUNE_AMX": "1"}, True)])

@@ -3,25 +3,25 @@
 import numpy as np
 import pytest
 
-from splittune.engine.kernels.clipping import SEGMENT_LENGTH
-from splittune.engine.kernels.compilation import HAS_SEPARATE_ADDERS, compile_entry_point
-from splittune.engine.kernels.elements import ElementType
-from splittune.engine.kernels.int8_products import (
+from splittune.engine.kernels.codegen.compilation import HAS_SEPARATE_ADDERS, compile_entry_point
+from splittune.engine.kernels.codegen.elements import ElementType
+from splittune.engine.kernels.codegen.matrices import ABSENT_MATRIX, Arena, Matrix, view_array
+from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
+from splittune.engine.kernels.products.int8_products import (
     PassOperands,
     StartRows,
     accumulate_gradient,
     multiply_passes,
 )
-from splittune.engine.kernels.layouts import (
+from splittune.engine.kernels.products.layouts import (
     PANEL_WIDTH,
     get_packed_size,
     get_row_capacity,
     get_row_stride,
     get_weights_size,
 )
-from splittune.engine.kernels.matrices import ABSENT_MATRIX, Arena, Matrix, view_array
-from splittune.engine.kernels.quantization import ROW_WORKSPACE_BYTES, pack_columns, quantize_rows
-from splittune.engine.kernels.weight_packing import PACKING_WORKSPACE_BYTES, pack_weights
+from splittune.engine.kernels.products.quantization import ROW_WORKSPACE_BYTES, pack_columns, quantize_rows
+from splittune.engine.kernels.products.weight_packing import PACKING_WORKSPACE_BYTES, pack_weights
 
 ELEMENT_TYPES = [ElementType.INT8, ElementType.INT7] if HAS_SEPARATE_ADDERS else [ElementType.INT8]
 _pack_columns, _accumulate_gradient = map(compile_entry_point, (pack_columns, accumulate_gradient))

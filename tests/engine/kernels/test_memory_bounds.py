@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 from splittune.engine.engine import Engine
-from splittune.engine.kernels.matrices import Arena, round_up
-from splittune.engine.kernels.vectors import VECTOR_BYTES
+from splittune.engine.kernels.codegen.matrices import Arena, round_up
+from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.round_resources import RoundResources
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding, TrainingSettings

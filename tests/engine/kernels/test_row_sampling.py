@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from splittune.engine.kernels import precision
-from splittune.engine.kernels.compilation import compile_entry_point
-from splittune.engine.kernels.elements import FLOAT32_BYTES, ElementType
-from splittune.engine.kernels.layouts import get_row_stride
-from splittune.engine.kernels.matrices import view_array
-from splittune.engine.kernels.row_sampling import EXACT_TOKEN_COUNT, SELECTION_WIDTH, select_rows
+from splittune.engine.kernels.codegen.compilation import compile_entry_point
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.codegen.matrices import view_array
+from splittune.engine.kernels.products import precision
+from splittune.engine.kernels.products.layouts import get_row_stride
+from splittune.engine.kernels.products.row_sampling import EXACT_TOKEN_COUNT, SELECTION_WIDTH, select_rows
 from tests.support.engines import ARCHITECTURES, compute_round, generate_payloads, open_engine
 
 _select_rows = compile_entry_point(select_rows)

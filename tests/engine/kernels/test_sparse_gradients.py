@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from splittune.engine.kernels.clipping import SEGMENT_LENGTH
-from splittune.engine.kernels.compilation import compile_entry_point
-from splittune.engine.kernels.matrices import view_array
-from splittune.engine.kernels.sparse_gradients import CAPACITY, SAMPLE_COUNT, sample_rows
-from splittune.engine.kernels.vectors import WIDE_LANE_COUNT
+from splittune.engine.kernels.codegen.compilation import compile_entry_point
+from splittune.engine.kernels.codegen.matrices import view_array
+from splittune.engine.kernels.codegen.vectors import WIDE_LANE_COUNT
+from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
+from splittune.engine.kernels.layers.sparse_gradients import CAPACITY, SAMPLE_COUNT, sample_rows
 
 _sample_rows = compile_entry_point(sample_rows)
 

@@ -18,7 +18,7 @@ from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from tests.simulation import schedules
 from tests.simulation.harness import JOB_ID, Simulation
 from tests.simulation.ports import TILE_COUNT, SimulatedDisk, SimulatedTrainer
-from tests.simulation.test_durability import stop_the_only_holder_of_a_rolled_forward_round
+from tests.simulation.storage.test_durability import stop_the_only_holder_of_a_rolled_forward_round
 from tests.simulation.test_scenarios import run_after_warm_up
 
 SCHEDULE_COUNT = int(os.environ.get("RECOVERY_SCHEDULE_COUNT", "40"))

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from benchmarks import status_cost
+from benchmarks.operations import status_cost
 from splittune.cli._status_text import format_pool_status
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
@@ -23,7 +23,7 @@ from splittune.server.api.metrics import encode_metrics
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.status import StatusCollector
-from splittune.server.statistics import ServerStatistics
+from splittune.server.statistics.counters import ServerStatistics
 from tests.server.api.test_metrics import EXAMPLE_DIRECTORY, get_values
 from tests.simulation.event_loop import VirtualTimeLoop
 from tests.support.programs import run_program

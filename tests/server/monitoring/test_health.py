@@ -6,7 +6,7 @@ from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.status import JobState, SiteStatus, TrainingHealth
 from splittune.protocol.step_records import REHEARSAL_SITE
 from splittune.server.monitoring.health import find_warnings
-from splittune.server.statistics import ServerStatistics, compute_stalled_seconds
+from splittune.server.statistics.counters import ServerStatistics, compute_stalled_seconds
 
 
 def list_warning_kinds(

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from benchmarks.quality_monitoring import FaultyRuntime
+from benchmarks.operations.quality_monitoring import FaultyRuntime
 from splittune.cli._status_text import format_pool_status
 from splittune.device import Device, FrontRuntime
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator

@@ -22,10 +22,10 @@ from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.stragglers import Demotion
-from splittune.replication.state.log_writer import LogWriter
 from splittune.replication.state.replica import Replica
+from splittune.replication.storage.log_writer import LogWriter
 from splittune.server.admission.scheduler import StepScheduler
-from splittune.server.checkpoints import CheckpointStore
+from splittune.server.checkpoints.pins import CheckpointStore
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
 from tests.support.history import use_small_segments

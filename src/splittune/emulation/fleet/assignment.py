@@ -5,9 +5,9 @@ import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from splittune.device.notes.assignment import assign_notes
-from splittune.device.notes.reader import Note
 from splittune.emulation.fleet.pick_notes import format_device_id
+from splittune.notes.assignment import assign_notes
+from splittune.notes.reader import Note
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
-from splittune.device.notes.reader import read_notes
 from splittune.emulation.fleet.assignment import assign_devices
 from splittune.emulation.fleet.pick_notes import DEFAULT_NOTE_COUNT, PickNoteGenerator, format_device_id
 from splittune.emulation.fleet.settings import FleetSettings
@@ -15,6 +14,7 @@ from splittune.emulation.fleet.worker_table import EmulatedDevice
 from splittune.emulation.fleet.workload import StepSchedule, Visit
 from splittune.job.device_settings import DeviceSettings
 from splittune.job.settings import JobDirectory
+from splittune.notes.reader import read_notes
 
 _MIN_MEAN_NOTE_TOKENS = 6  # A lower bound for every generated picker.
 

@@ -6,10 +6,10 @@ from urllib.parse import quote
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.device.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.emulation.fleet.pick_notes import DEFAULT_SITE_COUNT
 from splittune.emulation.fleet.report import LoadSource
 from splittune.emulation.fleet.workload import Workload
+from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 
 
 class FleetSettings(msgspec.Struct, frozen=True, kw_only=True):

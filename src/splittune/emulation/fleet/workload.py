@@ -12,7 +12,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
-from splittune.device.notes.packer import NotePacker, NoteTokenizer, PackedStep
+from splittune.device.passes.packer import NotePacker, NoteTokenizer, PackedStep
 from splittune.job.device_settings import DeviceSettings
 
 LATENCY_TARGET_SECONDS = 2.0

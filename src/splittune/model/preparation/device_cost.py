@@ -10,7 +10,7 @@ from splittune.job.device_settings import DeviceSettings
 from splittune.protocol.activations import get_row_size
 from splittune.protocol.messages import Encoding
 
-# Resident memory of the Python client on Linux, measured by benchmarks/real_size.py.
+# Resident memory of the Python client on Linux, measured by benchmarks/device/real_size.py.
 _RUNTIME_BYTES = 110_000_000
 _TOKENIZER_BYTES_PER_TOKEN = 1_200
 

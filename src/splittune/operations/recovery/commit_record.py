@@ -38,8 +38,8 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.formats.ticket_evidence import read_ticket_position
+from splittune.replication.lineage.lost_commits import find_last_position
 from splittune.replication.ports import MetadataStore
-from splittune.replication.recovery.lost_commits import find_last_position
 from splittune.server.shared_settings import store_shared_settings
 
 # An epoch without a round leaves no trace in the logs, and its number must not be used again.

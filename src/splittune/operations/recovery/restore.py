@@ -54,8 +54,8 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.formats.start_files import StartFiles
+from splittune.replication.lineage.lost_commits import read_manifest
 from splittune.replication.ports import MetadataStore
-from splittune.replication.recovery.lost_commits import read_manifest
 from splittune.replication.recovery.state_export import StateHeader, read_state
 from splittune.replication.state.ledger import LedgerUpdate
 from splittune.server.monitoring.curves import save_heldout_points

@@ -8,8 +8,8 @@ from statistics import mode
 from splittune.common.concurrency import get_time
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.operator import PoolSize, ShrinkRequest
-from splittune.replication.cluster.context import MemberContext
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.log_coverage import get_all_pieces
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone

@@ -10,7 +10,7 @@ from enum import Enum, auto
 from functools import partial
 
 from splittune.common.concurrency import cancel_tasks, get_time, run_all, run_until_first
-from splittune.replication.cluster.context import MemberContext
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer

@@ -9,9 +9,8 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from splittune.common.concurrency import get_time
-from splittune.replication.cluster.context import MemberContext
-from splittune.replication.cluster.history_repair import HistoryRepair
 from splittune.replication.cluster.pool_view import Connectivity
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.membership.copies import list_unrecorded_stops, reduces_copies
@@ -19,6 +18,7 @@ from splittune.replication.membership.decision import MembershipChange, Observat
 from splittune.replication.membership.lifecycle import Lifecycle
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
+from splittune.replication.recovery.history_repair import HistoryRepair
 from splittune.replication.rounds.runner import EpochRunner
 
 _HEARTBEATS_PER_TIMEOUT = 5

@@ -15,7 +15,7 @@ import msgspec
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import get_time, run_all
 from splittune.protocol.control import LOST_OPTIMIZER_STATE, get_access_version
-from splittune.replication.cluster.context import MemberContext
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.peer_messages import (
     CompareRecords,
     FetchDeviceHistory,
@@ -29,10 +29,10 @@ from splittune.replication.formats.peer_messages import (
 )
 from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
 from splittune.replication.interface import MemberInfo
-from splittune.replication.recovery.lost_commits import has_ancestor_round, may_contain_last_step
-from splittune.replication.recovery.stored_optimizer_state import StoredOptimizerState
-from splittune.replication.state.committed_log import build_empty_updates
+from splittune.replication.lineage.lost_commits import has_ancestor_round, may_contain_last_step
+from splittune.replication.migrations.stored_optimizer_state import StoredOptimizerState
 from splittune.replication.state.replica import is_replay_cheaper
+from splittune.replication.storage.committed_log import build_empty_updates
 
 RETRY_INTERVAL_SECONDS = 0.2
 _CONCURRENT_FETCH_COUNT = 32  # The trainer applies the parts that have arrived as one batch, on all threads.

@@ -10,7 +10,7 @@ import logging
 import msgspec
 
 from splittune.common.concurrency import run_all
-from splittune.replication.cluster.context import MemberContext
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.peer_messages import PartDelta
 from splittune.replication.formats.pool_record import MANIFEST_BLOB, Manifest, PoolRecord, get_part_blob_name
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS

@@ -13,7 +13,7 @@ import msgspec
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import cancel_tasks, get_time
-from splittune.replication.cluster.context import MemberContext
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.peer_messages import FetchManifest, Heartbeat
 from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.formats.pool_record import Manifest, PoolRecord

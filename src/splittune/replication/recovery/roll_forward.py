@@ -29,13 +29,13 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from splittune.replication.interface import PoolMismatchError
-from splittune.replication.ports import MetadataStore
-from splittune.replication.recovery.lost_commits import (
+from splittune.replication.lineage.lost_commits import (
     Relation,
     is_entry_ahead,
     read_commit_evidence,
     read_manifest,
 )
+from splittune.replication.ports import MetadataStore
 
 _VOTE_TIMEOUT_SECONDS = 20.0  # Restarts with each new vote.
 _logger = logging.getLogger(__name__)

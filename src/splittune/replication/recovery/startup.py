@@ -26,13 +26,13 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.interface import MemberInfo, PoolMismatchError
-from splittune.replication.ports import MetadataStore
-from splittune.replication.recovery.lost_commits import (
+from splittune.replication.lineage.lost_commits import (
     CommitEvidence,
     Relation,
     read_commit_evidence,
     read_manifest,
 )
+from splittune.replication.ports import MetadataStore
 
 _PROBE_POLL_COUNT = 6  # Each reads the store, so a slow store extends the wait as it delays the answer.
 _logger = logging.getLogger(__name__)

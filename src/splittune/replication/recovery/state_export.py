@@ -18,7 +18,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.engine.interface import HeldTiles
 from splittune.protocol.control import PinnedCheckpoint
-from splittune.replication.cluster.context import MemberContext
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.pool_record import LEDGER_PART
 

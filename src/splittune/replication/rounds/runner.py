@@ -15,7 +15,7 @@ from splittune.job.server_cost import get_max_open_round_count
 from splittune.protocol.control import REVOCATION_BATCH_SIZE, Command, SetRevoked
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
 from splittune.protocol.step_records import StepRecords
-from splittune.replication.cluster.context import MemberContext
+from splittune.replication.context import MemberContext
 from splittune.replication.formats.peer_messages import Topic
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import RoundReport

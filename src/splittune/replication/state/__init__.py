@@ -1,1 +1,1 @@
-"""The replicated state in memory, and its committed copy in the log."""
+"""The replicated state in memory: the ledger, and the replica of the weights."""

@@ -35,7 +35,7 @@ from splittune.server.interface import (
     build_refusal,
     build_rejection,
 )
-from splittune.server.statistics import ServerStatistics
+from splittune.server.statistics.counters import ServerStatistics
 
 _POLL_SECONDS = 0.05
 _MEMBER_POLL_SECONDS = 0.1  # Peers report their loads every 0.16 s.

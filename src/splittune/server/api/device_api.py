@@ -21,6 +21,7 @@ from splittune.protocol.messages import (
 )
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.api.downloads import stream_file
+from splittune.server.frontend.validation import PayloadValidator
 from splittune.server.interface import Caller, build_caller, build_refusal, build_rejection
 from splittune.server.replies import (
     REQUEST_ERRORS,
@@ -32,7 +33,6 @@ from splittune.server.replies import (
     read_body,
 )
 from splittune.server.services import Services
-from splittune.server.validation import PayloadValidator
 
 _DeviceHandler = Callable[[web.Request, Caller], Awaitable[web.StreamResponse]]
 _MAX_CONCURRENT_HISTORY_READS = 16

@@ -18,9 +18,9 @@ from splittune.protocol.messages import (
     RejectionCause,
     SubmitRequest,
 )
+from splittune.server.frontend.validation import PayloadValidator
 from splittune.server.interface import Caller, Permit, RequestError, StepGateway, Upload, build_rejection
 from splittune.server.replies import check_job
-from splittune.server.validation import PayloadValidator
 
 _MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
 _MIN_HEARTBEAT_SECONDS = 0.6

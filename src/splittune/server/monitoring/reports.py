@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Protocol
 
 import msgspec
 import psutil
@@ -13,8 +14,7 @@ from splittune.replication.adapters.transport.network import TcpNetwork
 from splittune.replication.interface import MemberState
 from splittune.replication.member import Member
 from splittune.server.admission.scheduler import StepScheduler
-from splittune.server.frontend_supervisor import FrontEndSupervisor
-from splittune.server.statistics import ServerStatistics, Window
+from splittune.server.statistics.counters import ServerStatistics, Window
 
 
 class ServerReport(msgspec.Struct, kw_only=True, tag=4):
@@ -31,8 +31,14 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=4):
     pinned_checkpoint: PinnedCheckpoint | None  # To which `figures.has_pinned_checkpoint` refers.
     checkpoint_sha256s: list[str] = []  # Of its durable files, whichever its ledger pins.
     site_refusal_counts: dict[str, int]
-    conflict_counts: dict[str, int] = {}  # By device id; see `server.sequence_conflicts`.
+    conflict_counts: dict[str, int] = {}  # By device id; see `server.statistics.sequence_conflicts`.
     repeated_sequences: dict[str, frozenset[int]] = {}  # Likewise.
+
+
+class FrontEndUsage(Protocol):
+    def get_resident_bytes(self) -> int: ...
+
+    def count_connections(self) -> int: ...
 
 
 @dataclass(kw_only=True)
@@ -43,7 +49,7 @@ class ServerReporter:
     statistics: ServerStatistics
     trainer: EngineTrainer
     network: TcpNetwork
-    front_end: FrontEndSupervisor
+    front_end: FrontEndUsage
     has_pinned_checkpoint: Callable[[], bool]
     list_checkpoint_sha256s: Callable[[], list[str]] = list
 

@@ -31,9 +31,9 @@ from splittune.server.monitoring.server_registry import ServerRegistry
 from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerPoller
 from splittune.server.monitoring.site_shares import SiteShares
 from splittune.server.peers import PeerClient
-from splittune.server.sequence_conflicts import count_consecutive_repeats
-from splittune.server.statistics import Window, compute_stalled_seconds, merge_windows
-from splittune.server.step_histograms import METRIC_NAMES, StepHistograms, merge_histograms
+from splittune.server.statistics.counters import Window, compute_stalled_seconds, merge_windows
+from splittune.server.statistics.sequence_conflicts import count_consecutive_repeats
+from splittune.server.statistics.step_histograms import METRIC_NAMES, StepHistograms, merge_histograms
 
 _NO_STEPS = dict.fromkeys(METRIC_NAMES, Distribution())
 # The least time between collections, for each server. It bounds the CPU time that many viewers take.

@@ -1,1 +1,0 @@
-"""Reading notes files and packing notes into steps. Imports only `protocol`."""

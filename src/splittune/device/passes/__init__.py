@@ -1,0 +1,1 @@
+"""Packs notes into steps, and counts the passes over each note."""

@@ -1,0 +1,1 @@
+"""Compilation with Numba, and the vectors, memory accesses and matrix views of all kernels."""

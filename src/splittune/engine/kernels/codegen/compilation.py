@@ -1,0 +1,113 @@
+# mypy: disable-error-code="attr-defined, no-untyped-call"
+"""Decorators that compile kernels with Numba, and the features of the CPU that they target."""
+
+import ctypes
+import os
+import sys
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+from numba.core import codegen, config, types
+from numba.core.typing.templates import AbstractTemplate, infer_global
+from numba.extending import lower_builtin, register_jitable
+
+from splittune.engine.kernels.codegen.code_cache import attach_code_cache
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+Intrinsic = Callable[..., Any]
+
+_SYS_ARCH_PRCTL, _ARCH_REQ_XCOMP_PERM, _XFEATURE_XTILEDATA = 158, 0x1023, 18
+
+
+def _request_amx_permission() -> bool:
+    """Ask Linux to enable AMX for all threads. The permission is inherited by fork, and cleared by exec.
+
+    Linux refuses before version 5.16, and if a thread's alternate signal stack cannot hold the registers.
+    """
+    arguments = map(ctypes.c_long, (_SYS_ARCH_PRCTL, _ARCH_REQ_XCOMP_PERM, _XFEATURE_XTILEDATA))
+    return sys.platform == "linux" and not ctypes.CDLL(None).syscall(*arguments)
+
+
+def _select_target_features() -> list[str]:
+    """NUMBA_CPU_NAME and NUMBA_CPU_FEATURES select a lower instruction level than the host's."""
+    text = codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+    features: list[str] = text.split(",")
+    # AMX speeds up the products on Intel CPUs that have it (journal/0430). It is off because the current
+    # kernels have not run on one. Set SPLITTUNE_AMX=1 where tests/engine passes with it (journal/0659).
+    is_amx_requested = os.environ.get("SPLITTUNE_AMX") == "1" or config.CPU_FEATURES is not None
+    if is_amx_requested and "+amx-" in text and "+avx512bf16" in features and _request_amx_permission():
+        return features
+    return [feature for feature in features if not feature.startswith("+amx-")]
+
+
+TARGET_FEATURES = _select_target_features()
+HAS_AVX2 = "+avx2" in TARGET_FEATURES
+HAS_AVX512 = "+avx512f" in TARGET_FEATURES
+HAS_AVX512_BYTES = "+avx512bw" in TARGET_FEATURES
+HAS_VNNI = "+avx512vnni" in TARGET_FEATURES or ("+avxvnni" in TARGET_FEATURES and not HAS_AVX512_BYTES)
+# AMD's cores, which alone have SSE4a, add vectors on two pipes that do not multiply.
+HAS_SEPARATE_ADDERS = "+avx512vnni" in TARGET_FEATURES and "+sse4a" in TARGET_FEATURES
+HAS_NATIVE_BFLOAT16 = "+avx512bf16" in TARGET_FEATURES
+HAS_AMX_INT8 = "+amx-int8" in TARGET_FEATURES and HAS_VNNI and not HAS_SEPARATE_ADDERS
+HAS_AMX_BFLOAT16 = "+amx-bf16" in TARGET_FEATURES
+
+# Without Numba's runtime, kernels cannot allocate, and threads do not contend for arrays' reference counts.
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+
+
+def compile_entry_point(function: Function, *, releases_gil: bool = True) -> Function:
+    """Compile a function that Python calls.
+
+    If an argument contains an enum, Numba infers its type in Python on each call (journal/0490).
+    """
+    dispatcher = numba.njit(nogil=releases_gil, **_OPTIONS)(function)
+    attach_code_cache(dispatcher, TARGET_FEATURES)
+    return cast(Function, dispatcher)
+
+
+def compile_short_entry_point(function: Function) -> Function:
+    """Compile a function of a few microseconds. It keeps the GIL, which can take milliseconds to regain."""
+    return compile_entry_point(function, releases_gil=False)
+
+
+def compile_kernel(function: Function) -> Function:
+    """Make function callable from compiled code."""
+    return register_jitable(forceinline=False, **_OPTIONS)(function)  # Otherwise it inherits the option.
+
+
+def compile_inline(function: Function) -> Function:
+    """Make function callable from compiled code, which inlines it."""
+    return register_jitable(forceinline=True, **_OPTIONS)(function)
+
+
+def register_intrinsic(
+    function: Intrinsic, signature: Any, generate: Intrinsic, is_match: Callable[[Any], bool] = lambda _: True
+) -> None:
+    """Compile calls of function to the LLVM IR that generate(builder, *arguments) emits.
+
+    Only calls for whose argument types is_match is true match, as an overloaded function needs.
+    """
+
+    class Template(AbstractTemplate):
+        key = staticmethod(function)
+
+        def generic(self, argument_types: Any, keyword_types: Any) -> Any:
+            return signature if is_match(argument_types) else None
+
+    def lower_call(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        result = generate(builder, *arguments)
+        return context.get_dummy_value() if result is None else result
+
+    infer_global(function, types.Function(Template))
+    lower_builtin(function, *signature.args)(lower_call)
+
+
+def define_intrinsic(signature: Any) -> Callable[[Intrinsic], Intrinsic]:
+    """Decorate generate(builder, *arguments), which compiled code then calls without builder."""
+
+    def decorate_generator(generate: Intrinsic) -> Intrinsic:
+        register_intrinsic(generate, signature, generate)
+        return generate
+
+    return decorate_generator

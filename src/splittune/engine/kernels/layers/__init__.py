@@ -1,0 +1,1 @@
+"""The transformer's other operations: attention, norms, activations and the loss."""

@@ -1,0 +1,1 @@
+"""The linear layers' matrix products, and the packing of their operands."""

@@ -1,0 +1,75 @@
+"""The memory layouts of the products' operands.
+
+A packed matrix is a sequence of panels of 64 columns. A panel is a sequence of rows of 64 words (see
+`microkernel`), so a product reads it sequentially. Packed weights repeat that layout for each
+DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. See `quantization` for int8.
+"""
+
+from splittune.engine.kernels.codegen.compilation import compile_inline
+from splittune.engine.kernels.codegen.elements import (
+    FLOAT32_BYTES,
+    ElementType,
+    get_element_size,
+    has_byte_codes,
+)
+from splittune.engine.kernels.codegen.matrices import Matrix, round_up
+from splittune.engine.kernels.codegen.vectors import LANE_COUNT, VECTOR_BYTES
+
+PANEL_WIDTH = 64
+DEPTH_BLOCK_SIZE = 512
+WORD_BYTES = 4
+PANEL_STRIDE = PANEL_WIDTH * WORD_BYTES
+# The rows of an int8 panel: float32 scales, int32 initial totals, float32 terms, and then the words.
+OFFSETS_OFFSET, TERMS_OFFSET, WORDS_OFFSET = PANEL_STRIDE, 2 * PANEL_STRIDE, 3 * PANEL_STRIDE
+_ROW_HEADER_BYTES = 2 * FLOAT32_BYTES  # For each depth block of an int8 row: a scale and an initial total.
+
+
+@compile_inline
+def get_row_capacity(row_count: int) -> int:
+    """Return the rows to allocate for an operand. Extra rows cover any kernel's last block, or a header."""
+    return round_up(row_count, WORD_BYTES) + LANE_COUNT
+
+
+def get_row_stride(column_count: int, element_type: ElementType) -> int:
+    """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
+    if element_type == ElementType.SPARSE:
+        return get_row_stride(2 * column_count, ElementType.FLOAT32)
+    block_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE
+    scale_bytes = (block_count if has_byte_codes(element_type) else 1) * _ROW_HEADER_BYTES
+    value_bytes = round_up(column_count, PANEL_WIDTH) * get_element_size(element_type)
+    return value_bytes + round_up(scale_bytes, VECTOR_BYTES)
+
+
+@compile_inline
+def get_scale_address(matrix: Matrix, row: int, column: int) -> int:
+    """Return the address of the scale of a value in an int8 row."""
+    scales_address = matrix.address + row * matrix.row_stride + round_up(matrix.column_count, PANEL_WIDTH)
+    return scales_address + column // DEPTH_BLOCK_SIZE * _ROW_HEADER_BYTES
+
+
+@compile_inline
+def count_words(depth: int, element_type: ElementType) -> int:
+    return (depth * get_element_size(element_type) + WORD_BYTES - 1) // WORD_BYTES
+
+
+@compile_inline
+def get_packed_size(row_count: int, column_count: int, element_type: ElementType) -> int:
+    """Return the size in bytes of a packed matrix."""
+    panel_bytes = count_words(row_count, element_type) * PANEL_STRIDE + (
+        WORDS_OFFSET if has_byte_codes(element_type) else 0
+    )
+    return round_up(column_count, PANEL_WIDTH) // PANEL_WIDTH * panel_bytes
+
+
+@compile_inline
+def get_weights_size(depth: int, column_count: int, element_type: ElementType) -> int:
+    """Return the size in bytes of packed weights.
+
+    In int8, the depth is padded to whole groups, and a panel ends with a row of float32 start terms.
+    """
+    multiple, extra_depth = (PANEL_WIDTH, WORD_BYTES) if has_byte_codes(element_type) else (1, 0)
+    block_count, remainder = divmod(round_up(depth, multiple), DEPTH_BLOCK_SIZE)
+    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE + extra_depth, column_count, element_type)
+    if remainder:
+        size_bytes += get_packed_size(remainder + extra_depth, column_count, element_type)
+    return size_bytes

@@ -1,0 +1,548 @@
+# mypy: disable-error-code="import-untyped, no-untyped-call"
+"""Rounds the operands of int8 products, and defines their layouts (journal/0130).
+
+A word holds four codes within +-MAX_CODE. Those of INT7 are within +-MAX_INT7_CODE. See `int8_microkernel`
+for the left operand's offsets and the initial totals.
+
+An int8 row holds its words, padded to whole groups of 64 values, and then a float32 scale and an int32
+initial total for each DEPTH_BLOCK_SIZE values. Each group is rotated by a Hadamard matrix, which spreads an
+outlier over the group. Weights get the same rotation, so it cancels in a product.
+
+An int8 panel has 64 columns: three header rows, and then rows of words along the summed dimension.
+"""
+
+from typing import Any
+
+from llvmlite import ir
+from numba.core import cgutils
+from numba.core.types import UniTuple
+
+from splittune.engine.kernels.codegen import memory
+from splittune.engine.kernels.codegen.compilation import (
+    HAS_AVX512,
+    HAS_SEPARATE_ADDERS,
+    compile_inline,
+    compile_kernel,
+    define_intrinsic,
+)
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.codegen.matrices import (
+    ABSENT_MATRIX,
+    Matrix,
+    load_vector,
+    prefetch_wide,
+    round_up,
+    slice_columns,
+    store_vector,
+    transpose_matrix,
+)
+from splittune.engine.kernels.codegen.vectors import (
+    FLOATS,
+    INTEGERS,
+    LANE_COUNT,
+    ROUNDING_OFFSET,
+    VECTOR,
+    VECTOR_BYTES,
+    Vector,
+    broadcast_scalar,
+    emit_call,
+    emit_reduction,
+    emit_shuffle,
+    multiply_add,
+    reduce_sum,
+    select_less,
+    select_maximum,
+)
+from splittune.engine.kernels.products.int8_microkernel import (
+    HAS_INT16_SUMS,
+    MAX_CODE,
+    MAX_INT7_CODE,
+    RUN_LENGTH,
+    add_byte_products,
+)
+from splittune.engine.kernels.products.layouts import (
+    DEPTH_BLOCK_SIZE,
+    OFFSETS_OFFSET,
+    PANEL_STRIDE,
+    PANEL_WIDTH,
+    TERMS_OFFSET,
+    WORD_BYTES,
+    WORDS_OFFSET,
+    count_words,
+    get_packed_size,
+    get_scale_address,
+)
+
+_GROUP_SIZE = 4 * LANE_COUNT
+_GROUP = UniTuple(VECTOR, 4)
+_BYTES = ir.VectorType(ir.IntType(8), VECTOR_BYTES)
+_MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
+# The signs within the rotation's first two stages keep it from concentrating a constant in one value.
+_SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] for mask in (0b0110, 0b1011)]
+_STRIP_HEIGHT = 4
+_ROTATED_ROW_COUNT = 2 if HAS_AVX512 else 1  # At a time.
+_STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
+# Holds the staged rows of a strip, or one result of `halve_panel`.
+ROW_WORKSPACE_BYTES = max(_STRIP_HEIGHT * _STAGING_STRIDE, WORDS_OFFSET + PANEL_WIDTH * DEPTH_BLOCK_SIZE)
+
+Group = tuple[Vector, Vector, Vector, Vector]
+
+
+def _unpack_group(builder: Any, group: Any) -> list[Vector]:
+    return [builder.extract_value(group, index) for index in range(4)]
+
+
+@define_intrinsic(_GROUP(_GROUP))
+def _rotate_group(builder: Any, group: Any) -> Any:
+    """Multiply 64 values by a fixed orthogonal matrix times 8."""
+    values = _unpack_group(builder, group)
+    for signs in _SIGNS:
+        factors = FLOATS(signs), FLOATS([-sign for sign in signs])
+        values = [
+            multiply_add(builder, values[index + 1], factor, values[index])
+            for factor in factors
+            for index in (0, 2)
+        ]
+    for distance in (1, 2, 4, 8):
+        lanes = [lane ^ distance for lane in range(LANE_COUNT)]
+        factor = FLOATS([-1.0 if lane & distance else 1.0 for lane in range(LANE_COUNT)])
+        values = [
+            multiply_add(builder, value, factor, emit_shuffle(builder, value, value, lanes))
+            for value in values
+        ]
+    return cgutils.pack_array(builder, values)
+
+
+def _emit_bitwise_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
+    """Emit the maximum of non-negative values, in which NaN is the largest."""
+    left, right = builder.bitcast(left, INTEGERS), builder.bitcast(right, INTEGERS)
+    return builder.bitcast(builder.select(builder.icmp_signed("<", left, right), right, left), FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR, _GROUP))
+def _raise_magnitudes(builder: Any, magnitudes: Vector, group: Any) -> Vector:
+    first, second, third, fourth = (
+        builder.bitcast(builder.and_(builder.bitcast(value, INTEGERS), INTEGERS(0x7FFFFFFF)), FLOATS)
+        for value in _unpack_group(builder, group)
+    )
+    halves = _emit_bitwise_maximum(builder, first, second), _emit_bitwise_maximum(builder, third, fourth)
+    return _emit_bitwise_maximum(builder, magnitudes, _emit_bitwise_maximum(builder, *halves))
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _spread_magnitude(builder: Any, magnitudes: Vector) -> Vector:
+    return emit_reduction(builder, magnitudes, _emit_bitwise_maximum)
+
+
+@define_intrinsic(VECTOR(_GROUP, VECTOR, VECTOR))
+def _encode_words(builder: Any, group: Any, factor: Vector, offsets: Vector) -> Vector:
+    """Round the values times factor, and return the four codes of each lane as a word.
+
+    A lane of offsets is ROUNDING_OFFSET plus the offset of that word's codes.
+    """
+    words = INTEGERS(0)
+    for value in _unpack_group(builder, group):
+        rounded = builder.bitcast(multiply_add(builder, value, factor, offsets), INTEGERS)
+        words = emit_call(builder, "llvm.fshr.v16i32", INTEGERS, rounded, words, INTEGERS(8))
+    return builder.bitcast(words, FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _replace_second_words(builder: Any, value: Vector, replacement: Vector) -> Vector:
+    """Return value, with replacement in the lane of each run's second word."""
+    lanes = (lane + LANE_COUNT * (lane % RUN_LENGTH == 1) for lane in range(LANE_COUNT))
+    return emit_shuffle(builder, value, replacement, lanes)
+
+
+_add_products = define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))(add_byte_products)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _add_offset(builder: Any, words: Vector) -> Vector:
+    return builder.bitcast(builder.add(builder.bitcast(words, _BYTES), _BYTES(MAX_CODE)), FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _negate_totals(builder: Any, totals: Vector) -> Vector:
+    return builder.bitcast(builder.neg(builder.bitcast(totals, INTEGERS)), FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _add_pair_products(builder: Any, words: Vector, totals: Vector) -> Vector:
+    """Add the products of each run's first two words to the int32 total in that run's first lane."""
+    swapped = emit_shuffle(builder, words, words, (lane ^ 1 for lane in range(LANE_COUNT)))
+    return add_byte_products(builder, words, swapped, totals)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _add_codes(builder: Any, words: Vector, totals: Vector) -> Vector:
+    """Add the codes of each word of a left INT7 row to the int32 total in its lane."""
+    offsets = [MAX_CODE * (index // WORD_BYTES % RUN_LENGTH != 1) for index in range(VECTOR_BYTES)]
+    codes = builder.sub(builder.bitcast(words, _BYTES), _BYTES(offsets))
+    return add_byte_products(builder, _BYTES(1), codes, totals)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _compute_row_total(builder: Any, pair_totals: Vector, code_totals: Vector) -> Vector:
+    """Return an INT7 row's initial total: a quarter of its codes' sum, minus the products of its pairs."""
+    is_first = ir.VectorType(ir.IntType(1), LANE_COUNT)(
+        [lane % RUN_LENGTH == 0 for lane in range(LANE_COUNT)]
+    )
+    pairs = builder.select(is_first, builder.bitcast(pair_totals, INTEGERS), INTEGERS(0))
+    quarters = builder.sub(builder.bitcast(code_totals, INTEGERS), builder.shl(pairs, INTEGERS(2)))
+    quarters = builder.add(emit_reduction(builder, quarters, ir.IRBuilder.add), INTEGERS(2))
+    return builder.bitcast(builder.ashr(quarters, INTEGERS(2)), FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _halve_codes(builder: Any, words: Vector) -> Vector:
+    return builder.bitcast(builder.ashr(builder.bitcast(words, _BYTES), _BYTES(1)), FLOATS)
+
+
+@compile_inline
+def _get_max_code(element_type: ElementType) -> int:
+    return MAX_INT7_CODE if element_type == ElementType.INT7 else MAX_CODE
+
+
+@compile_inline
+def _extend_totals(
+    totals: Vector, previous: Vector, words: Vector, run_position: int, is_left: bool
+) -> Vector:
+    """Add the terms of a panel's words that do not depend on the other operand. See `_get_run_position`."""
+    if run_position == 1:
+        return (
+            _add_products(previous, words, totals)
+            if is_left
+            else _add_products(_add_offset(words), previous, totals)
+        )
+    if run_position == 0 or is_left:
+        return totals
+    return _add_products(_add_offset(broadcast_scalar(0.0)), words, totals)
+
+
+@compile_inline
+def _get_run_position(word_index: int, word_count: int, element_type: ElementType) -> int:
+    """Return 0 or 1 for the words of a pair, and a larger value for any other word."""
+    is_in_run = (
+        HAS_SEPARATE_ADDERS and element_type == ElementType.INT7 and word_index < word_count & -RUN_LENGTH
+    )
+    return word_index & RUN_LENGTH - 1 if is_in_run else RUN_LENGTH
+
+
+@compile_inline
+def _load_strided(address: int, stride: int) -> Group:
+    return (
+        memory.load_full_vector(address),
+        memory.load_full_vector(address + stride),
+        memory.load_full_vector(address + 2 * stride),
+        memory.load_full_vector(address + 3 * stride),
+    )
+
+
+@compile_inline
+def _load_full_group(matrix: Matrix, row: int, column: int) -> Group:
+    return _load_strided(matrix.address + row * matrix.row_stride + column * FLOAT32_BYTES, VECTOR_BYTES)
+
+
+@compile_inline
+def _load_group(matrix: Matrix, row: int, column: int) -> Group:
+    if column + _GROUP_SIZE <= matrix.column_count:
+        return _load_full_group(matrix, row, column)
+    return (
+        load_vector(matrix, row, column),
+        load_vector(matrix, row, column + LANE_COUNT),
+        load_vector(matrix, row, column + 2 * LANE_COUNT),
+        load_vector(matrix, row, column + 3 * LANE_COUNT),
+    )
+
+
+@compile_inline
+def _subtract_groups(left: Group, right: Group) -> Group:
+    return left[0] - right[0], left[1] - right[1], left[2] - right[2], left[3] - right[3]
+
+
+@compile_inline
+def _store_group(address: int, group: Group) -> None:
+    memory.store_full_vector(address, group[0])
+    memory.store_full_vector(address + VECTOR_BYTES, group[1])
+    memory.store_full_vector(address + 2 * VECTOR_BYTES, group[2])
+    memory.store_full_vector(address + 3 * VECTOR_BYTES, group[3])
+
+
+@compile_inline
+def _include_group(magnitudes: Vector, group: Group, is_left: bool) -> Vector:
+    """Raise magnitudes to those of all values of group that must fit the codes' range."""
+    if HAS_INT16_SUMS and not is_left:
+        low_sums, high_sums = group[0] + group[1], group[2] + group[3]
+        magnitudes = _raise_magnitudes(magnitudes, (low_sums, high_sums, low_sums, high_sums))
+    return _raise_magnitudes(magnitudes, group)
+
+
+@compile_inline
+def _store_scale(magnitudes: Vector, target: Matrix, row: int, start: int, staging: int) -> None:
+    magnitude, max_code = _spread_magnitude(magnitudes), _get_max_code(target.element_type)
+    memory.store_full_vector(staging, max_code / magnitude)
+    memory.prefetch_line(get_scale_address(target, row + _STRIP_HEIGHT, start))
+    memory.store_float32(get_scale_address(target, row, start), 1, magnitude * (1 / (8 * max_code)))
+
+
+@compile_inline
+def _rotate_rows(
+    source: Matrix, centers: Matrix, target: Matrix, is_left: bool, row: int, start: int, staging: int
+) -> None:
+    """Stage the depth block of row, and with AVX-512 that of the next row, and store their scales."""
+    next_row = min(row + 1, source.row_count - 1) if HAS_AVX512 else row
+    magnitudes = next_magnitudes = broadcast_scalar(_MIN_MAGNITUDE)
+    for column in range(start, min(start + DEPTH_BLOCK_SIZE, source.column_count), _GROUP_SIZE):
+        if centers.address and column + _GROUP_SIZE <= source.column_count:  # Subtracts straight from memory.
+            group = _subtract_groups(
+                _load_full_group(source, row, column), _load_full_group(centers, row, column)
+            )
+            next_group = _subtract_groups(
+                _load_full_group(source, next_row, column), _load_full_group(centers, next_row, column)
+            )
+        else:
+            group, next_group = _load_group(source, row, column), _load_group(source, next_row, column)
+            if centers.address:
+                group = _subtract_groups(group, _load_group(centers, row, column))
+                next_group = _subtract_groups(next_group, _load_group(centers, next_row, column))
+        for later_row in range(row + _ROTATED_ROW_COUNT, row + 2 * _ROTATED_ROW_COUNT):
+            prefetch_wide(source, later_row, column)
+            memory.prefetch_line(target.address + (later_row + 2) * target.row_stride + column)
+        group, next_group = _rotate_group(group), _rotate_group(next_group)
+        address = staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES
+        magnitudes = _include_group(magnitudes, group, is_left)
+        _store_group(address, group)
+        if HAS_AVX512:
+            next_magnitudes = _include_group(next_magnitudes, next_group, is_left)
+            _store_group(address + _STAGING_STRIDE, next_group)
+    _store_scale(magnitudes, target, row, start, staging)
+    if HAS_AVX512:
+        _store_scale(next_magnitudes, target, next_row, start, staging + _STAGING_STRIDE)
+
+
+@compile_kernel
+def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
+    """Set the int8 rows of target to source minus the optional centers, using ROW_WORKSPACE_BYTES."""
+    offsets = broadcast_scalar(ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
+    is_int7 = HAS_SEPARATE_ADDERS and target.element_type == ElementType.INT7
+    if is_int7:
+        offsets = _replace_second_words(offsets, ROUNDING_OFFSET)
+    # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
+    for first_row in range(0, source.row_count, _STRIP_HEIGHT):
+        stop_row = min(first_row + _STRIP_HEIGHT, source.row_count)
+        for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
+            for row in range(first_row, stop_row, _ROTATED_ROW_COUNT):
+                staging = workspace + (row - first_row) * _STAGING_STRIDE
+                _rotate_rows(source, centers, target, is_left, row, start, staging)
+            for row in range(first_row, stop_row):
+                staging = workspace + (row - first_row) * _STAGING_STRIDE
+                factor = memory.load_full_vector(staging)
+                pair_totals = code_totals = broadcast_scalar(0.0)
+                address = target.address + row * target.row_stride + start
+                for column in range(0, min(DEPTH_BLOCK_SIZE, source.column_count - start), _GROUP_SIZE):
+                    group = _load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
+                    words = _encode_words(group, factor, offsets)
+                    memory.store_full_vector(address + column, words)
+                    if is_int7:
+                        pair_totals = _add_pair_products(words, pair_totals)
+                        code_totals = _add_codes(words, code_totals)
+                if is_int7:
+                    total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
+                    memory.store_float32(total_address, 1, _compute_row_total(pair_totals, code_totals))
+
+
+@compile_kernel
+def quantize_start_row(
+    source: Matrix, centers: Matrix, direction: Matrix, target: Matrix, coefficient: Matrix, workspace: int
+) -> None:
+    """Like `quantize_rows` for the first row, without its component along the unit vector direction.
+
+    Stores the size of that component in coefficient. It uses one row of workspace more.
+    """
+    width, products = source.column_count, broadcast_scalar(0.0)
+    for column in range(0, width, LANE_COUNT):
+        centered = load_vector(source, 0, column) - load_vector(centers, 0, column)
+        products = multiply_add(centered, load_vector(direction, 0, column), products)
+    size = reduce_sum(products)
+    store_vector(coefficient, 0, 0, broadcast_scalar(size))
+    remainder = Matrix(workspace + ROW_WORKSPACE_BYTES, 0, 1, width, ElementType.FLOAT32)
+    for column in range(0, width, LANE_COUNT):
+        value = multiply_add(load_vector(direction, 0, column), -size, load_vector(source, 0, column))
+        store_vector(remainder, 0, column, value)
+    quantize_rows(remainder, centers, target, True, workspace)
+
+
+_ROW_STRIDE = DEPTH_BLOCK_SIZE + VECTOR_BYTES
+WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * (_ROW_STRIDE + DEPTH_BLOCK_SIZE) + WORDS_OFFSET + PANEL_STRIDE
+
+
+@compile_inline
+def _halve_word(source: int, target: int, offset: int) -> Vector:
+    words = _halve_codes(memory.load_full_vector(source + offset))
+    memory.store_full_vector(target + offset, words)
+    return words
+
+
+@compile_inline
+def _halve_run(source: int, target: int, offset: int, totals: Vector) -> Vector:
+    words = totals
+    for position in range(RUN_LENGTH):
+        previous, words = words, _halve_word(source, target, offset + position * PANEL_STRIDE)
+        totals = _extend_totals(totals, previous, words, position, False)
+    return totals
+
+
+@compile_kernel
+def halve_panel(source: int, target: int, word_count: int) -> None:
+    """Write the scales, totals and words of an INT8 panel of weights in INT7. target may be source.
+
+    Halving rounds down, by a quarter of a code on average. The initial totals of INT7 rows make up for that.
+    """
+    first = second = third = fourth = broadcast_scalar(0.0)
+    for offset in range(WORDS_OFFSET, WORDS_OFFSET + word_count * PANEL_STRIDE, RUN_LENGTH * PANEL_STRIDE):
+        first = _halve_run(source, target, offset, first)
+        second = _halve_run(source, target, offset + VECTOR_BYTES, second)
+        third = _halve_run(source, target, offset + 2 * VECTOR_BYTES, third)
+        fourth = _halve_run(source, target, offset + 3 * VECTOR_BYTES, fourth)
+    for index, totals in enumerate((first, second, third, fourth)):
+        offset = index * VECTOR_BYTES
+        memory.store_full_vector(target + offset, memory.load_full_vector(source + offset) * 2.0)
+        memory.store_full_vector(target + OFFSETS_OFFSET + offset, _negate_totals(totals))
+
+
+@compile_kernel
+def pack_weight_panel(
+    columns: Matrix, centers: Matrix, address: int, element_type: ElementType, workspace: int
+) -> None:
+    """Write one panel, given its transpose.
+
+    centers has two rows: the centers and the start direction. Their products with the weights are the panel's
+    terms and its start terms, which are 0 if centers is absent.
+    """
+    depth, panel = columns.column_count, workspace + PANEL_WIDTH * _ROW_STRIDE
+    word_count = round_up(depth, _GROUP_SIZE) // WORD_BYTES
+    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, ElementType.INT8)
+    quantize_rows(columns, ABSENT_MATRIX, rows, False, panel)
+    start_terms_offset = WORDS_OFFSET + word_count * PANEL_STRIDE
+    for index in range(PANEL_WIDTH):
+        scale, products, start_products = 0.0, broadcast_scalar(0.0), broadcast_scalar(0.0)
+        if index < columns.row_count:
+            scale = memory.load_scalar(get_scale_address(rows, index, 0))
+            for column in range(0, depth if centers.address else 0, LANE_COUNT):
+                weights = load_vector(columns, index, column)
+                products = multiply_add(weights, load_vector(centers, 0, column), products)
+                start_products = multiply_add(weights, load_vector(centers, 1, column), start_products)
+        memory.store_float32(panel + index * FLOAT32_BYTES, 1, scale)
+        memory.store_float32(panel + TERMS_OFFSET + index * FLOAT32_BYTES, 1, reduce_sum(products))
+        memory.store_float32(
+            panel + start_terms_offset + index * FLOAT32_BYTES, 1, reduce_sum(start_products)
+        )
+    transpose_matrix(
+        Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, ElementType.FLOAT32),
+        Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
+    )
+    if HAS_SEPARATE_ADDERS and element_type == ElementType.INT7:
+        halve_panel(panel, panel, word_count)
+    else:
+        for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
+            totals = broadcast_scalar(0.0)
+            for address_offset in range(WORDS_OFFSET + offset, start_terms_offset, PANEL_STRIDE):
+                words = memory.load_full_vector(panel + address_offset)
+                totals = _extend_totals(totals, words, words, RUN_LENGTH, False)
+            memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
+    for offset in range(0, start_terms_offset + PANEL_STRIDE, VECTOR_BYTES):
+        memory.store_nontemporal(address + offset, memory.load_full_vector(panel + offset))
+
+
+@compile_inline
+def _extend_statistics(
+    statistics: tuple[Vector, Vector, Vector], value: Vector
+) -> tuple[Vector, Vector, Vector]:
+    total, minimum, maximum = statistics
+    return total + value, select_less(value, minimum, value, minimum), select_maximum(maximum, value)
+
+
+@compile_inline
+def _load_and_prefetch(address: int, stride: int) -> Group:
+    for row in range(WORD_BYTES):
+        memory.prefetch_line(address + row * stride + PANEL_STRIDE)
+    return _load_strided(address, stride)
+
+
+@compile_inline
+def _pack_words(
+    group: Group, factor: Vector, position: int, is_left: bool, address: int, state: tuple[Vector, Vector]
+) -> tuple[Vector, Vector]:
+    """Store four centered rows as words. Returns them and the extended totals, which are the next state."""
+    offsets = broadcast_scalar(ROUNDING_OFFSET + MAX_CODE if is_left and position != 1 else ROUNDING_OFFSET)
+    words = _encode_words(group, factor, offsets)
+    memory.store_nontemporal(address, words)
+    return words, _extend_totals(state[1], state[0], words, position, is_left)
+
+
+@compile_kernel
+def _pack_vector_column(
+    source: Matrix,
+    statistics: tuple[Vector, Vector, Vector],
+    panel: int,
+    element_type: ElementType,
+    is_left: bool,
+) -> None:
+    """Write the first 16 columns of source into a panel, and prefetch those of the next panel."""
+    total, minimum, maximum = statistics
+    mean, row_count, stride = total * (1 / source.row_count), source.row_count, source.row_stride
+    magnitude = select_maximum(select_maximum(maximum - mean, mean - minimum), _MIN_MAGNITUDE)
+    max_code, word_count = _get_max_code(element_type), count_words(row_count, ElementType.INT8)
+    if HAS_INT16_SUMS and not is_left:
+        max_code = (MAX_CODE + 1) // 2
+    factor, means, state = max_code / magnitude, (mean, mean, mean, mean), (mean, broadcast_scalar(0.0))
+    address, target = source.address, panel + WORDS_OFFSET
+    run_count = (
+        row_count // (RUN_LENGTH * WORD_BYTES)
+        if HAS_SEPARATE_ADDERS and element_type == ElementType.INT7
+        else 0
+    )
+    for _ in range(run_count):  # Whole runs need none of the later loop's branches.
+        for position in range(RUN_LENGTH):
+            group = _subtract_groups(_load_and_prefetch(address, stride), means)
+            state = _pack_words(group, factor, position, is_left, target, state)
+            address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
+    for index in range(run_count * RUN_LENGTH, word_count):
+        group, count = _load_and_prefetch(address, stride), row_count - WORD_BYTES * index
+        if count < WORD_BYTES:
+            group = group[0], group[1] if count > 1 else mean, group[2] if count > 2 else mean, mean
+        position = _get_run_position(index, word_count, element_type)
+        state = _pack_words(_subtract_groups(group, means), factor, position, is_left, target, state)
+        address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
+    memory.store_nontemporal(panel, magnitude * (1 / max_code))
+    memory.store_nontemporal(panel + OFFSETS_OFFSET, _negate_totals(state[1]))
+    memory.store_nontemporal(panel + TERMS_OFFSET, total if is_left else mean)
+
+
+@compile_kernel
+def pack_columns(
+    source: Matrix, address: int, element_type: ElementType, is_left: bool, totals: Matrix
+) -> None:
+    """Write source as the panels of a weight gradient's operand, and add its column sums to optional totals.
+
+    Each column is centered on its mean and has its own scale. Its term is its sum if is_left, and otherwise
+    its mean. The memory of source must be padded to whole panels and to a multiple of 4 rows.
+    """
+    for column in range(0, source.column_count, PANEL_WIDTH):
+        offset, zero = column * FLOAT32_BYTES, broadcast_scalar(0.0)
+        group = _load_strided(source.address + offset, VECTOR_BYTES)
+        first, second = (zero, group[0], group[0]), (zero, group[1], group[1])
+        third, fourth = (zero, group[2], group[2]), (zero, group[3], group[3])
+        for row in range(source.row_count):
+            group = _load_strided(source.address + row * source.row_stride + offset, VECTOR_BYTES)
+            first, second = _extend_statistics(first, group[0]), _extend_statistics(second, group[1])
+            third, fourth = _extend_statistics(third, group[2]), _extend_statistics(fourth, group[3])
+        panel = address + get_packed_size(source.row_count, column, ElementType.INT8)
+        for index, statistics in enumerate((first, second, third, fourth)):
+            start = column + index * LANE_COUNT
+            columns = slice_columns(source, start, LANE_COUNT)
+            _pack_vector_column(columns, statistics, panel + index * VECTOR_BYTES, element_type, is_left)
+            if totals.address:
+                store_vector(totals, 0, start, load_vector(totals, 0, start) + statistics[0])
+    memory.fence_stores()

@@ -1,0 +1,1 @@
+"""Traces the model into instructions, and runs them on a round's microbatches."""

@@ -1,0 +1,1 @@
+"""Reads users' notes files: text, CSV and JSON."""

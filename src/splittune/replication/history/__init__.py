@@ -1,0 +1,1 @@
+"""The step history: the record of every acked step."""

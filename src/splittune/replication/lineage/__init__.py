@@ -1,0 +1,1 @@
+"""Compares the commits that disks prove with those of the metadata store."""

@@ -1,0 +1,1 @@
+"""Submits steps that rehearse earlier text, and stores their teacher."""
