@@ -83,5 +83,5 @@ def test_servers_of_the_two_releases_refuse_each_other(deployment, format_versio
     pool.upgrade_servers(signal.SIGTERM)
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
 
-    restart_as(released, f"the pool record has format_version=4; this release reads 1 to {format_version}")
+    restart_as(released, f"the pool record has format_version=5; this release reads 1 to {format_version}")
     deployment.assert_promises_hold()

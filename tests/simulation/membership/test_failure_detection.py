@@ -104,4 +104,4 @@ def test_first_epoch_after_an_upgrade_excludes_released_servers():
         restart_pool(simulation)
         simulation.metadata_values[POOL_KEY] = encode_record(replace(simulation.record, format_version=1))
         await simulation.wait_for_acks()
-        assert simulation.record.format_version == 4
+        assert simulation.record.format_version == 5

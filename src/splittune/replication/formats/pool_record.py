@@ -14,7 +14,7 @@ from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PoolMismatchError
 
 # A server refuses a later version, so it cannot join or fence a pool that has been upgraded.
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 POOL_KEY = "pool/record"
 REGISTRY_PREFIX = "pool/members/"
 PROBE_PREFIX = "pool/probes/"  # A change of a member's key asks it to publish its registration.

@@ -17,7 +17,7 @@ import msgspec
 from splittune.common.secrets import SecretsDirectory
 from splittune.replication.adapters.transport.frames import KEY_SIZE_BYTES
 
-PEER_PROTOCOL_VERSION = 4  # Covers the frames and every message in them.
+PEER_PROTOCOL_VERSION = 5  # Covers the frames and every message in them.
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
 _HELLO_PREFIX = b"splittune peer hello".ljust(32)
 _HELLO_SIZE_BYTES = 1024
