@@ -37,7 +37,9 @@ def hash_steps(chain_hash: bytes, steps: Iterable[tuple[int, float]]) -> bytes:
 def hash_payload(payload: StepPayload) -> bytes:
     """Return the hash by which an ack identifies the payload that was committed."""
     fields = [payload.note_lengths, payload.labels, payload.plus, payload.minus]
-    if payload.encoding != Encoding.FLOAT16:
+    if payload.note_keys:
+        fields += [payload.encoding.encode(), payload.note_keys]
+    elif payload.encoding != Encoding.FLOAT16:
         fields.append(payload.encoding.encode())
     digest = hashlib.sha256()
     for field in fields:

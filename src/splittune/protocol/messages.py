@@ -21,6 +21,7 @@ PROTOCOL_VERSION = 1
 CONTENT_TYPE = "application/msgpack"
 PASS_MARKER_SIZE_BYTES = 8  # The only size that pools of releases 0.2.0 and 0.3.0 accept.
 MAX_PASS_MARKER_SIZE_BYTES = 11
+NOTE_KEY_SIZE_BYTES = 8
 
 
 class Encoding(StrEnum):
@@ -52,6 +53,8 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     unseen_token_count: int = 0  # This many leading tokens belong to notes on their first pass.
     # Empty, or 8 to 11 opaque bytes that become the end of the payload hash, and so return in the history.
     pass_marker: bytes = b""
+    # Empty, or 8 opaque bytes for each entry of note_lengths. The pool stores them with the step.
+    note_keys: bytes = b""
 
     @property
     def token_count(self) -> int:
@@ -79,6 +82,7 @@ class HistoryRequest(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     after_sequence: int
     cursor: int | None = None
+    includes_note_keys: bool = False  # Asks for `HistoryPage.note_keys`.
 
 
 class PredictRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -119,6 +123,7 @@ class HistoryPage(msgspec.Struct, frozen=True, kw_only=True, tag="history"):
     acks: list[Ack]  # Ascending sequences.
     next_cursor: int | None  # Selects the next older page; None on the oldest.
     chain_hash: bytes | None = None  # On the newest page only: covers all acks of the device in the pool.
+    note_keys: list[bytes] | None = None  # If requested: the committed `StepPayload.note_keys` of each ack.
 
 
 class Prediction(msgspec.Struct, frozen=True, kw_only=True, tag="prediction"):

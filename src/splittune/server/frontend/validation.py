@@ -9,6 +9,7 @@ from splittune.job.settings import JobSettings
 from splittune.protocol.activations import MIN_SCALE, decode_passes, get_row_size, view_int8_rows
 from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
+    NOTE_KEY_SIZE_BYTES,
     PASS_MARKER_SIZE_BYTES,
     Encoding,
     StepPayload,
@@ -26,8 +27,9 @@ class PayloadValidator:
         self._vocabulary_size = settings.architecture.vocabulary_size
         self._max_step_tokens = settings.device.max_step_tokens
         self._max_activation = settings.max_activation
-        # Per token: two float16 rows, one int32 label and at most one uint16 note length.
-        self.max_body_size_bytes = self._max_step_tokens * (4 * self._hidden_size + 6) + _ENVELOPE_SIZE_BYTES
+        # Per token: two float16 rows, one int32 label and at most one uint16 note length and one note key.
+        token_size_bytes = 4 * self._hidden_size + 6 + NOTE_KEY_SIZE_BYTES
+        self.max_body_size_bytes = self._max_step_tokens * token_size_bytes + _ENVELOPE_SIZE_BYTES
 
     def validate_step(self, payload: StepPayload) -> None:
         token_count = payload.token_count
@@ -44,6 +46,11 @@ class PayloadValidator:
             raise InvalidInputError(
                 f"note_lengths must be positive and sum to token_count={token_count}; "
                 f"the sum is {sum(note_lengths)}"
+            )
+        if len(payload.note_keys) not in (0, NOTE_KEY_SIZE_BYTES * len(note_lengths)):
+            raise InvalidInputError(
+                f"note_keys has {len(payload.note_keys)} bytes; expected 0, or {NOTE_KEY_SIZE_BYTES} "
+                f"for each of note_count={len(note_lengths)} notes"
             )
         # Negative labels are large as unsigned integers.
         if max(struct.unpack(f"<{token_count}I", payload.labels)) >= self._vocabulary_size:
