@@ -7,6 +7,16 @@ from splittune.protocol.operator import HistoryHolders
 from splittune.protocol.status import JobState
 
 
+def build_holders(groups, missing_step_count=0):
+    return HistoryHolders(
+        groups=groups,
+        missing_step_count=missing_step_count,
+        has_unconfirmed_rollback=False,
+        answering_member_ids=[],
+        copy_count=3,
+    )
+
+
 def build_status(zones, missing_step_count=0):
     figures = SimpleNamespace(missing_step_count=missing_step_count)
     servers = [
@@ -35,7 +45,7 @@ def test_history_needs_three_copies_in_two_zones(holder_zones, other_zones, expe
     status = build_status(holder_zones + other_zones)
     groups = [[s.member_id for s in status.servers], [*map(str, range(len(holder_zones))), "stopped"]]
 
-    assert list_removal_blockers(status, HistoryHolders(groups=groups), ["stopped"]) == expected_blockers
+    assert list_removal_blockers(status, build_holders(groups), ["stopped"]) == expected_blockers
 
 
 @pytest.mark.parametrize(
@@ -44,6 +54,6 @@ def test_history_needs_three_copies_in_two_zones(holder_zones, other_zones, expe
 def test_steps_that_became_unreachable_after_the_last_survey_block_the_removal(
     known_count, current_count, is_removable
 ):
-    holders = HistoryHolders(groups=[["0", "1", "2"]], missing_step_count=current_count)
+    holders = build_holders([["0", "1", "2"]], missing_step_count=current_count)
 
     assert (not list_removal_blockers(build_status("aaa", known_count), holders, ["stopped"])) == is_removable

@@ -16,11 +16,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.common.credentials import read_credential
     from splittune.operations.client import select_history
     from splittune.operations.removal import list_removal_blockers, list_removal_warnings
-    from splittune.protocol.operator import HistoryHolders
 
     with open_client(arguments) as client:
-        status = client.get_status()
-        holders = HistoryHolders(groups=[])
+        status, holders = client.get_status(), None
         if status.state is not JobState.UNAVAILABLE:
             select_history(client, arguments.url, read_credential(arguments.credential))
             status, holders = client.get_status(), client.get_history_holders()

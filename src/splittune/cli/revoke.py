@@ -24,7 +24,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.cli._device_list import read_device_ids
     from splittune.common.secrets import SecretsDirectory
-    from splittune.operations.client import OperatorUnsupportedError
     from splittune.operations.enrollment import read_enrolled_device_ids
 
     listed_ids = read_device_ids(arguments.csv, get_notes_format(arguments)) if arguments.csv else []
@@ -37,24 +36,19 @@ def run_command(arguments: argparse.Namespace) -> int:
         version = client.get_version().version
         for batch in batches:
             client.execute_command(SetRevoked(batch, is_revoked=not arguments.restore, after_version=version))
-        try:  # The pool has no list of enrolled devices, so it accepts a misspelled id.
-            unseen_ids = [device_id for batch in batches for device_id in client.find_unseen_devices(batch)]
-            is_checked = True
-        except OperatorUnsupportedError:
-            unseen_ids, is_checked = [], False
+        # The pool has no list of enrolled devices, so it accepts a misspelled id.
+        unseen_ids = [device_id for batch in batches for device_id in client.find_unseen_devices(batch)]
     # Read last, so that a damaged list cannot delay a revocation.
     enrolled_ids = set(read_enrolled_device_ids(SecretsDirectory(arguments.credential.parent)))
     unknown_ids = [device_id for device_id in unseen_ids if enrolled_ids and device_id not in enrolled_ids]
     result = {
         "device_count": len(device_ids),
         "is_revoked": not arguments.restore,
-        "unseen_device_ids": unseen_ids if is_checked else None,
-        "unknown_device_ids": unknown_ids if is_checked else None,
+        "unseen_device_ids": unseen_ids,
+        "unknown_device_ids": unknown_ids,
     }
     lines = [f"Devices {'restored' if arguments.restore else 'revoked'}: {len(device_ids):,}"]
     lines += [f"{device_id=} has no acked step in this job; check its spelling" for device_id in unseen_ids]
-    if not is_checked:
-        lines.append("The pool's release cannot name the ids without an acked step; check their spelling")
     print_result(arguments, result, "\n".join(lines))
     if unknown_ids and not arguments.restore:
         raise InvalidInputError(_describe_unknown_ids(unknown_ids, enrolled_ids))

@@ -3,7 +3,6 @@
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from http import HTTPStatus
 from typing import Self, TypeVar
 from urllib.parse import urlencode
 
@@ -56,20 +55,6 @@ class OperatorRejectedError(SplittuneError):
         self.rejection = rejection
 
 
-class OperatorUnsupportedError(SplittuneError):
-    """The pool's release lacks the request, or answers it in another format."""
-
-    def __init__(self, cause: str) -> None:
-        super().__init__(
-            f"{cause}; if the pool runs another release, use the `splittune` of the pool's release "
-            "until the servers are upgraded"
-        )
-
-
-class _UnknownPathError(ConnectionFailedError):
-    """A server has no such request. Another URL may still have it."""
-
-
 def get_checkpoint_path(is_pinned: bool, weights: WeightKind) -> str:
     """Return the path of the smallest download that has those weights."""
     return "/checkpoint/pinned" if is_pinned else f"/checkpoint?weights={weights}"
@@ -86,8 +71,7 @@ class OperatorClient:
     """Retries each request on all of urls for timeout_seconds. Not thread-safe.
 
     A request may last longer while its server reports progress or sends the body.
-    Methods raise OperatorUnavailableError, OperatorRejectedError, OperatorUnsupportedError or
-    UntrustedServerError.
+    Methods raise OperatorUnavailableError, OperatorRejectedError or UntrustedServerError.
     """
 
     def __init__(self, urls: Sequence[str], credential: Credential, timeout_seconds: float = 30.0) -> None:
@@ -240,7 +224,7 @@ class OperatorClient:
         try:
             return msgspec.json.decode(content, type=reply_type)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise OperatorUnsupportedError(f"cannot read the reply to {method} {path}: {error}") from error
+            raise SplittuneError(f"cannot read the reply to {method} {path}: {error}") from error
 
     def _send_request(
         self, method: str, path: str, body: bytes | None = None, consume_body: _BodyConsumer | None = None
@@ -262,8 +246,6 @@ class OperatorClient:
                     start_time, deadline = start_time + excess_seconds, deadline + excess_seconds
                 if isinstance(error, UntrustedServerError) and failure_count >= url_count:
                     raise
-                if isinstance(error, _UnknownPathError) and failure_count >= url_count:
-                    raise OperatorUnsupportedError(str(error)) from error
                 if time.monotonic() >= deadline:
                     raise OperatorUnavailableError(
                         f"no answer within timeout_seconds={self._timeout_seconds:g}: {error}"
@@ -300,8 +282,7 @@ class OperatorClient:
                 raise OperatorRejectedError(reply)
             cause = reply.cause
         self._connection.fail_over()
-        error_type = _UnknownPathError if response.status == HTTPStatus.NOT_FOUND else ConnectionFailedError
-        raise error_type(f"{self._connection.request_url} refused {method} {path}: {cause}")
+        raise ConnectionFailedError(f"{self._connection.request_url} refused {method} {path}: {cause}")
 
 
 def select_history(client: OperatorClient, urls: Sequence[str], credential: Credential) -> PoolVersion:

@@ -15,18 +15,18 @@ from splittune.server.shared_settings import build_shared_values, compare_shared
 def compare_job_settings(client: OperatorClient, job: JobDirectory) -> None:
     """Raise PoolMismatchError if client's pool runs job with another value of a fixed setting."""
     settings, version = job.load_settings(), client.get_version()
-    if version.history_id and version.job_id == settings.job_id:  # Earlier servers lack the request.
+    if version.job_id == settings.job_id:
         compare_shared_values(build_shared_values(settings), client.get_fixed_settings())
 
 
 def compare_job_files(
     client: OperatorClient, job: JobDirectory, paths: Sequence[Path], source_path: Path
 ) -> None:
-    """Raise InvalidInputError if a file at or under paths differs or is missing. Call `select_history` first.
+    """Raise InvalidInputError if a file at or under paths differs or is missing.
 
     The error names the file under source_path, which is job's path or that of its original.
     """
-    if not client.history_id or has_checksums(job):  # Earlier servers lack the request.
+    if has_checksums(job):
         return
     for name, sha256 in client.get_job_checksums().items():
         path = job.path / name

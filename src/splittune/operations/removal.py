@@ -10,10 +10,10 @@ from splittune.replication.membership.copies import describe_zone_remedy
 
 
 def list_removal_blockers(
-    status: PoolStatus, history_holders: HistoryHolders, member_ids: Collection[str]
+    status: PoolStatus, history_holders: HistoryHolders | None, member_ids: Collection[str]
 ) -> list[str]:
     """Return the reasons to keep the data directories of member_ids; none if they may be deleted."""
-    if status.state is JobState.UNAVAILABLE or status.copy_count is None:
+    if status.state is JobState.UNAVAILABLE or status.copy_count is None or history_holders is None:
         return ["the pool is not serving, so it may need their data"]
     if history_holders.has_unconfirmed_rollback:
         return ["the pool has lost acked steps in a rollback, and they may hold those"]
@@ -31,7 +31,7 @@ def list_removal_blockers(
     if status.pinned_checkpoint:
         holder_zones["pinned checkpoint"] = [zone for zone, f in members if f.has_pinned_checkpoint]
     # The status also counts the servers that have been silent for less than the peer timeout.
-    copy_count = min(count for count in (status.copy_count, history_holders.copy_count) if count is not None)
+    copy_count = min(status.copy_count, history_holders.copy_count)
     if copy_count < expected_count:
         blockers.append(f"the last round has {copy_count=}; expected {expected_count}")
     for name, zones in holder_zones.items():

@@ -56,7 +56,8 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
-    history_id: str = ""  # Changes with each restore and each recovery. Absent before release 0.3.1.
+    # Changes with each restore and each recovery. Checkpoint files from before release 0.3.1 lack it.
+    history_id: str = ""
     # Only in the reply to `GET /version`, if the pool has yet to commit a `RecordRollback`.
     has_pending_rollback: bool | msgspec.UnsetType = msgspec.UNSET
 
@@ -67,10 +68,10 @@ class Checkpoint(PoolVersion, frozen=True, kw_only=True):
 
 class HistoryHolders(msgspec.Struct, frozen=True, kw_only=True):
     groups: list[list[str]]  # Each distinct set of reachable servers that holds some step's record.
-    missing_step_count: int = 0  # Of the steps that none of them holds.
-    has_unconfirmed_rollback: bool = False
-    answering_member_ids: list[str] = []  # The servers that answered during this request.
-    copy_count: int | None = None  # Of the last round, on their disks. None before release 0.3.1.
+    missing_step_count: int  # Of the steps that none of them holds.
+    has_unconfirmed_rollback: bool
+    answering_member_ids: list[str]  # The servers that answered during this request.
+    copy_count: int  # Of the last round, on their disks.
 
 
 class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):
