@@ -13,6 +13,7 @@ from splittune.common.concurrency import ChangeSignal, cancel_tasks, get_time, r
 from splittune.engine.interface import Trainer
 from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.protocol.control import Command, RecordRollback
+from splittune.protocol.durability import DurabilityPolicy, get_attainable_policy
 from splittune.protocol.messages import Ack, Rejection
 from splittune.protocol.operator import PoolSize, ShrinkRequest
 from splittune.replication.cluster.activity import ActivityMonitor
@@ -170,6 +171,10 @@ class Member:
         """The version that the last `recover-metadata` stored, or None if that has stored none."""
         recovery = self._context.view.record.recovery
         return (recovery.version or None) if recovery else None
+
+    def get_durability_policy(self) -> DurabilityPolicy:
+        """Return what new data must meet to count as durable. The epoch's members can meet it."""
+        return get_attainable_policy(member.zone for member in self._context.view.record.members)
 
     def get_rollback_evidence(self) -> str:
         """Return the evidence of an unconfirmed rollback, even before the members have committed it."""
