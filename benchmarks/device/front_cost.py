@@ -1,7 +1,6 @@
 """Measure the time and peak memory of one way to update a job's front, on one core and without a pool.
 
-forward-only  the device's step: both perturbed passes on ONNX Runtime, then the update. Its mean time needs
-              about 100 steps, since the int8 copy is renewed that rarely
+forward-only  the device's step: both perturbed passes on ONNX Runtime, then the update
 sgd, adamw    backpropagation through the same blocks in PyTorch, given a gradient at the cut
 replay        the batched update with which a replacement device catches up
 """
@@ -19,24 +18,21 @@ def build_forward_only_step(job_directory: Path, token_count: int) -> Callable[[
     import numpy as np
 
     from splittune.device import FrontRuntime
-    from splittune.device.int8_front import MAX_UPDATE_COUNT
     from splittune.device.passes.packer import PackedStep
     from splittune.device.replay.front import replay_front
     from splittune.job.settings import JobDirectory
-    from splittune.protocol.messages import Encoding
 
     bundle_directory = JobDirectory(job_directory).bundle_directory
     runtime, front = FrontRuntime(bundle_directory), replay_front(bundle_directory)
-    front.apply_steps((seed, 1.0) for seed in range(MAX_UPDATE_COUNT + 1))  # It needs its own int8 copy.
     token_ids = np.arange(token_count)
     step = PackedStep(
         input_ids=token_ids, labels=token_ids, note_lengths=np.array([token_count]), segment_keys=[]
     )
 
     def run_step(seed: int) -> None:
-        runtime.compute_payload(front, step, seed, Encoding.INT8)
+        runtime.compute_payload(front, step, seed)
         front.apply_step(seed, 1.0)
-        runtime.prepare_front(front)
+        front.add_pending_updates()
 
     return run_step
 

@@ -29,7 +29,7 @@ from benchmarks.pool.pool_peaks import POLL_SECONDS, PoolPeaks
 from splittune.common.durability import evict_cached_pages
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.emulation.pool.processes import ProcessGroup, interrupt_on_termination
-from splittune.job.bundle import list_file_names
+from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.job.server_cost import estimate_server_cost
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient, OperatorUnavailableError
@@ -86,7 +86,7 @@ def read_peak_gib(pool: LocalPool) -> float:
 
 def download_bundle(pool: LocalPool) -> None:
     with contextlib.closing(PoolConnection(pool.urls, pool.secrets.issue_credential("reader"))) as connection:
-        for name in list_file_names(pool.job.bundle_directory):
+        for name in BUNDLE_FILE_NAMES:
             for start in range(0, (pool.job.bundle_directory / name).stat().st_size, _RANGE_BYTES):
                 headers = {"Range": f"bytes={start}-{start + _RANGE_BYTES - 1}"}
                 connection.send_request("GET", f"/v1/bundle/{name}", timeout_seconds=60, headers=headers)

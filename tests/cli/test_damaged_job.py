@@ -103,22 +103,14 @@ def replace_last_addition(path):
     path.write_bytes(before + b'"\x03Sub' + after)
 
 
-@pytest.mark.parametrize(
-    ("name", "damage_file"),
-    [
-        ("front.onnx", flip_middle_bit),
-        ("front.onnx", replace_last_addition),
-        ("front-int8.onnx", flip_middle_bit),
-        ("front-int8.onnx", replace_last_addition),
-    ],
-)
-def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path, name, damage_file):
+@pytest.mark.parametrize("damage_file", [flip_middle_bit, replace_last_addition])
+def test_damaged_graph_of_an_earlier_job_is_refused(tmp_path, damage_file):
     job = copy_tiny_job(tmp_path / "job")
     (job.path / "checksums.json").unlink()
     check_job(job)
-    damage_file(job.bundle_directory / name)
+    damage_file(job.bundle_directory / "front.onnx")
 
-    with pytest.raises(DamagedFileError, match=name):
+    with pytest.raises(DamagedFileError, match=r"front\.onnx"):
         check_job(job)
 
 
@@ -163,9 +155,10 @@ def test_export_refuses_a_damaged_file_of_an_earlier_job(tmp_path, capsys, name,
     assert f"{name} is damaged" in capsys.readouterr().err
 
 
-def test_only_the_int8_graph_may_be_missing(tmp_path):
+def test_only_the_unused_graph_may_be_missing(tmp_path):
     job = copy_tiny_job(tmp_path / "job")
-    (job.bundle_directory / "front-int8.onnx").unlink()
+    checksums = json.loads((job.path / "checksums.json").read_text())
+    (job.path / "checksums.json").write_text(json.dumps(checksums | {"bundle/front-int8.onnx": "0" * 64}))
     verify_job_files(job)
 
     (job.huggingface_directory / "tokenizer_config.json").unlink()

@@ -159,14 +159,7 @@ def test_device_completes_after_job_ends_and_follows_successor(tmp_path):
             assert (device.run_step().ack.sequence, device.job_id) == (1, "successor")
 
 
-@pytest.mark.parametrize(
-    ("pool", "encoding"),
-    [({}, Encoding.FLOAT16), ({"uses_int8_passes": True}, Encoding.INT8)],
-    indirect=["pool"],
-)
-def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(
-    pool, arguments, tmp_path, encoding
-):
+def test_pool_sends_grants_with_acks_and_restores_pass_counts(pool, arguments, tmp_path):
     notes, event_path = [f"bin {index} empty" for index in range(8)], tmp_path / "history" / "device.jsonl"
     options = DeviceOptions(event_path=event_path, keep_payloads=True)
     with Device(pool.urls, tmp_path / "credential.json", tmp_path / "old", notes, options=options) as device:
@@ -177,7 +170,7 @@ def test_pool_takes_int8_uploads_with_grants_on_acks_and_restores_pass_counts(
     events = list(read_events(event_path))
     acks = [event for event in events if isinstance(event, AckEvent)]
     grants = [event for event in events if isinstance(event, GrantEvent)]
-    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {encoding}
+    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {Encoding.FLOAT16}
     assert {grant.sent_time for grant in grants} & {ack.sent_time for ack in acks}
 
 

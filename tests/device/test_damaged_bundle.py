@@ -20,7 +20,6 @@ def empty_file(path):
     path.write_bytes(b"")
 
 
-@pytest.mark.parametrize("encodings", [("float16",), ("int8",)])
 @pytest.mark.parametrize(
     ("name", "damage_file"),
     [
@@ -30,8 +29,7 @@ def empty_file(path):
         ("embedding.npy", empty_file),
     ],
 )
-def test_running_device_repairs_its_bundle(pool, open_device, tmp_path, name, damage_file, encodings):
-    pool.grant_fields["encodings"] = encodings
+def test_running_device_repairs_its_bundle(pool, open_device, tmp_path, name, damage_file):
     with open_device(snapshot_interval_steps=8) as device:
         device.synchronize()
         damage_file(find_file(tmp_path, name))
@@ -87,7 +85,6 @@ def test_device_maps_no_bundle_file(pool, open_device, tmp_path, monkeypatch):
 
     mappings = []
     monkeypatch.setattr("splittune.device.replay.front.add_updates", record_mappings)
-    pool.grant_fields["encodings"] = ("int8",)
     with open_device() as device:
         device.train(2)
 

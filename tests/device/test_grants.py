@@ -66,15 +66,13 @@ def test_grant_on_the_ack_moves_the_next_upload(pool, open_device):
     assert [url for url, name in pool.requests if name == "submit"] == [pool.urls[0]] * 2 + [other_url]
 
 
-@pytest.mark.parametrize(
-    ("encodings", "expected"), [(("float16", "int4"), Encoding.FLOAT16), (("float16", "int8"), Encoding.INT8)]
-)
-def test_device_uses_the_smallest_encoding_that_both_sides_know(pool, open_device, encodings, expected):
+@pytest.mark.parametrize("encodings", [("int4", "float16"), ("float16", "int8")])
+def test_device_skips_the_encodings_that_it_does_not_support(pool, open_device, encodings):
     pool.grant_fields["encodings"] = encodings
     with open_device() as device:
         device.run_step()
 
-    assert pool.payloads[0].encoding is expected
+    assert pool.payloads[0].encoding is Encoding.FLOAT16
 
 
 def test_substitute_state_continues_the_chain_without_a_front(pool, open_device, tmp_path):

@@ -190,10 +190,9 @@ def test_update_interrupted_outside_a_commit_is_rebuilt_from_log(pool, open_devi
         matrix += np.float32(1)
         raise KeyboardInterrupt
 
-    pool.grant_fields["encodings"] = ("int8",)  # Only int8 passes defer updates.
     with open_device(snapshot_interval_steps=2) as device:
-        device.warm_up()
-        device.train(3)  # The snapshot allocated the weights, and the third update is deferred.
+        device.train(3)
+    with open_device() as device:  # It loads the snapshot, and defers the third update.
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
             patch.setattr("splittune.device.replay.front.add_updates", interrupt_update)
             device.compute_digest()

@@ -15,7 +15,7 @@ import torch
 from splittune.common.credentials import write_credential
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.emulation.pool.processes import ProcessGroup
-from splittune.job.bundle import EMBEDDING_FILE_NAME, INT8_GRAPH_FILE_NAME
+from splittune.job.bundle import EMBEDDING_FILE_NAME
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.operations.client import OperatorClient
 from splittune.protocol.control import SetPaused, SetRevoked
@@ -120,7 +120,6 @@ def test_first_step_scores_like_the_python_client(tmp_path, bundle_format_versio
     overrides = {"pool": {"precision": "float32"}, "device": {"max_passes_per_note": 1}}
     if bundle_format_version == 1:
         job = copy_tiny_job(tmp_path / "job", **overrides)
-        (job.bundle_directory / INT8_GRAPH_FILE_NAME).unlink()  # The example runs only the float32 graph.
     else:
         source = save_model_with_bos(tmp_path / "source", "qwen3", torch.bfloat16)
         job = prepare_job(PrepareOptions(model=source, overrides=overrides), tmp_path / "job")

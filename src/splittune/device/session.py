@@ -25,6 +25,7 @@ from splittune.device.passes.pass_logs import SentStep
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import ComputedStep, DeviceState, FrontState
+from splittune.protocol.activations import select_encoding
 from splittune.protocol.events import (
     AckEvent,
     DigestEvent,
@@ -39,7 +40,6 @@ from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
     Ack,
     BeginRequest,
-    Encoding,
     Grant,
     HistoryPage,
     HistoryRequest,
@@ -169,7 +169,7 @@ class JobSession:
                 reply = self._take_grant() or self._begin_step(state)
                 if isinstance(reply, Ack):
                     return self._finish_step(reply)
-                encoding = Encoding.INT8 if Encoding.INT8 in reply.encodings else Encoding.FLOAT16
+                encoding = select_encoding(reply.encodings)
                 if (step := state.compute_step(reply.seed, encoding)) is None:
                     return StepResult(StepStatus.IDLE)
                 pending.upload = self._prepare_upload(reply, step)

@@ -231,7 +231,7 @@ class FrontState(DeviceState):
         self._uploads.discard_uploads()
         super().commit_records(records)
         self._apply_records(records)
-        self._runtime.prepare_front(self.front)
+        self.front.add_pending_updates()  # Otherwise they add to the latency of the next step.
         self.packer.record_passes(key for record in records for key in record.segment_keys)
         self.packer.record_markers(record.pass_marker for record in records)
         if markers := list(_select_markers(records)):

@@ -4,13 +4,11 @@
 |---------------------|----------------------------------------------------------------------------|
 | `bundle.json`       | `BundleManifest`                                                           |
 | `front.onnx`        | The front's blocks, without their weights                                  |
-| `front-int8.onnx`   | Optional: the same with int8 products; see `device.int8_front`             |
 | `front.safetensors` | The float32 base value of each tensor in `BundleManifest.tensors`          |
 | `embedding.npy`     | Frozen `[vocabulary_size, hidden_size]`; see `decode_embedding`            |
 | `tokenizer.json`    | Encode with `add_special_tokens=False`                                     |
 
-Format 2 adds `start_of_text_id` and bfloat16 embeddings. A bundle that needs neither has format 1, which is
-the only one that release 0.2.0 reads.
+Format 2 adds `start_of_text_id` and bfloat16 embeddings. A bundle that needs neither has format 1.
 
 One run of `front.onnx` computes both perturbed passes, so each weight is read once.
 
@@ -48,14 +46,12 @@ BUNDLE_FORMAT_VERSIONS = (1, 2)
 
 MANIFEST_FILE_NAME = "bundle.json"
 GRAPH_FILE_NAME = "front.onnx"
-INT8_GRAPH_FILE_NAME = "front-int8.onnx"
 WEIGHTS_FILE_NAME = "front.safetensors"
 EMBEDDING_FILE_NAME = "embedding.npy"
 TOKENIZER_FILE_NAME = "tokenizer.json"
 BUNDLE_FILE_NAMES = (
     MANIFEST_FILE_NAME,
     GRAPH_FILE_NAME,
-    INT8_GRAPH_FILE_NAME,
     WEIGHTS_FILE_NAME,
     EMBEDDING_FILE_NAME,
     TOKENIZER_FILE_NAME,
@@ -67,12 +63,6 @@ POSITIONS_INPUT_NAME = "positions"
 SIGNS_INPUT_NAME = "signs"
 EPSILON_INPUT_NAME = "epsilon"
 ACTIVATIONS_OUTPUT_NAME = "activations"
-
-
-def list_file_names(bundle_directory: Path) -> list[str]:
-    """Return the names of the required files, and of the optional file if bundle_directory has it."""
-    has_int8_graph = (bundle_directory / INT8_GRAPH_FILE_NAME).exists()
-    return [name for name in BUNDLE_FILE_NAMES if has_int8_graph or name != INT8_GRAPH_FILE_NAME]
 
 
 def compute_base_digest(get_sha256: Callable[[str], str]) -> str:

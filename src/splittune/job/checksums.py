@@ -17,6 +17,7 @@ from splittune.job.settings import JobDirectory
 from splittune.protocol.access import ACCESS_RULES_FILE_NAME, read_access_rules
 
 _FILE_NAME = "checksums.json"
+_UNUSED_FILE_NAME = "front-int8.onnx"  # The checksums of release 0.3.1 list it. Nothing reads it.
 REMEDY = "restore it from another copy of the job"
 
 
@@ -43,7 +44,7 @@ def verify_job_files(job: JobDirectory) -> None:
     )
     checksums = _read_checksums(job.path / _FILE_NAME)
     for path in (job.path / name for name in checksums):
-        if not path.exists() and path.name != bundle.INT8_GRAPH_FILE_NAME:
+        if not path.exists() and path.name != _UNUSED_FILE_NAME:
             raise DamagedFileError(f"{path} is missing; {REMEDY}")
     for name, path in _list_files(job).items():
         _verify_checksum(path, checksums.get(name))
@@ -70,7 +71,6 @@ def _verify_checksum(path: Path, expected_sha256: str | None) -> None:
 
 def _list_files(job: JobDirectory) -> dict[str, Path]:
     paths = [job.back_weights_path, job.bundle_directory / bundle.GRAPH_FILE_NAME]
-    paths += job.bundle_directory.glob(bundle.INT8_GRAPH_FILE_NAME)  # An operator may delete it.
     paths += filter(Path.is_file, job.huggingface_directory.rglob("*"))
     if job.load_settings().architecture.has_learned_positions:
         paths.append(job.position_weights_path)

@@ -5,7 +5,6 @@ from pathlib import Path
 
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
-from splittune.job.bundle import INT8_GRAPH_FILE_NAME
 from splittune.job.checksums import REMEDY, has_checksums
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
@@ -33,9 +32,8 @@ def compare_job_files(
         if not any(map(path.is_relative_to, paths)):
             continue
         if not path.exists():
-            if path.name != INT8_GRAPH_FILE_NAME:  # An operator may delete it.
-                raise InvalidInputError(f"{source_path / name} is missing, but a server has it; {REMEDY}")
-        elif hash_file(path) != sha256:
+            raise InvalidInputError(f"{source_path / name} is missing, but a server has it; {REMEDY}")
+        if hash_file(path) != sha256:
             raise InvalidInputError(
                 f"{source_path / name} differs from a server's copy, which has {sha256=}; one is damaged, "
                 "unless you have edited the file and must copy it to the servers"

@@ -8,15 +8,22 @@ rounding error of the plus pass is common to both losses.
 
 import functools
 import math
+from collections.abc import Collection
 
 import numpy as np
 import numpy.typing as npt
 
 from splittune.protocol.messages import Encoding, StepPayload
 
+SUPPORTED_ENCODINGS = (Encoding.FLOAT16,)  # In the order of a device's preference.
 GROUP_SIZE = 64
 MIN_SCALE = 2.0**-40  # Keeps subnormal numbers, which are slow, out of the pool's arithmetic.
 _MAX_INT8_VALUE = np.float32(127)
+
+
+def select_encoding(granted_names: Collection[str]) -> Encoding:
+    """Return the preferred encoding among those that a grant lists. Every pool accepts float16."""
+    return next((encoding for encoding in SUPPORTED_ENCODINGS if encoding in granted_names), Encoding.FLOAT16)
 
 
 def get_row_size(encoding: Encoding, hidden_size: int) -> int:

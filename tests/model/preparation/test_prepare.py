@@ -266,15 +266,6 @@ def test_missing_model_file_is_reported_in_one_line(tmp_path, pattern, message):
     assert "\n" not in str(error.value)
 
 
-@pytest.mark.parametrize(("model_type", "has_graph"), [("gpt_neox", True), ("llama", False), ("opt", False)])
-def test_only_families_with_precise_scalars_get_the_int8_graph(tmp_path, model_type, has_graph):
-    options = PrepareOptions(model=save_model(build_model(model_type), tmp_path / "source"))
-
-    job = prepare_job(options, tmp_path / "job")
-
-    assert (job.bundle_directory / "front-int8.onnx").exists() == has_graph
-
-
 @pytest.mark.parametrize(
     ("section", "name", "value"),
     [

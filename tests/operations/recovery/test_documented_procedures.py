@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from splittune.cli.main import main
 from splittune.common.errors import SplittuneError
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
-from splittune.job.bundle import INT8_GRAPH_FILE_NAME
 from splittune.job.checksums import write_checksums
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.preparation.settings_files import write_settings
@@ -325,7 +324,6 @@ def test_backup_refuses_a_damaged_job_and_servers_of_two_histories(machines, cap
         assert str(job.back_weights_path) in capsys.readouterr().err
         (job.path / "checksums.json").unlink(missing_ok=True)  # As in a job of release 0.3.0.
     job.back_weights_path.write_bytes(content)
-    (job.bundle_directory / INT8_GRAPH_FILE_NAME).unlink()  # It is optional.
     assert main([*command, f"--url={pool.urls[0]}"]) == 0
 
     pool.kill_server(1)

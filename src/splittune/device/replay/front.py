@@ -66,7 +66,6 @@ class Front:
         """
         self.manifest = manifest
         self.is_intact = True  # False after an exception during an update. Reading the weights then raises.
-        self.last_seed = 0  # Of the latest `apply_steps`.
         self._base_file = CheckedFile(base_weights) if isinstance(base_weights, Path) else base_weights
         self._thread_count = thread_count
         self._weights: dict[str, Float32Array] = {}
@@ -102,7 +101,6 @@ class Front:
         """Apply (seed, scalar) pairs in order. The result does not depend on when the weights are read."""
         rule = self._step_rule
         for seed, scalar in steps:
-            self.last_seed = seed
             self._updates.append(Update(seed, rule.compute_next_coefficient(float(scalar))))
             # A batch ends at the next weight decay. Its signs take 50 MB for a front of 100M weights.
             if rule.step_count % DECAY_INTERVAL_STEPS == 0:
@@ -113,11 +111,6 @@ class Front:
                     for name, rows, base_values in _read_blocks(self.manifest, self._base_file):
                         decay_weights(self._weights[name][rows], base_values, decay_fraction)
                     self.is_intact = True
-
-    def get_updates(self, after_step_count: int) -> list[Update] | None:
-        """Return the updates that followed after_step_count, or None if they are not the only change."""
-        index = len(self._updates) - (self.step_count - after_step_count)
-        return self._updates[index:] if index >= 0 else None
 
     def iterate_blocks(self) -> Iterator[WeightBlock]:
         """Return the current weights in manifest order. After few steps, this does not allocate `weights`."""

@@ -37,9 +37,7 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
         replace = msgspec.structs.replace
         device_settings = replace(runtime.manifest.device, max_passes_per_note=settings.max_passes_per_note)
         runtime.manifest = replace(runtime.manifest, device=device_settings)
-    runtime.load_base_front(
-        JobDirectory(Path(settings.job_directory)).load_settings().pool.get_upload_encoding()
-    )
+    runtime.load_base_front()
     slots = plan_slots(settings, runtime.manifest.device)
     workers: dict[str, Worker] = {}
     if settings.load_source == "device_processes":

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.job.architecture import ActivationKind, Architecture, WeightShapes
+from splittune.job.architecture import Architecture, WeightShapes
 from splittune.job.device_settings import DeviceSettings
 from splittune.protocol.activations import get_row_size
 from splittune.protocol.messages import Encoding
@@ -27,15 +27,6 @@ def count_parameters(shapes: WeightShapes) -> int:
     return sum(math.prod(shape) for shape in shapes.values())
 
 
-def has_int8_front(architecture: Architecture) -> bool:
-    """Return whether the job's bundle gets the int8 graph, which halves the CPU time of a step.
-
-    It lowered the scalars' correlation with float64 to 0.96 in a gated MLP, and has 3 times the error with
-    ReLU (journal/0210). Add such a model once experiments/front_fidelity.py gives 0.98 for it.
-    """
-    return not architecture.has_gated_mlp and architecture.activation_kind != ActivationKind.RELU
-
-
 def estimate_device_cost(
     architecture: Architecture, cut_layer: int, device: DeviceSettings, encoding: Encoding = Encoding.FLOAT16
 ) -> DeviceCost:
@@ -50,7 +41,7 @@ def estimate_device_cost(
     return DeviceCost(
         trainable_parameter_count=parameter_count,
         memory_bytes=4 * (parameter_count + position_count + activation_count)
-        + 4 * parameter_count  # The base front. The copies for int8 passes, which replace it, are smaller.
+        + 4 * parameter_count  # The base front.
         + _TOKENIZER_BYTES_PER_TOKEN * architecture.vocabulary_size
         + _RUNTIME_BYTES,
         step_flop_count=parameter_count * (2 * 2 * device.mean_step_tokens + 1),

@@ -26,11 +26,10 @@ from splittune.model.families import read_architecture
 from splittune.model.job_weights import save_base_weights, select_embedding_dtype
 from splittune.model.preparation import source_model
 from splittune.model.preparation.calibration import calibrate_max_activation
-from splittune.model.preparation.device_cost import check_device_memory, count_parameters, has_int8_front
+from splittune.model.preparation.device_cost import check_device_memory, count_parameters
 from splittune.model.preparation.export import check_export
 from splittune.model.preparation.export_source import read_export_source
 from splittune.model.preparation.front_graph import export_front_graph
-from splittune.model.preparation.int8_graph import export_int8_graph
 from splittune.model.preparation.settings_files import write_settings
 from splittune.protocol.access import AccessRules, read_access_rules, write_access_rules
 
@@ -116,9 +115,6 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
         source.tokenizer.save(str(staged.bundle_directory / bundle.TOKENIZER_FILE_NAME), pretty=False)
         save_base_weights(staged, architecture, cut_layer, weights, embedding_dtype)
         export_front_graph(architecture, cut_layer, weights, staged.bundle_directory / bundle.GRAPH_FILE_NAME)
-        if has_int8_front(architecture):
-            path = staged.bundle_directory / bundle.INT8_GRAPH_FILE_NAME
-            export_int8_graph(architecture, cut_layer, weights, path)
         settings = JobSettings(
             job_id=uuid.uuid4().hex,
             base_digest=bundle.compute_base_digest(lambda name: hash_file(staged.bundle_directory / name)),

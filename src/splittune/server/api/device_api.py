@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 from splittune.common.checked_file import CheckedFile
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
-from splittune.job.bundle import list_file_names
+from splittune.job.bundle import BUNDLE_FILE_NAMES
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
     BundleFile,
@@ -44,7 +44,7 @@ class DeviceApi:
     def __init__(self, services: Services) -> None:
         self._services = services
         directory = services.job.bundle_directory
-        self._bundle_files = {name: CheckedFile(directory / name) for name in list_file_names(directory)}
+        self._bundle_files = {name: CheckedFile(directory / name) for name in BUNDLE_FILE_NAMES}
         self._validator = PayloadValidator(services.settings)
         self._history_readers: set[int] = set()
         self._current_ledger = SharedCall(services.member.wait_until_current, _ACCESS_CHECK_INTERVAL_SECONDS)
