@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from splittune.cli.main import main
-from splittune.common.credentials import write_credential
 from splittune.device import Device, DeviceOptions
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.emulation.pool.processes import PortReservation, ProcessGroup
@@ -19,7 +18,6 @@ from splittune.protocol.status import JobState
 from tests.server.test_process import wait_until
 from tests.support.jobs import copy_tiny_job
 from tests.support.programs import find_program
-from tests.support.release import get_released_launcher
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 SLOW_SERVER_SCRIPT = """
@@ -58,12 +56,6 @@ NGINX_SITES = {
     "defaults": NGINX_SITE.format(options=""),
     "keep-alive": NGINX_SITE.format(options='proxy_http_version 1.1; proxy_set_header Connection "";'),
     "deploy": (DEPLOY_DIRECTORY / "nginx.conf").read_text(),
-}
-# nginx sends the headers that its configuration sets first, which restores the order of release 0.2.0.
-OTHER_NGINX_SITES = {
-    "header-order": NGINX_SITES["keep-alive"].replace(
-        "proxy_http_version", "proxy_set_header Accept-Encoding $http_accept_encoding; proxy_http_version"
-    )
 }
 
 
@@ -104,9 +96,7 @@ def run_proxy(command, configuration, pool, path, port):
 
 
 def run_nginx(pool, directory, site, port):
-    configuration = NGINX_CONFIGURATION.format(
-        directory=directory, site=(NGINX_SITES | OTHER_NGINX_SITES)[site]
-    )
+    configuration = NGINX_CONFIGURATION.format(directory=directory, site=NGINX_SITES[site])
     configuration = configuration.replace("listen 443", f"listen 127.0.0.1:{port}")
     return run_proxy(["nginx", "-e", "stderr", "-c"], configuration, pool, directory / "nginx.conf", port)
 
@@ -138,38 +128,6 @@ def test_device_and_operator_work_through_nginx(pool, ports, tmp_path, site):
         assert_device_trains_without_retries(pool, ports[0], tmp_path)
         arguments = [f"--job-directory={pool.job.path}", f"--url=https://127.0.0.1:{ports[0]}"]
         assert main(["backup", *arguments, f"--output-directory={tmp_path / 'backup'}"]) == 0
-
-
-@pytest.mark.parametrize(
-    "site",
-    [
-        "keep-alive",
-        pytest.param(
-            "header-order",
-            marks=pytest.mark.xfail(
-                strict=True, raises=TimeoutError, reason="the request equals a direct one (journal/0799)"
-            ),
-        ),
-    ],
-)
-def test_device_of_release_0_2_0_trains_through_nginx_that_adds_no_header(pool, ports, tmp_path, site):
-    def count_events(event_type):
-        return event_path.read_text().count(f'"event":"{event_type}"')
-
-    write_credential(tmp_path / "device.json", pool.secrets.issue_credential(f"released-{site}"))
-    (tmp_path / "notes.txt").write_text("pallet is short\n" * 50)
-    (event_path := tmp_path / "events.jsonl").touch()
-    command = [*get_released_launcher("0.2.0"), "device", f"--url=https://127.0.0.1:{ports[0]}", "--steps=2"]
-    command += [f"--credential={tmp_path / 'device.json'}", f"--notes={tmp_path / 'notes.txt'}"]
-    command += [f"--data-directory={tmp_path / 'state'}", f"--event-file={event_path}"]
-    with run_nginx(pool, tmp_path, site, ports[0]), ProcessGroup() as group:
-        process = group.start_process(command)
-        deadline = time.monotonic() + 300
-        while process.poll() is None and not count_events("timeout") and time.monotonic() < deadline:
-            time.sleep(0.2)
-        if count_events("timeout"):
-            raise TimeoutError(f"the device has recorded a timeout: {event_path.read_text()}")
-        assert (count_events("submit"), process.poll()) == (2, 0)
 
 
 def test_device_trains_through_terminating_haproxy(pool, ports, tmp_path):

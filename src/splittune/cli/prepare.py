@@ -69,12 +69,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="URL",
         help="read the revocations and site limits from this server, not as of the job's last export",
     )
-    parser.add_argument(
-        "--bundle-format-1",
-        action="store_true",
-        help="for devices of release 0.2.0: start notes with the end-of-text token, not the model's own BOS, "
-        "and store a bfloat16 embedding as float32",
-    )
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
     add_notes_arguments(parser)
 
@@ -101,7 +95,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         overrides=overrides,
         access_rules=access_rules,
         device_memory_bytes=arguments.device_memory,
-        uses_bundle_format_1=arguments.bundle_format_1,
         previous_job=arguments.previous_job_directory and JobDirectory(arguments.previous_job_directory),
     )
     _print_summary(prepare_job(options, arguments.job_directory), as_json=arguments.json)
@@ -203,5 +196,3 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
         f"  Server memory   {server_cost.describe_memory()}\n"
         f"  Server disk     {server_cost.describe_disk()}"
     )
-    if settings.bundle_format_version > 1:
-        print("  Device release  0.3.0 or later; for older devices, prepare with --bundle-format-1")

@@ -12,9 +12,9 @@ from splittune.model.transformer import Weights
 from splittune.model.weight_arrays import WeightSource, load_base_arrays, load_front_arrays
 
 
-def select_embedding_dtype(embedding: Tensor, *, allows_bfloat16: bool) -> torch.dtype:
+def select_embedding_dtype(embedding: Tensor) -> torch.dtype:
     """Return the smallest type that holds the float32 embedding exactly."""
-    dtypes = (torch.float16, torch.bfloat16) if allows_bfloat16 else (torch.float16,)
+    dtypes = (torch.float16, torch.bfloat16)
     exact_dtypes = (dtype for dtype in dtypes if torch.equal(embedding.to(dtype).float(), embedding))
     return next(exact_dtypes, torch.float32)
 

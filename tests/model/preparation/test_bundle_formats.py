@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 import torch
 import transformers
+from msgspec import UNSET
+from msgspec.structs import replace
 from safetensors.torch import load_file
 
 from splittune.device import FrontRuntime
@@ -14,9 +16,9 @@ from splittune.engine.gradient_limits import build_calibration_steps
 from splittune.model.generation import sample_notes
 from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
+from splittune.model.preparation.settings_files import write_settings
 from splittune.model.preparation.source_model import load_tokenizer, update_json_file
 from splittune.model.weight_arrays import load_base_arrays, open_base_arrays
-from splittune.protocol.access import AccessRules
 from tests.support.models import END_OF_TEXT, VOCABULARY_SIZE, build_model, save_model, save_model_with_bos
 
 BOS_ID = VOCABULARY_SIZE
@@ -58,7 +60,10 @@ def test_start_token_of_a_tokenizer_that_prepends_none(tmp_path, bos_token, conf
 
 def test_format_1_job_and_its_successor_start_notes_with_the_end_of_text_token(tmp_path):
     source = save_model_with_bos(tmp_path / "source", chat_template="{{ bos_token }}")
-    job = prepare_job(PrepareOptions(model=source, uses_bundle_format_1=True), tmp_path / "job")
+    job = prepare_job(PrepareOptions(model=source), tmp_path / "job")
+    # Releases up to 0.2.0 ignored the model's BOS.
+    settings = replace(job.load_settings(), bundle_format_version=1, start_of_text_id=UNSET)
+    write_settings(job, settings)
     write_model(job, load_file(job.back_weights_path), tmp_path / "model")
 
     successor = prepare_job(PrepareOptions(model=str(tmp_path / "model")), tmp_path / "successor")
@@ -70,10 +75,11 @@ def test_format_1_job_and_its_successor_start_notes_with_the_end_of_text_token(t
         assert FrontRuntime(prepared.bundle_directory).tokenizer.encode_segments("a", 256)[0][0] == 0
 
 
-def test_bfloat16_embedding_takes_half_the_bytes_and_changes_no_value(tmp_path):
+def test_bfloat16_embedding_takes_half_the_bytes_and_changes_no_value(tmp_path, monkeypatch):
     source = save_bfloat16_model(tmp_path / "source")
     job = prepare_job(PrepareOptions(model=source), tmp_path / "job")
-    float32_job = prepare_job(PrepareOptions(model=source, uses_bundle_format_1=True), tmp_path / "float32")
+    monkeypatch.setattr("splittune.model.preparation.prepare.select_embedding_dtype", lambda _: torch.float32)
+    float32_job = prepare_job(PrepareOptions(model=source), tmp_path / "float32")
 
     def compute_activations(bundle_directory):
         front = replay_front(bundle_directory, [(1, 0.5), (2, -3.0)])
@@ -99,18 +105,6 @@ def test_mapped_16_bit_embedding_gives_the_same_calibration(tmp_path, family, dt
 
     assert mapped_weights["embedding.weight"].itemsize == 2
     assert steps == build_calibration_steps(settings.architecture, settings.cut_layer, load_base_arrays(job))
-
-
-def test_successor_keeps_format_1_if_only_its_size_would_gain(tmp_path):
-    source = save_bfloat16_model(tmp_path / "source")
-    job = prepare_job(PrepareOptions(model=source, uses_bundle_format_1=True), tmp_path / "job")
-    rules = AccessRules(source_job_id=job.load_settings().job_id)
-
-    successor = prepare_job(
-        PrepareOptions(model=source, previous_job=job, access_rules=rules), tmp_path / "b"
-    )
-
-    assert read_manifest(successor)["format_version"] == 1
 
 
 def test_float16_embedding_stays_in_format_1(tmp_path):

@@ -49,8 +49,6 @@ class PrepareOptions:
     texts: Sequence[str] = ()  # Sample notes that decide which tokens a trimmed vocabulary keeps.
     overrides: Mapping[str, Any] = field(default_factory=dict)  # Such as {"training": {"token_budget": 1}}.
     device_memory_bytes: int | None = None
-    # Keeps the bundle in format 1, at the cost of the model's own BOS and of a bfloat16 embedding's size.
-    uses_bundle_format_1: bool = False
     # The new job starts from this job's settings and copies its secrets, so credentials stay valid.
     previous_job: JobDirectory | None = None
     # The revocations and site limits of previous_job. None selects those that `export` saved in it.
@@ -88,14 +86,8 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     for name in architecture.get_block_shapes(range(cut_layer)):
         weights[name] = (weights[name] / COEFFICIENT_QUANTUM).round_().mul_(COEFFICIENT_QUANTUM)
     start_id, end_id = source.get_delimiters()
-    if options.uses_bundle_format_1:
-        start_id = end_id
     max_activation = calibrate_max_activation(architecture, cut_layer, weights, start_id)
-    # The devices of previous_job may read only format 1, and a smaller download is no reason to lose them.
-    keeps_format_1 = options.uses_bundle_format_1 or (
-        previous is not None and previous.bundle_format_version == 1 and start_id == end_id
-    )
-    embedding_dtype = select_embedding_dtype(weights["embedding.weight"], allows_bfloat16=not keeps_format_1)
+    embedding_dtype = select_embedding_dtype(weights["embedding.weight"])
 
     job = JobDirectory(job_directory)
     with stage_directory(job_directory, job.settings_path.name) as staging_directory:

@@ -16,7 +16,7 @@ _PREFERENCE_PATTERN = re.compile(rf"(^|,)\s*{PROGRESS_PREFERENCE}\s*($|[,;])", r
 def can_receive_heartbeats(request: web.BaseRequest) -> bool:
     """Return False if the request has passed a proxy, since many take `102` for the final response.
 
-    A proxy shows in the HTTP version, in its own headers, or by replacing or moving those of the client.
+    A proxy shows in the HTTP version, in its own headers, or by replacing the client's `Connection`.
     """
     headers = request.headers
     connection = headers.get("Connection")
@@ -24,20 +24,7 @@ def can_receive_heartbeats(request: web.BaseRequest) -> bool:
         request.version >= HttpVersion11
         and headers.get(SENT_CONNECTION_HEADER, connection) == connection
         and not ("Via" in headers or "Forwarded" in headers or "X-Forwarded-For" in headers)
-        and (SENT_CONNECTION_HEADER in headers or not _has_moved_content_length(request))
     )
-
-
-def _has_moved_content_length(request: web.BaseRequest) -> bool:
-    """Return whether nginx has forwarded a request of release 0.2.0, which has no `Sent-Connection`.
-
-    That release's `http.client` sends `Accept-Encoding: identity` before `Content-Length`. nginx sends
-    `Content-Length` before the headers that it copies.
-    """
-    if request.headers.get("Accept-Encoding") != "identity":
-        return False
-    names = [name.lower() for name in request.headers]
-    return "content-length" in names[: names.index("accept-encoding")]
 
 
 def prefers_heartbeats(request: web.BaseRequest) -> bool:
