@@ -45,8 +45,15 @@ def test_csv_variants_give_the_same_credentials(run_enroll, tmp_path, content):
     ("rows", "cause"),
     [
         ("", "lists no device"),
-        ("a,Leeds\n,Leeds", "line 3: device_id=''"),
-        ("a,Leeds\nTotal: 1,", "line 3: device_id='Total: 1' has an empty site"),
+        ("a,Leeds\n,Leeds", "line 3: the device id is empty or NULL"),
+        ("a,Leeds\nTotal: 1,", "line 3: device_id='Total: 1' has an empty or NULL site"),
+        ("a,Leeds\nNULL,Leeds", "line 3: the device id is empty or NULL"),
+        ("a,Leeds\nb,NULL", "line 3: device_id='b' has an empty or NULL site"),
+        ("a,Leeds\nb,\\N", "line 3: device_id='b' has an empty or NULL site"),
+        ("a,Leeds\nb", "line 3: the row has 1 fields"),
+        ("a,Leeds\nb,LEEDS", "site='LEEDS', which differs from site='Leeds' only in case"),
+        ("a,Dock 4\nb,dock4", "site='dock4', which differs from site='Dock 4' only in case"),
+        ("a,Leeds\nb,\uff2ceeds.", "differs from site='Leeds'"),
         ("a,Leeds\na,York", "line 3: device_id='a' has site='York'"),
         ("a,Leeds\n17.0,York", "line 3: device_id='17.0' is an integer that was saved as a decimal"),
         ("a\u200c,Leeds", "line 2: device_id='a\\u200c' must be"),
@@ -61,6 +68,22 @@ def test_invalid_csv_enrolls_no_device(run_enroll, tmp_path, capsys, rows, cause
     assert code != 0
     assert device_sites == {}
     assert cause in capsys.readouterr().err
+
+
+def test_null_site_takes_the_default_site(run_enroll, tmp_path):
+    (tmp_path / "devices.csv").write_text("device_id,site\na,Leeds\nb,NULL\nc,#N/A\n")
+
+    code, device_sites = run_enroll(f"--csv={tmp_path}/devices.csv", "--site=York")
+
+    assert (code, device_sites) == (0, {"a": "Leeds", "b": "York", "c": "York"})
+
+
+def test_second_spelling_of_an_enrolled_site_is_refused(run_enroll, capsys):
+    run_enroll("--device-id=a", "--site=Leeds")
+
+    assert run_enroll("--device-id=b", "--site=leeds")[1] == {"a": "Leeds"}
+    assert "differs from site='Leeds'" in capsys.readouterr().err
+    assert run_enroll("--device-id=b", "--site=Leeds") == (0, {"a": "Leeds", "b": "Leeds"})
 
 
 def test_decimal_names_joiners_and_wide_spaces_are_valid(run_enroll, tmp_path):

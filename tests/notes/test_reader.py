@@ -30,9 +30,9 @@ def parse_notes(content, path, **options):
     ("name", "content"),
     [
         ("a.csv", 'text,device_id,site\n"bin 4, empty",7,north\nパレット破損\u2028x,,\n'),
-        ("a.CSV", "Export\n\n Text ;Device ID;SITE;\nbin 4, empty; 7;north;\n;;\n\nパレット破損\u2028x"),
+        ("a.CSV", "Export\n\n Text ;Device ID;SITE;\nbin 4, empty; 7;north;\n;;\n\nパレット破損\u2028x;;"),
         ("a.txt", 'Export\nsite\tdevice_id\ttext\nnorth\t7\t"bin 4, empty"\n\t\tパレット破損\u2028x\n'),
-        ("a.csv", 'sep=;\ntext;device_id;site\nbin 4, empty;="7";"=""north"""\nパレット破損\u2028x'),
+        ("a.csv", 'sep=;\ntext;device_id;site\nbin 4, empty;="7";"=""north"""\nパレット破損\u2028x;;'),
         (
             "a.jsonl",
             '{"text": "bin 4, empty", "device_id": 7.0, "site": "north"}\n{"text": NaN}\n'
@@ -67,20 +67,11 @@ def test_single_column_keeps_punctuation(name, header):
         ("a.txt", b"ok\ncaf\xe9\n", "a.txt, line 2: byte 0xe9 is not valid UTF-8"),
         ("a.txt", b"okay\nx\0", "a.txt, line 2: contains a NUL byte"),
         ("a.txt", b"caf\xe9", "--encoding cp1252"),
-        ("a.csv.gz", gzip.compress(b"text\nx\n", mtime=0), "the file is a gzip archive"),
+        ("a.csv.gz", gzip.compress(b"text\nx\n", mtime=0), "save the file as CSV, JSON Lines or plain text"),
         ("a.txt", b"device_id\tnote\nx\ty\n", "a.txt, line 1: .* a row of a table.* --notes-format csv"),
-        ("a.tsv", b'site\ttext\nx\t"wet box\ny\tok\nz\tpipe 12"\n', "line 2: .* quote joins .* to line 4"),
-        ("a.csv", b'site,text\nx,"wet box\nz,pipe 12"\n', "line 2: .* quote joins .* to line 3"),
-        ("a.txt", "ok\r\n".encode("utf-16") + b"torn\r\n", "line 2: text in another encoding was appended"),
-        *(
-            ("a.txt", "ok\n".encode("utf-16") + line.encode(), "line 2: text in another encoding was")
-            for line in ["torn pallet\n", "carton endommagé\n", "boîte cassée.\n", "zwei Stück\n", "20 €.\n"]
-        ),
         ("a.txt", b'ok\n"12"" pipe"\n', "line 2: .* looks like a quoted cell; add the header 'text'"),
-        ("a.txt", 'ok\r\n"two\nlines"\r\n'.encode("utf-16"), "line 2: .* looks like a quoted cell"),
-        ("a.txt", '"wet, torn"\r\n'.encode("utf-16"), "line 1: .* looks like a quoted cell"),
-        ("a.txt", b"{\\rtf1\\ansi\nbin 4}", "line 1: the file is in Rich Text Format"),
-        ("a.xls", b"<HTML><table>", "line 1: the file is an HTML page"),
+        ("a.txt", b"{\\rtf1\\ansi\nbin 4}", "line 1: .* looks like an RTF"),
+        ("a.xls", b"<HTML><table>", "line 1: .* or HTML document"),
         ("a.txt", b"17\tbin 4 empty\n", "a.txt, line 1: .* looks like a row of a table"),
         ("a", b"Export\ndevice_id;site\n", "a, line 2: .* looks like a row of a table"),
         ("a.log", b'\n{"text": "x"}\n', "a.log, line 2: .* looks like JSON.* --notes-format json"),
@@ -214,48 +205,6 @@ def test_unnamed_columns_changed_headers_and_null_rows_give_the_notes(name, cont
 
 
 @pytest.mark.parametrize(
-    "content",
-    ['id,count,text\n17,2,"torn\n17,1,bolt 12"\n', 'id,text,comment\n1,"torn,\n2,bolt 12",\n'],
-)
-def test_stray_quote_beside_numeric_or_empty_columns_is_an_error(content):
-    with pytest.raises(InvalidInputError, match="a quote joins the rows"):
-        parse_notes(content.encode(), Path("a.csv"))
-
-
-def test_row_that_may_be_a_header_with_a_moved_text_column_is_an_error():
-    with pytest.raises(InvalidInputError, match="line 3: the row may be data, or a header"):
-        parse_notes(b"id,picker,text\n1,Ann,first\nid,text,operator\n2,second,Bob\n", Path("a.csv"))
-
-
-def test_quoted_lines_with_a_comma_of_prose_are_one_note():
-    text = "pallet damaged\nbins A1,A2\ntold Bob, twice"
-    assert parse_notes(f'id,text\n1,"{text}"\n'.encode(), Path("a.csv")) == [Note(text)]
-
-
-@pytest.mark.xfail(strict=True, reason="the bytes are also valid text in that encoding (journal/0972)")
-@pytest.mark.parametrize(
-    ("encoding", "text", "utf8_text"),
-    [
-        *(("cp1252", "café", text) for text in ("voilà", "5 €", "torn ✓", "нет")),
-        ("latin-1", "Malmö", "Straße"),
-        ("cp1251", "нет", "да"),
-        ("gbk", "货位", "破损"),
-    ],
-)
-@pytest.mark.parametrize(
-    ("name", "template"),
-    [
-        ("a.txt", b"ok\n%b\n%b"),
-        ("a.csv", b"text\r\n%b\r\n%b\r\nok\r\n"),
-        ("a.json", b'[\n"%b",\n"%b"]'),
-    ],
-)
-def test_utf8_line_in_another_encoding_is_an_error(name, template, encoding, text, utf8_text):
-    with pytest.raises(InvalidInputError, match=f"{name}, line 3: .* is UTF-8, but encoding='{encoding}'"):
-        parse_notes(template % (text.encode(encoding), utf8_text.encode()), Path(name), encoding=encoding)
-
-
-@pytest.mark.parametrize(
     ("encoding", "text"),
     [
         *(("cp1252", text) for text in ("NESTLÉ® NESCAFÉ®", "Fuß…", "CASSÉ\xa0!", "«\xa0cassé\xa0»")),
@@ -264,9 +213,11 @@ def test_utf8_line_in_another_encoding_is_an_error(name, template, encoding, tex
         ("cp1252", "AMANHÃ…"),
         ("gbk", "状态"),
         ("gbk", "A1位"),
+        ("cp1252", "cafÃ©"),
         ("utf-8", "cafÃ©"),
+        ("utf-16-le", "\u6f74\u6e72\u0a0d"),
         ("utf-16-le", "\ua9c3"),
     ],
 )
-def test_text_that_resembles_utf8_is_read_in_its_encoding(encoding, text):
+def test_bytes_are_read_in_the_named_encoding(encoding, text):
     assert parse_notes(text.encode(encoding), Path("a.txt"), encoding=encoding) == [Note(text)]

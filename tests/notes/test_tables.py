@@ -1,65 +1,118 @@
-"""Tables in which a row may be a header, or a quote may join rows."""
+"""RFC 4180, and the dialects in which databases export a table."""
+
+import csv
+import io
+import random
 
 import pytest
 
 from splittune.common.errors import InvalidInputError
+from splittune.notes.formats import NotesFormat
+from splittune.notes.reader import Note, NotesReader
 from tests.notes.test_reader import parse_notes
+
+TEXTS = ['cut to 6" by hand', "two\nlines", "wet, torn", "C:\\new", "a\tb", '"fragile"']
+# Each export has TEXTS at the site north, with one NULL note.
+EXPORTS = {
+    "backslash": (
+        '"text","site"\n"cut to 6\\" by hand","north"\n"two\\\nlines","north"\n\\N,"north"\n'
+        '"wet, torn","north"\n"C:\\\\new","north"\n"a\tb","north"\n"\\"fragile\\"","north"\n'
+    ),
+    "unquoted-backslash": (
+        'text\tsite\ncut to 6" by hand\tnorth\ntwo\\r\\nlines\tnorth\n\\N\tnorth\nwet, torn\tnorth\n'
+        'C:\\\\new\tnorth\na\\tb\tnorth\n"fragile"\tnorth\n'
+    ),
+    "standard": (
+        'text\tsite\n"cut to 6"" by hand"\tnorth\n"two\nlines"\tnorth\nNULL\tnorth\nwet, torn\tnorth\n'
+        'C:\\new\tnorth\n"a\tb"\tnorth\n"""fragile"""\tnorth\n'
+    ),
+}
 
 
 @pytest.fixture
 def parse_texts(tmp_path):
-    return lambda content: [note.text for note in parse_notes(content.encode(), tmp_path / "a.csv")]
+    return lambda content, name="a.csv", **options: [
+        note.text for note in parse_notes(content.encode(), tmp_path / name, **options)
+    ]
 
 
-def mark_as_valid_csv(content):
-    mark = pytest.mark.xfail(strict=True, reason="a correct writer produces the same bytes (journal/0803)")
-    return pytest.param(content, marks=mark)
-
-
-@pytest.mark.parametrize("header", ["text,time", "Text,created_at", mark_as_valid_csv("text,Created at")])
-def test_header_that_shares_only_a_moved_text_column_is_an_error(parse_texts, header):
-    with pytest.raises(InvalidInputError, match="line 3: the row may be data, or a header"):
-        parse_texts(f"id,text\n1,bin empty\n{header}\npallet damaged,12:30\n")
+@pytest.mark.parametrize("dialect", EXPORTS)
+def test_export_is_refused_without_its_dialect_and_read_with_it(parse_texts, dialect):
+    with pytest.raises(InvalidInputError, match=rf"line \d: .*--csv-dialect.* {dialect} "):
+        parse_texts(EXPORTS[dialect])
+    assert parse_texts(EXPORTS[dialect], csv_dialect=dialect) == TEXTS
 
 
 @pytest.mark.parametrize(
-    "rows",
-    [["text,ok", "text,done"], ["voice,ok", "text,bin empty", "text,done"], ["voice,ok", "voice,text"]],
+    ("content", "dialect", "expected_texts"),
+    [
+        ('text,site\n"C:\\\\bins",x\n', "backslash", ["C:\\bins"]),
+        ('text,site\n"two\\\nlines",x\n', "backslash", ["two\nlines"]),
+        ("site\ttext\nx\ttwo\\\nlines\n", "unquoted-backslash", ["two\nlines"]),
+        ("text\ntwo\\nlines\n\\\\N\n", "unquoted-backslash", ["two\nlines", "\\N"]),
+        ("text,site\nwet\\, torn,x\n", "unquoted-backslash", ["wet, torn"]),
+        ('site\ttext\nx\t"wet\ny\tpipe 12"\n', "unquoted", ['"wet', 'pipe 12"']),
+        ('text|site\n"wet" box|x\n', "unquoted", ['"wet" box']),
+    ],
 )
-def test_column_with_the_value_text_is_data(parse_texts, rows):
-    assert parse_texts("\n".join(["type,text", *rows])) == [row.partition(",")[2] for row in rows]
+def test_one_value_of_another_dialect_is_refused_without_it(parse_texts, content, dialect, expected_texts):
+    with pytest.raises(InvalidInputError, match=rf"line 2: .*--csv-dialect.* {dialect} "):
+        parse_texts(content, "a.tsv")
+    assert parse_texts(content, "a.tsv", csv_dialect=dialect) == expected_texts
+
+
+@pytest.mark.parametrize("dialect", EXPORTS)
+def test_export_that_grows_by_single_bytes_gives_its_notes(tmp_path, dialect):
+    reader = NotesReader(tmp_path / "a.csv", NotesFormat(csv_dialect=dialect))
+    content = EXPORTS[dialect].replace("\\r\\n", "\\\n").encode()
+    notes = [
+        note for byte in content for note in reader.read_notes(io.BytesIO(bytes([byte])), is_complete=False)
+    ]
+    assert [note.text for note in notes] == TEXTS
+
+
+@pytest.mark.parametrize("null", ["NULL", "\\N", "#N/A", " NULL "])
+def test_null_is_an_empty_value(tmp_path, null):
+    content = f"text,device_id,site\n{null},h1,north\nNULL scan,{null},{null}\n"
+    assert parse_notes(content.encode(), tmp_path / "a.csv") == [Note("NULL scan")]
+    assert parse_notes(f"{null}\nNULL scan\n".encode(), tmp_path / "a.txt") == [Note("NULL scan")]
 
 
 @pytest.mark.parametrize(
     "content",
     [
-        'id,text\n1,"fragile, top\n2,bin empty\n3,pipe 12"\n',
-        'text;site\n"fragile;north\nwet; pipe 12";south\n',
-        mark_as_valid_csv('id,text\n1,"fragile\n2,4 pipes of 12"\n'),
+        "text,site\n----,----\nbin empty,north\n---,north\n\n(2 rows affected)\n",
+        "text     \n---------\nbin empty\n---\n\n(2 rows affected)\n",
+        "text|site\nbin empty|north\n---|north\n(2 rows)\n",
     ],
 )
-def test_stray_quote_among_notes_that_contain_the_delimiter_is_an_error(parse_texts, content):
-    with pytest.raises(InvalidInputError, match="a quote joins the rows"):
-        parse_texts(content)
+def test_underline_and_row_count_are_not_notes(parse_texts, content):
+    assert parse_texts(content) == ["bin empty", "---"]
 
 
-@pytest.mark.parametrize("text", ["damaged, wet\nbins A1,A2", "short, again\n1,000 cases"])
-def test_quoted_prose_with_a_delimiter_in_each_line_is_one_note(parse_texts, text):
-    assert parse_texts(f'id,text\n1,"{text}"\n') == [text]
+@pytest.mark.parametrize("delimiter", [",", ";"])
+def test_output_of_a_standard_writer_is_read_exactly(parse_texts, delimiter):
+    generator = random.Random(0)
+    fragments = ["text", "bin", "2", ",", ", ", ";", '"', "\n", "\t", "y\\n", "\\\\host\\share"]
+    texts = [f"<{''.join(generator.choices(fragments, k=6))}>" for _ in range(2000)]
+    output = io.StringIO()
+    csv.writer(output, delimiter=delimiter).writerows([("id", "text"), *enumerate(texts)])
+    assert parse_texts(output.getvalue()) == texts
 
 
 @pytest.mark.parametrize(
-    ("template", "text"),
+    ("content", "expected_texts"),
     [
-        ('id,text\n1,"{}"\n', "carton wet, reweighed\n2,5 kg missing"),
-        ('id,text\n1,"{}"\n', "carton wet, reweighed\nA1,A2 empty"),
-        ('id,text\n1,"{}"\n', "torn\n2,5 kg missing\n12:30,checked by Bob"),
-        ('id,text,site\n1,"{}",north\n', "2,5 kg missing\nbolts,nuts missing"),
-        ('text;site\n"{}";north\n', "see 3;4\nwet; torn"),
+        ('id,text\n1,"fragile\n2,4 pipes of 12"\n', ["fragile\n2,4 pipes of 12"]),
+        ("id,text\n1,bin empty\ntext,Created at\n", ["bin empty", "Created at"]),
+        ("type,text\nvoice,ok\ntext,done\nvoice,text\n", ["ok", "done", "text"]),
+        ("id,picker,text\n1,Ann,first\nid,text,operator\n2,second,Bob\n", ["first", "second"]),
+        ("text,site,,\nfirst,north\nsecond,north,,\n", ["first", "second"]),
+        ("text\nsaved in C:\\temp\n", ["saved in C:\\temp"]),
     ],
 )
-def test_quoted_prose_whose_lines_do_not_fit_the_columns_is_one_note(parse_texts, template, text):
-    assert parse_texts(template.format(text)) == [text]
+def test_valid_csv_has_its_standard_reading(parse_texts, content, expected_texts):
+    assert parse_texts(content) == expected_texts
 
 
 @pytest.mark.parametrize(
@@ -68,36 +121,14 @@ def test_quoted_prose_whose_lines_do_not_fit_the_columns_is_one_note(parse_texts
         "text;device_id;site\nbin empty;h1;north\npallet damaged,h1,north\n",
         "text;site\nbin empty;north\ntext,site\npallet damaged,north\n",
         "id,text,comment\n1,ok,\n2,bin 4 empty, picked from reserve,\n",
-        "id,text,comment\n1,ok,\n2,box wet,  torn,\n",
-        "id;text;comment\n1;ok;\n2;carton humide ; a retourner;\n",
-        'id,text,comment\n1,ok,\n2,label says, "fragile",\n',
-        pytest.param(
-            "id,text,site\n1,line one\nline two,north\n",
-            marks=pytest.mark.xfail(strict=True, reason="rows may omit their last fields (journal/1101)"),
-        ),
+        "id,text,comment\n1,ok,\n2,bins A1,A2 empty,\n",
+        "text,\nok,\nwet, torn\n",
+        "id,text,site\n\n1,line one\nline two,north\n",
     ],
 )
-def test_row_that_is_split_wrongly_is_an_error(parse_texts, content):
+def test_row_of_another_width_is_an_error(parse_texts, content):
     with pytest.raises(InvalidInputError, match=r"line 3: the row has \d fields"):
         parse_texts(content)
-
-
-@pytest.mark.parametrize(
-    ("template", "text"),
-    [
-        ("text;site\n{}\n", "wet, torn"),
-        ("text;device_id;site\n{}\n", "2,5 kg missing"),
-        ('text;site\n"{}"\n', "bins A1,A2"),
-        ("id,text,comment\n1,{},ok,,\n", "torn"),
-        ("id, text, comment\n1, {}, ok,\n", "torn"),
-        ("text,site,\n{}, north,\n", "torn"),
-        ('id,text,comment\n1,"{}", ok,\n', "wet, torn"),
-        ('id,text,comment\n1,{},"box torn, rewrapped",\n', "torn"),
-        ('id,text,comment\n1,{},ok,\n2,,"wet, torn",\n', "torn"),
-    ],
-)
-def test_row_may_omit_or_add_empty_fields(parse_texts, template, text):
-    assert parse_texts(template.format(text)) == [text]
 
 
 def test_unused_column_may_fill_the_limit_of_a_row(parse_texts):

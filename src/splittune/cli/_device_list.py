@@ -7,7 +7,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import parse_name
 from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.notes.tables import CsvParser
-from splittune.notes.text_files import build_line_error
+from splittune.notes.text_files import build_line_error, read_lines
 
 # How a spreadsheet saves a long number, such as an IMEI, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
@@ -27,7 +27,7 @@ def read_device_sites(path: Path, list_format: NotesFormat, default_site: str = 
     for line_number, device_id, row_site in devices:
         site = _parse_name("site", row_site, path, line_number) if row_site else default_site
         if row_site is not None and not site:
-            cause = f"{device_id=} has an empty site; fill it in, remove the row or pass --site"
+            cause = f"{device_id=} has an empty or NULL site; fill it in, remove the row or pass --site"
             raise build_line_error(path, line_number, cause)
         if device_sites.setdefault(device_id, site) != site:
             cause = f"{device_id=} has {site=}, but an earlier row has site={device_sites[device_id]!r}"
@@ -53,10 +53,13 @@ def _read_devices(path: Path, list_format: NotesFormat) -> list[tuple[int, str, 
     """Return each row's line number, device id and site; the site is None if the column is absent."""
     devices = []
     _, device_column, site_column = list_format.get_columns()
-    parser = CsvParser(path, device_column, [site_column], "; pass --device-column to name the ids' column")
-    for line_number, row in parser.read_rows(list_format.encoding):
+    hint = "; pass --device-column to name the ids' column"
+    parser = CsvParser(path, [device_column, site_column], list_format.csv_dialect, hint)
+    for line_number, row in parser.parse_rows(read_lines(path, list_format.encoding), is_complete=True):
         if site_column not in row and site_column != DEFAULT_NOTES_FORMAT.site_column:
-            raise build_line_error(path, line_number, f"{site_column=} is not among the columns {list(row)}")
+            raise build_line_error(path, line_number, f"{site_column=} is not among the columns")
+        if not row[device_column]:
+            raise build_line_error(path, line_number, "the device id is empty or NULL; remove the row")
         device_id = _parse_name("device_id", row[device_column], path, line_number)
         if _ROUNDED_NUMBER.fullmatch(device_id):
             cause = f"{device_id=} is a number that a spreadsheet rounded; format the column as text"

@@ -6,6 +6,7 @@ from typing import get_args
 import msgspec
 
 from splittune.notes.formats import DEFAULT_NOTES_FORMAT, FileFormat, NotesFormat
+from splittune.notes.tables import CsvDialect
 
 
 def add_notes_arguments(
@@ -29,20 +30,27 @@ def _add_table_arguments(group: argparse._ArgumentGroup, *, uses_devices: bool, 
     if uses_sites:
         add("--site-column", metavar="NAME", help="column or field of the sites")
     add("--encoding", help="encoding of files without a byte-order mark, such as cp1252")
+    add("--csv-dialect", choices=get_args(CsvDialect), help="how values are quoted and escaped")
     defaults = msgspec.structs.asdict(DEFAULT_NOTES_FORMAT)
     group.set_defaults(notes_format=defaults.pop("file_format"), **defaults)
 
 
 def format_notes_arguments(notes_format: NotesFormat) -> list[str]:
     """Return the arguments that pass notes_format to a command that uses only the notes' text."""
-    arguments = [f"--encoding={notes_format.encoding}", f"--text-column={notes_format.text_column}"]
-    return arguments + ([f"--notes-format={notes_format.file_format}"] if notes_format.file_format else [])
+    values = {
+        "notes-format": notes_format.file_format,
+        "encoding": notes_format.encoding,
+        "csv-dialect": notes_format.csv_dialect,
+        "text-column": notes_format.text_column,
+    }
+    return [f"--{name}={value}" for name, value in values.items() if value]
 
 
 def get_notes_format(arguments: argparse.Namespace) -> NotesFormat:
     return NotesFormat(
         file_format=arguments.notes_format,
         encoding=arguments.encoding,
+        csv_dialect=arguments.csv_dialect,
         text_column=arguments.text_column,
         device_column=arguments.device_column,
         site_column=arguments.site_column,

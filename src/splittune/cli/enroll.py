@@ -2,10 +2,13 @@
 
 import argparse
 import json
+import unicodedata
 from collections import Counter
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from splittune.cli._notes_arguments import add_device_list_arguments, get_notes_format
+from splittune.common.errors import InvalidInputError
 from splittune.common.names import normalize_name
 
 
@@ -31,17 +34,34 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_device_list_arguments(parser, uses_sites=True)
 
 
+def _reject_respelled_sites(device_sites: Mapping[str, str], enrolled_sites: Sequence[str]) -> None:
+    """A device cannot change its site, and a second spelling would escape the site's limit and pause."""
+
+    def fold_name(site: str) -> str:
+        return "".join(unicodedata.normalize("NFKC", site).casefold().split()).rstrip(".")
+
+    spellings = {fold_name(site): site for site in enrolled_sites}
+    accepted_sites = {*map(normalize_name, enrolled_sites)}  # Earlier releases accepted several spellings.
+    for device_id, site in device_sites.items():
+        if site not in accepted_sites and (other_site := spellings.setdefault(fold_name(site), site)) != site:
+            raise InvalidInputError(
+                f"{device_id=} has {site=}, which differs from site={other_site!r} only in case, width, "
+                "spaces or a final period; use one spelling for each site"
+            )
+
+
 def run_command(arguments: argparse.Namespace) -> int:
     from splittune.cli._device_list import read_device_sites
     from splittune.common.secrets import SecretsDirectory
     from splittune.job.settings import JobDirectory
-    from splittune.operations.enrollment import enroll_devices
+    from splittune.operations.enrollment import enroll_devices, read_enrolled_sites
 
     secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
     if arguments.csv:
         device_sites = read_device_sites(arguments.csv, get_notes_format(arguments), arguments.site or "")
     else:
         device_sites = dict.fromkeys(arguments.device_id, arguments.site or "")
+    _reject_respelled_sites(device_sites, read_enrolled_sites(secrets))
     paths = enroll_devices(
         secrets, device_sites, arguments.output_directory, are_sites_confirmed=arguments.confirm_sites
     )

@@ -69,7 +69,7 @@ class DemoDirectory:
             "--model": options.model.name,
             "--vocabulary-size": options.model.vocabulary_size,
         }
-        for name in ("text_column", "device_column", "site_column", "encoding"):
+        for name in ("text_column", "device_column", "site_column", "encoding", "csv_dialect"):
             if (value := getattr(options.notes_format, name)) != getattr(DEFAULT_NOTES_FORMAT, name):
                 values["--train"] = f"{values['--train']} --{name.replace('_', '-')} {value}"
         path = self.path / "demo.json"

@@ -7,8 +7,7 @@ from typing import Literal, get_args
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.notes.tables import normalize_field_name
-from splittune.notes.text_files import validate_encoding
+from splittune.notes.tables import CsvDialect, normalize_field_name
 
 FileFormat = Literal["text", "csv", "json"]
 
@@ -19,15 +18,22 @@ _EXTENSION_FORMATS: dict[str, FileFormat] = {"csv": "csv", "tsv": "csv", "txt": 
 class NotesFormat(msgspec.Struct, frozen=True, kw_only=True):
     file_format: FileFormat | None = None  # None: selected by the file's name.
     encoding: str = "utf-8"  # Of a file without a byte-order mark.
+    csv_dialect: CsvDialect | None = None  # None: standard, unless a value has the escapes of another one.
     # CSV columns or JSON fields. A device_column or site_column other than the default must exist.
     text_column: str = "text"
     device_column: str = "device_id"
     site_column: str = "site"
 
     def __post_init__(self) -> None:
-        validate_encoding(self.encoding)
-        if self.file_format not in (None, *get_args(FileFormat)):
-            raise InvalidInputError(f"file_format={self.file_format!r} must be one of {get_args(FileFormat)}")
+        try:
+            "text".encode(self.encoding)
+        except (LookupError, ValueError) as error:
+            raise InvalidInputError(
+                f"encoding={self.encoding!r} is not a text encoding, such as utf-8 or cp1252"
+            ) from error
+        for name, choices in (("file_format", get_args(FileFormat)), ("csv_dialect", get_args(CsvDialect))):
+            if (value := getattr(self, name)) not in (None, *choices):
+                raise InvalidInputError(f"{name}={value!r} must be one of {choices}")
         if not all(self.get_columns()):
             raise InvalidInputError("text_column, device_column and site_column must not be empty")
 

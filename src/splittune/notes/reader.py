@@ -18,6 +18,7 @@ from splittune.notes.json_rows import parse_json_array, parse_json_lines
 from splittune.notes.tables import (
     CSV_DELIMITERS,
     MAX_HEADER_LINE_NUMBER,
+    NULL_VALUES,
     CsvParser,
     normalize_field_name,
     split_field_names,
@@ -27,9 +28,8 @@ from splittune.notes.text_files import Line, TextReader, build_line_error, open_
 MAX_NOTE_BYTES = 2**17  # As UTF-8. The tokenizer needs about 160 bytes of memory for each.
 
 _JSON_START = re.compile(r'\{\s*"[^"]*"\s*:|\[\s*\{\s*"|\[\s*".*"\s*\]$|\[\s*\{?$|\{$')
+_DOCUMENT_START = re.compile(r"\{\\rtf|%pdf-|<\?xml|<!doctype html|<html", re.IGNORECASE)
 _QUOTED_CELL = re.compile(r'"[^"]*+(?:""[^"]*+)++"')  # Has a doubled quote.
-# In its "Unicode Text" format, Excel also quotes a cell that has a comma or a line break.
-_EXCEL_QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+|"[^",]*,[^"]*"')
 _COLUMN_HINT = "; pass --text-column to name the notes' column"
 _MAX_EXACT_FLOAT = 2**53
 
@@ -77,7 +77,7 @@ class NotesReader:
         self._columns = notes_format.get_columns()
         self._used_columns = self._columns[:1] if reads_only_text else self._columns
         self._text_reader = TextReader(path, notes_format.encoding)
-        self._csv_parser = CsvParser(path, self._columns[0], self._used_columns[1:], _COLUMN_HINT)
+        self._csv_parser = CsvParser(path, self._used_columns, notes_format.csv_dialect, _COLUMN_HINT)
         self._has_content = False
         self.is_appendable = True  # False for a JSON array, which only a rewrite can extend.
         self.is_format_final = True  # False if the text decodes and an appended header can still select CSV.
@@ -140,41 +140,30 @@ class NotesReader:
 
     def _parse_text_lines(self, lines: Iterator[Line]) -> Iterator[Note]:
         for line_number, line in lines:
-            if text := line.strip():
-                if not self._has_content or line_number <= MAX_HEADER_LINE_NUMBER:
-                    self._reject_structured_line(line_number, text)
-                    self._has_content = True
-                if text.startswith('"') and not self._is_format_explicit:
-                    self._reject_quoted_cell(line_number, text)
+            if (text := line.strip()) and text not in NULL_VALUES:
+                if not self._is_format_explicit and (cause := self._describe_other_format(line_number, text)):
+                    hint = "or pass --notes-format text if each whole line is a note"
+                    raise build_line_error(
+                        self._path, line_number, f"{text!r:.80} looks like {cause}, {hint}"
+                    )
+                self._has_content = True
                 yield Note(self._validate_text(line_number, text))
 
-    def _reject_quoted_cell(self, line_number: int, line: str) -> None:
-        """Raise if line is quoted like a spreadsheet's cell. A person may have typed those quotes too."""
-        if _QUOTED_CELL.fullmatch(line) or (
-            self._text_reader.is_utf16 and _EXCEL_QUOTED_CELL.fullmatch(line)
-        ):
-            hint = (
-                f"add the header {self._columns[0]!r} as the first line if a spreadsheet saved the file, "
-                "or pass --notes-format text if the quotes belong to the note"
-            )
-            raise build_line_error(self._path, line_number, f"{line!r:.80} looks like a quoted cell; {hint}")
-
-    def _reject_structured_line(self, line_number: int, line: str) -> None:
-        """Raise if a file whose name selected plain text starts like JSON or a table."""
-        if self._is_format_explicit:
-            return
+    def _describe_other_format(self, line_number: int, line: str) -> str | None:
+        """Return the format and its remedy if a file whose name selected plain text has another one."""
         is_first = not self._has_content
-        text_column, device_column, site_column = self._columns
-        is_table = is_first and "\t" in line
-        for delimiter in CSV_DELIMITERS:
-            names = set(split_field_names(line, delimiter))
-            is_table |= len(names & {text_column, device_column, site_column}) > 1
-            is_table |= (is_first or "\t" in line) and bool(names & {text_column, device_column})
-        is_json = is_first and _JSON_START.match(line)
-        if is_json or is_table:
-            name, description = ("json", "JSON") if is_json else ("csv", "a row of a table")
-            hint = f"pass --notes-format {name}, or --notes-format text if each whole line is a note"
-            raise build_line_error(self._path, line_number, f"{line!r:.80} looks like {description}; {hint}")
+        if is_first and _JSON_START.match(line):
+            return "JSON; pass --notes-format json"
+        if is_first and _DOCUMENT_START.match(line):
+            return "an RTF, PDF, XML or HTML document; save it as plain text"
+        if _QUOTED_CELL.fullmatch(line):
+            return f"a quoted cell; add the header {self._columns[0]!r} as the first line"
+        for delimiter in CSV_DELIMITERS if is_first or line_number <= MAX_HEADER_LINE_NUMBER else ():
+            names = {*split_field_names(line, delimiter)}
+            evidence = [is_first, "\t" in line, bool(names & {*self._columns[:2]})]
+            if sum(evidence) > 1 or len(names & {*self._columns}) > 1:
+                return "a row of a table; pass --notes-format csv"
+        return None
 
     def _build_json_note(self, line_number: int, row: object) -> Note:
         if _is_null(row):

@@ -3,7 +3,6 @@
 import codecs
 import io
 import json
-import re
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,23 +13,10 @@ from splittune.common.errors import InvalidInputError
 MAX_LINE_CHARACTERS = 2**20
 _CHUNK_BYTES = 2**18
 _BYTE_ORDER_MARKS = (codecs.BOM_UTF8, codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, codecs.BOM_UTF32_BE)
-_BINARY_FORMAT_NAMES = {
-    **dict.fromkeys((".xlsx", ".xlsm", ".xls"), "an Excel workbook"),
-    **dict.fromkeys((".ods", ".numbers"), "a spreadsheet"),
-    **dict.fromkeys((".docx", ".doc", ".odt", ".pdf"), "a document"),
-    **dict.fromkeys((".zip", ".bz2", ".xz", ".zst"), "a compressed archive"),
-    ".gz": "a gzip archive",
-    ".parquet": "a Parquet table",
-}
-_MARKUP_FORMAT_NAMES = {
-    "{\\rtf": "in Rich Text Format (RTF)",
-    "%pdf-": "a PDF document",
-    "<?xml": "an XML document",
-    **dict.fromkeys(("<!doctype html", "<html"), "an HTML page"),
-}
-_CONVERSION_HINT = "the file is {}; extract or save it as CSV, JSON Lines or plain text"
-# How UTF-16 decodes 8-bit text that ends with CRLF or LF, as `echo >>` appends it to a file from PowerShell.
-_APPENDED_8_BIT_LINE = re.compile("\u0a0d|[\u2027-\uf4ff]{2}[\u0a20-\u0a7e]|[\u8000-\ud7ff][\u0a80-\u0abf]")
+_DECODING_HINT = (
+    "save the file as CSV, JSON Lines or plain text in UTF-8, or pass its encoding, such as "
+    "--encoding cp1252 for Windows-1252"
+)
 
 Line = tuple[int, str]  # The line number, and the content without its line ending.
 
@@ -39,17 +25,17 @@ def build_line_error(path: Path, line_number: int, cause: str) -> InvalidInputEr
     return InvalidInputError(f"{path}, line {line_number}: {cause}")
 
 
-def validate_encoding(encoding: str) -> None:
-    try:
-        "text".encode(encoding)
-    except (LookupError, ValueError) as error:
-        raise InvalidInputError(f"{encoding=} is not a text encoding, such as utf-8 or cp1252") from error
-
-
 def open_input_file(path: Path) -> BinaryIO:
     if path.is_dir():
         raise InvalidInputError(f"{path} is a directory; expected a file")
     return path.open("rb")
+
+
+def read_lines(path: Path, encoding: str) -> Iterator[Line]:
+    """Yield the lines of a complete file."""
+    reader = TextReader(path, encoding)
+    with open_input_file(path) as file:
+        yield from reader.split_lines(reader.read_chunks(file, is_complete=True), is_complete=True)
 
 
 class TextReader:
@@ -57,26 +43,17 @@ class TextReader:
 
     def __init__(self, path: Path, encoding: str) -> None:
         """encoding applies unless a byte-order mark identifies UTF-8, UTF-16 or UTF-32."""
-        validate_encoding(encoding)
         self._path = path
         self._encoding = encoding
         self._decoder: io.IncrementalNewlineDecoder | None = None
         self._line_count = 0
         self._partial_line = ""
-        self._has_returned_partial_line = False
+        self.has_unterminated_line = False  # The last line that was returned has no line ending.
         self.checksum = 0  # The CRC-32 of the bytes that were read.
-
-    @property
-    def has_unterminated_line(self) -> bool:
-        return self._has_returned_partial_line
 
     @property
     def has_held_line(self) -> bool:
         return bool(self._partial_line)
-
-    @property
-    def is_utf16(self) -> bool:
-        return codecs.lookup(self._encoding).name.startswith("utf-16")
 
     def read_chunks(self, file: BinaryIO, *, is_complete: bool) -> Iterator[str]:
         """Yield text with "\\n" as line ending. Unless is_complete, a partial character is held back."""
@@ -96,20 +73,19 @@ class TextReader:
             if len(lines[0]) > MAX_LINE_CHARACTERS:  # The other lines are shorter than a chunk.
                 cause = f"the line exceeds the limit of {MAX_LINE_CHARACTERS:,} characters"
                 raise build_line_error(self._path, first_line_number, cause)
-            if self._has_returned_partial_line:
+            if self.has_unterminated_line:
                 if lines.pop(0):
                     raise LineExtendedError
-                self._has_returned_partial_line = False
+                self.has_unterminated_line = False
                 first_line_number += 1
             self._partial_line = lines.pop()
             for line_number, line in enumerate(lines, first_line_number):
                 yield line_number, line.removeprefix("\ufeff")  # Concatenated files repeat the mark.
         if is_complete and self._partial_line:
-            line, self._partial_line, self._has_returned_partial_line = self._partial_line, "", True
+            line, self._partial_line, self.has_unterminated_line = self._partial_line, "", True
             yield self._line_count + 1, line.removeprefix("\ufeff")
 
     def _decode_chunk(self, content: bytes, *, is_final: bool) -> str:
-        is_first_chunk = self._decoder is None
         if self._decoder is None:
             if not content:
                 return ""
@@ -128,24 +104,12 @@ class TextReader:
             raise self._build_decode_error("", str(error)) from error
         if (offset := text.find("\0")) >= 0:
             raise self._build_decode_error(text[:offset], "contains a NUL byte, as UTF-16 does (utf-16-le)")
-        if self.is_utf16 and (match := _APPENDED_8_BIT_LINE.search(text)):
-            cause = (
-                "text in another encoding was appended to this UTF-16 file; save it as UTF-8 and correct it"
-            )
-            raise build_line_error(
-                self._path, self._line_count + text.count("\n", 0, match.start()) + 1, cause
-            )
-        for prefix, format_name in _MARKUP_FORMAT_NAMES.items() if is_first_chunk else ():
-            if text[:100].lstrip().lower().startswith(prefix):
-                raise build_line_error(self._path, 1, _CONVERSION_HINT.format(format_name))
         self._line_count += text.count("\n")
         return text
 
     def _build_decode_error(self, prefix: str, cause: str) -> InvalidInputError:
-        hint = "save the file as UTF-8, or pass its encoding, such as --encoding cp1252 for Windows-1252"
-        if format_name := _BINARY_FORMAT_NAMES.get(self._path.suffix.lower()):
-            hint = _CONVERSION_HINT.format(format_name)
-        return build_line_error(self._path, self._line_count + prefix.count("\n") + 1, f"{cause}; {hint}")
+        line_number = self._line_count + prefix.count("\n") + 1
+        return build_line_error(self._path, line_number, f"{cause}; {_DECODING_HINT}")
 
 
 class LineExtendedError(Exception):
