@@ -18,8 +18,8 @@ from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool, Lo
 from splittune.job.settings import JobDirectory
 from tests.support.programs import find_program, skip_outside_ci
 
-RELEASED_COMMITS = {"0.1.0": "c286bea", "0.2.0": "d1fa1db", "0.3.0": "aa5105b"}
-LAST_RELEASE = "0.3.0"
+RELEASED_COMMITS = {"0.1.0": "c286bea", "0.2.0": "d1fa1db", "0.3.0": "aa5105b", "0.3.1": "4c1d67b"}
+LAST_RELEASE = "0.3.1"
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
 Launcher = Sequence[str]

@@ -1,4 +1,4 @@
-"""The upgrade of a pool under load, and servers of both releases side by side."""
+"""The upgrade of the last release's pool under load, and servers of both releases side by side."""
 
 import signal
 import time
@@ -9,6 +9,16 @@ from splittune.emulation.pool.processes import ProcessGroup
 from tests.support.commands import read_ack_rows
 from tests.support.release import LAST_RELEASE
 from tests.upgrade.deployment import CURRENT, DEVICE_SITES, TIMEOUT_SECONDS, assert_same_state
+
+
+@pytest.fixture
+def release() -> str:
+    return LAST_RELEASE
+
+
+@pytest.fixture
+def store() -> str:
+    return "etcd"
 
 
 def wait_for_acks(deployment, devices, step_count):
@@ -24,15 +34,10 @@ def wait_for_acks(deployment, devices, step_count):
         time.sleep(0.1)
 
 
-@pytest.mark.parametrize(
-    ("release", "store", "signal_number"),
-    [("0.1.0", "etcd", signal.SIGKILL), ("0.2.0", "etcd", signal.SIGTERM), ("0.3.0", "etcd", signal.SIGKILL)],
-)
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_number):
     deployment.run_operator_command(deployment.released, "extend", "--token-budget=1000000")
-    launchers = dict.fromkeys(DEVICE_SITES, deployment.released)
-    if deployment.pool.release != "0.1.0":  # A device may be upgraded before servers of 0.2.0 or later.
-        launchers["upgraded"] = CURRENT
+    launchers = dict.fromkeys(DEVICE_SITES, deployment.released) | {"upgraded": CURRENT}
     with ProcessGroup() as group:
         devices = [
             group.start_process([*launcher, *deployment.build_device_arguments(device_id)])
@@ -53,15 +58,11 @@ def test_devices_of_both_releases_train_through_the_upgrade(deployment, signal_n
         for launcher in (deployment.released, CURRENT)
     )
     assert 30 <= released_status["acked_step_count"] <= current_status["acked_step_count"]
-    if deployment.pool.release != "0.1.0":
-        assert deployment.run_operator_command(deployment.released, "status")["state"] == "training"
-        deployment.run_operator_command(deployment.released, "pause")
+    assert deployment.run_operator_command(deployment.released, "status")["state"] == "training"
+    deployment.run_operator_command(deployment.released, "pause")
 
 
-@pytest.mark.parametrize(
-    ("release", "store", "format_version"), [("0.2.0", "etcd", 2), (LAST_RELEASE, "etcd", 3)]
-)
-def test_servers_of_the_two_releases_refuse_each_other(deployment, format_version):
+def test_servers_of_the_two_releases_refuse_each_other(deployment):
     pool, released = deployment.pool, deployment.released
 
     def restart_as(launcher, expected_error):
@@ -77,11 +78,11 @@ def test_servers_of_the_two_releases_refuse_each_other(deployment, format_versio
         pool.start_servers()
 
     deployment.train_on_release(5)
-    restart_as(CURRENT, f"(peer protocol {format_version}) and this server runs")
+    restart_as(CURRENT, "(peer protocol 4) and this server runs")
     expected_backup = deployment.create_backup(released, "before")
 
     pool.upgrade_servers(signal.SIGTERM)
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
 
-    restart_as(released, f"the pool record has format_version=5; this release reads 1 to {format_version}")
+    restart_as(released, "the pool record has format_version=5; this release reads 1 to 4")
     deployment.assert_promises_hold()

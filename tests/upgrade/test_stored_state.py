@@ -51,6 +51,8 @@ with Device([sys.argv[1]], *map(pathlib.Path, sys.argv[2:]), options=options) as
         ("0.2.0", "sqlite", 5, signal.SIGTERM),
         ("0.2.0", "etcd", 3, signal.SIGKILL),
         ("0.3.0", "etcd", 5, signal.SIGTERM),
+        ("0.3.1", "sqlite", 3, signal.SIGKILL),
+        ("0.3.1", "etcd", 5, signal.SIGTERM),
     ],
 )
 def test_stopped_pool_and_its_devices_continue(deployment, release, signal_number):
@@ -226,7 +228,7 @@ def test_ticket_from_before_a_restore_with_the_first_release_does_not_stop_the_p
         assert isinstance(answer, Grant)
 
 
-def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch):
+def test_released_device_snapshot_opens_without_the_pool(deployment, release, monkeypatch):
     directory = deployment.directory
     arguments = deployment.pool.urls[0], directory / "kept.json", directory / "kept", directory / "notes.txt"
     python_command = deployment.released[:-2]
@@ -254,6 +256,9 @@ def test_released_device_snapshot_opens_without_the_pool(deployment, monkeypatch
         )
         return json.dumps(header)
 
+    if release == "0.3.1":  # Its snapshot has the current format.
+        assert count_replayed_steps() == 2
+        return
     with monkeypatch.context() as patch:  # Only those two fields keep the released snapshot from use.
         patch.setattr("splittune.device.state.read_header", read_upgraded_header)
         assert count_replayed_steps() == 2  # Those after the snapshot.
