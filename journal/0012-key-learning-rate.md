@@ -54,7 +54,7 @@ Both corrections use the plus pass's gradient. Equal uploads still give a scalar
 now negate it only approximately. The first version raced, because the minus pass can run beside the plus pass;
 its correction is now a stage that waits for both.
 
-Lowest correlation among three groups of 400 steps, from `experiments/epsilon_sweep.py`:
+Lowest correlation among three groups of 400 steps, from `experiments/precision/epsilon_sweep.py`:
 
 | Training steps of the back | Correction | 2e-4 | 3e-4 | **4e-4** | 5e-4 | 1e-3 |
 |---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@
 trained. A front's weights only drift further, so a device that exceeds the limit once would stay excluded.
 
 **Measurement.** Largest activation magnitude at cut 2 on 100 generated notes, after steps with random
-scalars at a constant update size of 1e-4 (`experiments/activation_drift.py`). 290,000 steps are a month.
+scalars at a constant update size of 1e-4 (`experiments/front/activation_drift.py`). 290,000 steps are a month.
 
 | Model | Base | 10,000 | 290,000 | 1,000,000 | 3,500,000 | Limit |
 |---|---|---|---|---|---|---|

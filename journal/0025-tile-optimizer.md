@@ -6,7 +6,7 @@ blocks. Its optimizer state goes to three disks in every round, and its CPU time
 **Method.** Frozen fronts, 280,000 tokens, accuracy on a validation split (15% of the training rows, at most
 1,500). GCIDE is 1.2M tokens of dictionary paragraphs, none repeated. One seed unless stated. Seeds differ
 by up to 0.4 points, so a smaller difference is not reliable. Every row is in
-`experiments/results/server_optimizer.txt`.
+`experiments/optimizer/results/server_optimizer.txt`.
 
 ## Muon, with and without momentum, against AdamW
 

@@ -7,7 +7,7 @@
 predicts its habits: random-sign scalars gain as much as true ones. After the first rounds the back never sees the
 base front, so nothing constrains its predictions there.
 
-Generated notes, 32 devices, 1.1M tokens, validation accuracy, one seed (`experiments/service_variants.py`). Full
+Generated notes, 32 devices, 1.1M tokens, validation accuracy, one seed (`experiments/optimizer/service_variants.py`). Full
 training reaches 80.4.
 
 | Option | Own front | Base front | Mean of all fronts |

@@ -5,7 +5,7 @@ float32 addition per weight, and float addition is not associative, so the addit
 For Pythia-1.4b's front (100.7M weights) that streams 403 MB per step: 40 to 49 ms, or 3.2 to 4 hours.
 
 **Options.** 512 steps on one 8192 x 2048 matrix, one thread of a busy AMD EPYC, three alternating runs
-(`experiments/cache_blocked_replay.py`).
+(`experiments/front/cache_blocked_replay.py`).
 
 | Option | Time | Gain by itself |
 |---|---|---|

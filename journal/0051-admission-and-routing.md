@@ -4,7 +4,7 @@
 counts against the latency target. Below capacity nothing may be refused; above it, rounds must stay full
 and every device must be served.
 
-**Method.** `experiments/scheduling_policies.py` runs the production schedulers in simulated time: 24 servers
+**Method.** `experiments/scheduling/scheduling_policies.py` runs the production schedulers in simulated time: 24 servers
 of 260 to 390 steps/s, a fixed cost of 0.25 s a round, 0.2 s uploads, one seed. It models no HTTP cost; real
 processes are in journal/0052. The table predates the last change under "Round length".
 

@@ -6,7 +6,7 @@
 ## Schedule
 
 A device has one step in flight, so it cannot step faster than its acks arrive. Rates are log-normal (sigma 0.6
-per device, 0.3 per site). `experiments/fleet_schedule.py` computes the share of steps that 8,000 devices would
+per device, 0.3 per site). `experiments/fleet/fleet_schedule.py` computes the share of steps that 8,000 devices would
 skip against a pool that acks every step in 1.4 s, well within the target:
 
 | Shortest interval | Skipped | Intervals: min, median, p99 |

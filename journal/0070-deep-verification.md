@@ -6,7 +6,7 @@ omit its gradient, or score its two passes at different versions. Accuracy does 
 
 ## Rounding against one lost gradient
 
-`experiments/verification_drift.py`: the reference model with bf16 products and int8 updates, 150 rounds of
+`experiments/verification/verification_drift.py`: the reference model with bf16 products and int8 updates, 150 rounds of
 30 steps, one seed, on the autograd engine. "Regrouped" computes the same steps in one batch instead of
 three. "Lost" repeats the pool's arithmetic but omits one gradient in round 101. The figures are Euclidean
 distances from the pool's weights.

@@ -4,7 +4,7 @@
 could be in both the product and its check. This check was made by a language model that wrote none of the package.
 No person has reviewed it.
 
-**Method.** `experiments/promise_audit/run.sh DIRECTORY 9 REFERENCE_JOB` runs five pools, each on a 3-member etcd
+**Method.** `tests/promise_audit/run.sh DIRECTORY 9 REFERENCE_JOB` runs five pools, each on a 3-member etcd
 with one network namespace per server: four with 5 servers and the tiny model in float32, and one with 3 servers and
 the reference model in bfloat16. The client is written from `docs/protocol.md`. It duplicates uploads across servers,
 also with other notes, abandons, delays and replays them, sends NaNs, has clones and loses its state. Two

@@ -18,7 +18,7 @@ Muon's products stay in bf16 or float32. `uses_midpoint_gradient` stays, because
 
 ## Errors
 
-`experiments/product_precision.py errors`: the scalars' correlation with the float64 loss difference, and the
+`experiments/precision/product_precision.py errors`: the scalars' correlation with the float64 loss difference, and the
 gradient's relative error against float64 autograd, without clipping. Base models on held-out GCIDE; 256 steps for
 Pythia-70m and 48 for SmolLM2-135M. The range is over the five kinds of matrices.
 
@@ -49,7 +49,7 @@ other forward product 0.86 to 0.91. After 0.03M tokens of training, the 96 steps
 
 ## Accuracy
 
-`experiments/product_precision.py train`: frozen fronts, the open-ended schedule, the averaged weights scored in float32.
+`experiments/precision/product_precision.py train`: frozen fronts, the open-ended schedule, the averaged weights scored in float32.
 The int8 runs also have int8 uploads. Two figures in a cell are two seeds.
 
 | Pythia-70m unless stated | int8 | bf16 |

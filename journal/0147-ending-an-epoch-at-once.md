@@ -10,7 +10,7 @@ A crashed process was detected like a silent machine: 0.8 s of timeout, then a 1
 | No delay if no remaining member hears the removed ones | Waiting only serves to choose between the ends of a broken link. An epoch without a commit keeps the delay, or a recurring abort would raise epochs in a busy loop. |
 | Wait while a remaining member is overdue | Machines that fail together expire up to one heartbeat apart. Without the fixed delay, they would cost several epochs. |
 
-`python -m experiments.regrouping_time`: virtual seconds from the fault to the next epoch's first commit, of which its round
+`python -m experiments.scheduling.regrouping_time`: virtual seconds from the fault to the next epoch's first commit, of which its round
 takes about 0.12, in 5 runs with 24 members. Every run needed one epoch.
 
 | Fault | Before | After |

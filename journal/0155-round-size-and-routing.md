@@ -4,7 +4,7 @@
 and the fixed cost was the sum of phases that now overlap. 23 servers once granted 2,300 redirects against one report
 of 100 free steps.
 
-**Method.** `experiments/scheduling_policies.py` drives the production scheduler in simulated time, one seed: 24 servers
+**Method.** `experiments/scheduling/scheduling_policies.py` drives the production scheduler in simulated time, one seed: 24 servers
 of 353 to 564 steps/s (11,000 in all) that drift by 8% and vary by 2% a round, a pause of 0.1 to 0.3 s every 15 s, 30 ms
 between two rounds' compute, 0.18 s from compute to ack, a 40 ms round trip, TLS handshakes, 0.1 to 0.4 s on the device
 and reports up to 0.2 s old. Alone, these servers would ack 10,200 steps/s in all. The saturated pool acks 9,500 to 9,700,
@@ -28,7 +28,7 @@ so it cannot oscillate. Lighter rounds are simply shorter. Share of steps within
   share within 2 s in the next 10 s from 97.0 to 99.6% if one server fails, and from 96.7 to about 99% if eight do. One
   such round gave 99.6 and 97.5%. Shortening every round whose oldest step is late fed on itself: at a quarter of the size,
   72% with eight servers lost.
-- **Longer rounds while most members have a backlog** (up to 1.3 times; `experiments/long_rounds.patch`) were rejected.
+- **Longer rounds while most members have a backlog** (up to 1.3 times; `experiments/scheduling/long_rounds.patch`) were rejected.
   On eight servers with a gap of 0.11 s they raised the share at 4,600 steps/s from 91 to 97%, and overloaded goodput by
   5%. On 24 servers at 9,400 they lowered it from 100 to 99.2%, or to 95% with devices that call `begin`, and raised the
   overloaded p99 from upload to ack from 1.6 to 1.9 s. With such a gap, a fraction of 0.8 gives 95%.

@@ -20,6 +20,6 @@ An earlier paced run, with the machine's cores oversubscribed, wrote 2.0 GB, ref
 It did not recur, and its cause was not isolated.
 
 **Lingering** (0051) waited for the last round's closed-loop devices, and gained 50% when rounds were consecutive. With
-overlapped rounds it loses: 68, 50 and 60 steps/s with it, and 71, 63 and 69 without (`experiments/lingering.patch`).
+overlapped rounds it loses: 68, 50 and 60 steps/s with it, and 71, 63 and 69 without (`experiments/scheduling/lingering.patch`).
 
 **Cost.** A closed-loop fleet whose devices need over 0.7 s to compute a step looks paced, and waits up to 1 s a step.

@@ -16,7 +16,7 @@ times its 32 virtual cores: 22.8, 27.1 and 27.4 ms for release 0.1.0, and 20.6, 
 | Signs, encoding, hash | 0.47 | Ack log with fsync, and events | 0.44 |
 
 **Wrong guess: the limit.** We blamed cold caches. With 64 columns a product is only about 10% slower on cold weights than on
-warm ones (`experiments/front_products.py`). It follows the machine's load instead, presumably because virtual cores
+warm ones (`experiments/front/front_products.py`). It follows the machine's load instead, presumably because virtual cores
 share their multipliers: 130 to 150 GFLOP/s at moderate load, and 92 at full load. So a saturated fleet spends about 9 ms on the
 0.82 GFLOP of float32 products, and 1.4 ms on reading and writing the front once.
 
@@ -35,7 +35,7 @@ largest process had 53 MB; the page faults cost twice what it measured.
 
 ## int8 products in the front: not adopted
 
-`experiments/int8_front.py` exports the graph with ONNX Runtime's `MatMulInteger`. Weights have one scale per row, and inputs one
+`experiments/precision/int8_front.py` exports the graph with ONNX Runtime's `MatMulInteger`. Weights have one scale per row, and inputs one
 per token. The minus pass is a difference on its own scale, as in the servers (0130), and the rank-one perturbation stays in float32.
 "Rotated" adds the servers' Hadamard rotation of each 64 inputs.
 
@@ -66,7 +66,7 @@ graph on CPUs without VNNI, and a measurement of held-out accuracy.
 
 | Attempt | Result |
 |---|---|
-| Updating directly before the next forward pass, which then reads cached weights (`experiments/front_update_order.py`) | Update and pass took 12.4, 11.6, 11.7 and 11.5 ms, against 12.7, 11.6, 11.8 and 11.5. It would also put the update between `begin` and `submit`. |
+| Updating directly before the next forward pass, which then reads cached weights (`experiments/front/front_update_order.py`) | Update and pass took 12.4, 11.6, 11.7 and 11.5 ms, against 12.7, 11.6, 11.8 and 11.5. It would also put the update between `begin` and `submit`. |
 | Applying updates in batches, with the pending ones as a low-rank term of the graph | A batch of 32 takes 56 ms with today's `add_updates`, so 1.7 ms a step against 2.8. By its operation count, the term costs another 0.4 ms or more. Not built. |
 
 ONNX Runtime's profiler, whose overhead is included, divides the float32 graph into 8.3 ms for the 8 weight products and 3.8 ms for the

@@ -5,7 +5,7 @@ defaults are now int8 products and uploads, int4 updates, clipping, averaged che
 Its script also exited with code 1. This check and its verdicts are model-labelled: they are by a language model that wrote
 none of the package. No person has reviewed them.
 
-**Method.** `experiments/promise_audit/run.sh DIRECTORY 9 REFERENCE_JOB` runs eight pools with default settings, each on a 3-member
+**Method.** `tests/promise_audit/run.sh DIRECTORY 9 REFERENCE_JOB` runs eight pools with default settings, each on a 3-member
 etcd: seven of 5 servers with the tiny model, of which one sets `pool.precision=float32`, and one of 3 servers with the reference
 model. One site trains first and then leaves, so that rehearsal runs during the faults. A proxy delays etcd by 40 ms each way, so that
 rounds overlap. A pool fails the check unless some recomputed rounds overlapped and some recomputed steps were generated.

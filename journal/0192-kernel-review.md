@@ -34,7 +34,7 @@ bf16, that product is float32, at a cost that was not measured. `precision = "in
 
 ## Is the gradient's error a bias?
 
-`experiments/gradient_bias.py`: Pythia-70m after 1.3M tokens of GCIDE, rounds of 160 steps, against the float32 engine. The slope is the
+`experiments/precision/gradient_bias.py`: Pythia-70m after 1.3M tokens of GCIDE, rounds of 160 steps, against the float32 engine. The slope is the
 int8 gradient's projection on the exact one. The last two columns are the cosine between two errors. Random noise of 3e-4 a weight
 stands for the next version's update.
 
@@ -73,7 +73,7 @@ precisions, and a third of it lasted to the next version.
 ## Low agreement under the load generator
 
 A 24-server pool reported a rank agreement of 0.54, with a loss of 0.44 and a scalar RMS that had grown from 15 to 555. The guess was
-heavy tails, or int8. It is neither. `experiments/repeated_payloads.py`, with 32 steps:
+heavy tails, or int8. It is neither. `experiments/precision/repeated_payloads.py`, with 32 steps:
 
 | Seeds | Round | Loss | Mean scalar | Negative | Agreement | The same in float32 |
 |---|---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** At 11,000 steps/s the pool has about a tenth of spare capacity, so a stall of 1 s leaves a backlog for many seconds.
 The target allows 1.8 s of late steps in 3 minutes.
 
-**Method.** The `measured` scenarios of `experiments/scheduling_policies.py`. Devices keep the fleet's fixed schedule, so a late ack
+**Method.** The `measured` scenarios of `experiments/scheduling/scheduling_policies.py`. Devices keep the fleet's fixed schedule, so a late ack
 delays or skips the next step. Speeds and durations follow the traces of 0185. The model's median at 3,000 steps/s is 0.80 s, against
 0.84 s measured, and with a silent zone it keeps 89% within 2 s, against 90%. It is optimistic at the peak: 0.90 s at 10,000, against 1.19 s.
 It has no truncated rounds (0200). Figures are means of three seeds, over the 20 s after the event; seeds differ by up to 20 points.

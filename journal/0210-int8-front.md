@@ -8,7 +8,7 @@ refreshing the copy, and left the update and 235 small nodes. 0211 has that rule
 
 ## The operator
 
-The 8 products alone, in ms, with cold weights (`experiments/front_operators.py`; one core of a loaded Zen 5).
+The 8 products alone, in ms, with cold weights (`experiments/front/front_operators.py`; one core of a loaded Zen 5).
 
 | Operator | 22 rows | 64 rows | 128 rows |
 |---|---|---|---|
@@ -49,7 +49,7 @@ ONNX Runtime 1.23 lacks `QuantizeLinear` of opset 23, and 1.24.1 passes the test
 
 ## Fidelity
 
-Correlation of the pool's scalars with the float64 loss difference at the device's exact weights (`experiments/front_fidelity.py`), with int8 uploads.
+Correlation of the pool's scalars with the float64 loss difference at the device's exact weights (`experiments/precision/front_fidelity.py`), with int8 uploads.
 A cell has the exact front, then the int8 front.
 
 | Model, text, steps | Updates of the front | Default servers | bfloat16 servers |
@@ -70,7 +70,7 @@ do, is untried. Of the GPT-NeoX models, only Pythia-70m was measured.
 
 ## Accuracy
 
-Held-out accuracy of the exported Pythia-70m in float32, after 32 devices trained their fronts (`experiments/front_accuracy.py`).
+Held-out accuracy of the exported Pythia-70m in float32, after 32 devices trained their fronts (`experiments/precision/front_accuracy.py`).
 Figures in a cell are seeds.
 
 | Text, tokens | float32 front | int8 front | Mean change | Mean change of the loss |

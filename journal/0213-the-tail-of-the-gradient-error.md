@@ -37,7 +37,7 @@ step is as far off as before, but in the same way in every precision. The audit'
 
 ## Result
 
-`experiments/gradient_tail.py`, with the limits of [0215](0215-tighter-gradient-limits.md): the real engine against the float32 one, and each step's
+`experiments/precision/gradient_tail.py`, with the limits of [0215](0215-tighter-gradient-limits.md): the real engine against the float32 one, and each step's
 worst matrix. A cell has the median, the 99th percentile, the maximum, and the number of steps above 0.5.
 
 | Back and steps | Matrices | Error before | After | Slope's distance from 1, before | After |
@@ -52,7 +52,7 @@ worst matrix. A cell has the median, the 99th percentile, the maximum, and the n
 The failed member's three steps now have multiplicities from 0.88 to 1.00. One step's gradient of the saturated heads' own query and key
 weights remains mostly noise.
 
-Held-out accuracy and loss, from `experiments/product_precision.py train`. Seed 0 of MaintNorm and Banking77 had a limit factor of 1.5, not 2.
+Held-out accuracy and loss, from `experiments/precision/product_precision.py train`. Seed 0 of MaintNorm and Banking77 had a limit factor of 1.5, not 2.
 
 | Pythia-70m unless stated | Before | After |
 |---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** Members compare their weights in every round, but one member alone computes each step and each tile's update. Only deep
 verification repeats that work. The question was whether a check within 1% of capacity can keep a wrong result from being acked.
 
-**Costs.** `experiments/hardware_faults.py`, with the reference model on one thread of a busy AMD EPYC machine. Each figure is the least CPU time of
+**Costs.** `experiments/verification/hardware_faults.py`, with the reference model on one thread of a busy AMD EPYC machine. Each figure is the least CPU time of
 three, in two runs. A server's round at 11,000 steps/s has about 224 steps.
 
 | Work | CPU time | Share of a server's round |

@@ -67,6 +67,6 @@ so a lower rate or more momentum for large rounds is the first thing to try.
 
 ## Scalars after 48M tokens
 
-`experiments/product_precision.py errors` on the engine's live weights, 512 held-out steps with int8 uploads: the correlation with the
+`experiments/precision/product_precision.py errors` on the engine's live weights, 512 held-out steps with int8 uploads: the correlation with the
 float64 loss difference is 0.988 in int8 and 0.9985 in bfloat16. The blocks' gradient differs from plain autograd's by 10 to 31% in int8 and
 3 to 6% in bfloat16 before the score clipping of 0213, and by 15 to 55% in both after it. This back was trained without that clipping.

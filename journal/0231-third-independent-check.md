@@ -4,7 +4,7 @@
 evicted, copy the history before they join and fence a restored etcd; weights decay; and devices use an int8 front. This check and its
 verdicts are model-labelled: they are by a language model that wrote none of the package. No person has reviewed them.
 
-**Method.** `experiments/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB`, with a newly prepared job. The eight earlier suites keep their
+**Method.** `tests/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB`, with a newly prepared job. The eight earlier suites keep their
 scenarios, timeouts and tolerances, but run in three groups, since only 14 shared cores were free. Two suites are new:
 
 - `slow`: 8 servers with `target_round_seconds=0.3`. One shares a core with CPU hogs during bursts of uploads. Then one is stopped for 0.3 s

@@ -3,7 +3,7 @@
 **Problem.** An update carries its tile's optimizer state (0250). With an int4 update and an int8 momentum that is 12.1 bits a weight
 instead of 4.1, in every broadcast and in the log. The goal was about 5 bits in large rounds, and at most 8.1 at light load.
 
-**Method.** A PyTorch optimizer on the engine's gradients, behind a frozen front; `experiments/momentum_encodings.py` is its
+**Method.** A PyTorch optimizer on the engine's gradients, behind a frozen front; `experiments/optimizer/momentum_encodings.py` is its
 condensed form. The proxy is Pythia-14m, with tiles of 128 x 128 and blocks and ranks a quarter of the reference model's. Cells are the
 average's held-out loss, with one seed and the same order of notes. Bits are those of the reference model's update and state together.
 

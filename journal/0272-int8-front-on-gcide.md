@@ -2,7 +2,7 @@
 
 **Problem.** In 0210, one pair of runs put the int8 front 0.24 points below the float32 front on GCIDE, against a limit of 0.2.
 
-**Method.** `experiments/front_accuracy.py` with 1M tokens and 32 devices that train their fronts, as in 0210, at d1fa1db's defaults. Two things
+**Method.** `experiments/precision/front_accuracy.py` with 1M tokens and 32 devices that train their fronts, as in 0210, at d1fa1db's defaults. Two things
 differ. The vocabulary was trimmed on GCIDE itself, so the accuracies are lower than there. And 3,500 training rows joined the 1,500 held-out ones, which
 gives 164,839 scored tokens. A seed fixes the order of devices and notes in both runs of its pair. Cells are accuracy (loss) with the base front in float32.
 

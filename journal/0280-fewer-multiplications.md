@@ -38,10 +38,10 @@ error of the MLP input's gradient.
 | All but the forward attention input | 0.995 (8.0%) | 0.990 (7.0%) | 0.988 (6.2%) | 0.962 (17%) |
 | All | 0.985 (8.0%) | 0.971 (7.8%) | 0.957 (7.9%) | 0.656 (17%) |
 
-The third row was the default at first. `experiments/front_fidelity.py` gave it 0.981 on GCIDE and 0.988 on Banking77, and gives the second row
+The third row was the default at first. `experiments/precision/front_fidelity.py` gave it 0.981 on GCIDE and 0.988 on Banking77, and gives the second row
 0.985 and 0.987. The audit's result below ended it.
 
-| `experiments/product_precision.py train` on GCIDE, one seed: accuracy (loss) | 0.5M tokens | 1M | 1.5M | 2M |
+| `experiments/precision/product_precision.py train` on GCIDE, one seed: accuracy (loss) | 0.5M tokens | 1M | 1.5M | 2M |
 |---|---|---|---|---|
 | 8 bits | 37.81 (3.265) | 40.16 (3.083) | 41.39 (2.988) | 42.13 (2.927) |
 | 7 bits in the gradients and the forward MLP | 37.96 (3.265) | 40.12 (3.086) | 41.43 (2.992) | 42.20 (2.932) |

@@ -4,7 +4,7 @@
 
 **Problem.** A step uploads 35 kB, and the servers' network costs CPU time. Four bits for minus - plus would save 24% of those bytes, and five 18%.
 
-`experiments/upload_bits.py`: the correlation of the scalars with the float32 engine on float16 uploads, for base models. Pythia's forward MLP had
+`experiments/precision/upload_bits.py`: the correlation of the scalars with the float32 engine on float16 uploads, for base models. Pythia's forward MLP had
 7 bits then (0280).
 
 | Bits | Pythia-70m, GCIDE, 600 steps | Banking77, 600 steps | SmolLM2-135M, Banking77, 400 steps |
@@ -21,7 +21,7 @@ for three choices of 7-bit products, in no order, and the median error was 7 to 
 
 ## SmolLM2
 
-**Problem.** `experiments/front_fidelity.py` gave 0.968 for the base SmolLM2-135M on Banking77 (0210), and the target is 0.98.
+**Problem.** `experiments/precision/front_fidelity.py` gave 0.968 for the base SmolLM2-135M on Banking77 (0210), and the target is 0.98.
 
 That command gave 0.987 after 0280, whose forward products for this model are still in 8 bits. On 768 steps, the correlation went from 0.975 to 0.986.
 **That was luck.** The rotation's signs changed, and with them the rounding errors of the weights, which are the same for all steps. Adding noise of 1% to

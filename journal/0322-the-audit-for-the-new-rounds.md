@@ -4,7 +4,7 @@
 also described the earlier rounds, optimizer and checkpoints. This adaptation is model-labelled, and by the author of 0320, 0321 and 0323, so it is
 no independent check of those.
 
-**Method.** `experiments/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB`. It needs about 20 GB of disk.
+**Method.** `tests/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB`. It needs about 20 GB of disk.
 
 ## Changes
 

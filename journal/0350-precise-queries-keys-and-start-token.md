@@ -7,7 +7,7 @@ ill-conditioned steps ([0280](0280-fewer-multiplications.md)).
 token's large component along one calibrated direction is multiplied in float32. The two parts were not measured separately.
 
 The table has the correlation with the float64 loss difference, on base models with int8 uploads of a float64 front, as in
-`experiments/product_precision.py errors`. Pythia-70m has 400 steps and SmolLM2-135M has 256. AVX2 ran on the same Zen 5 CPU.
+`experiments/precision/product_precision.py errors`. Pythia-70m has 400 steps and SmolLM2-135M has 256. AVX2 ran on the same Zen 5 CPU.
 
 | | Pythia, Banking77 | GCIDE | Generated notes | SmolLM2, Banking77 |
 |---|---|---|---|---|

@@ -16,7 +16,7 @@ The head's backward copy takes 2 bytes a weight instead of 1. Only `precision = 
 
 Sampling and the two sparse products take about 2.4% of the time. A larger vocabulary should gain more, which was not measured.
 
-Held-out accuracy (loss) from `experiments/product_precision.py train`, with the variants `auto` and `dense`:
+Held-out accuracy (loss) from `experiments/precision/product_precision.py train`, with the variants `auto` and `dense`:
 
 | Pythia-70m | Sampled | Dense |
 |---|---|---|

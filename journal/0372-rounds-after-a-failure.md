@@ -16,7 +16,7 @@ One traced run: 8 local servers of one thread with the reference model, at 250 s
 
 ## How much computation is kept
 
-`python -m experiments.round_ablations` classifies the steps in the survivors' open rounds, over 20 simulated power losses in a pool of 8.
+`python -m experiments.scheduling.round_ablations` classifies the steps in the survivors' open rounds, over 20 simulated power losses in a pool of 8.
 
 | Lost server | Kept; only the reduction repeats | Not yet computed | Computed again |
 |---|---|---|---|
@@ -27,7 +27,7 @@ So finished work is nearly always kept. A later round cannot be, since it used a
 
 ## The size of the first rounds
 
-`python -m experiments.failover_latency` drives the production scheduler in the scheduling model, which has no packet loss and reuses no computation. Each cell has the share
+`python -m experiments.scheduling.failover_latency` drives the production scheduler in the scheduling model, which has no packet loss and reuses no computation. Each cell has the share
 within 2 s and the p99, as the mean of six seeds. The last row ran after a923674, which enlarged full rounds, so it does not isolate this change.
 
 | Fractions of the budget | 1 of 24 at 5,500 steps/s | At 8,000 | 3 of 8 at 1,700 | The model's test of an abort, which requires 99% |

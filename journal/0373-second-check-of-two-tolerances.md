@@ -12,7 +12,7 @@ This check is a model's, which wrote neither. **Neither was as strict as it coul
 | Computations on staged weights, of 150 possible | Over 75 | Over 75 | Over 100, and over 95% of those that ran. Measured: 126 of 126. |
 | Objects of finished rounds | 18 more than at the start, open rounds included | The same | No attempt or computation, and one channel for each member |
 
-## Compressed tiles in `experiments/promise_audit`
+## Compressed tiles in `tests/promise_audit`
 
 An update could differ from its independent recomputation by 0.5 of its norm. Rounding to four levels gives 0.34, so an unrelated error of 0.37 passed. The comparison of bits
 does not cover such an error, since it runs the engine's own optimizer. The tolerance could hardly be lower, so the measure had to change.

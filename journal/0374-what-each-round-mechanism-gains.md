@@ -2,7 +2,7 @@
 
 **Problem.** `replication/rounds/` should be smaller than the 1,296 lines of 0.2.0. **It has about 1,470, so the target is missed.**
 
-`python -m experiments.round_ablations` disables each optional mechanism alone. The table has the steps that 40 devices commit in the 15 virtual seconds after
+`python -m experiments.scheduling.round_ablations` disables each optional mechanism alone. The table has the steps that 40 devices commit in the 15 virtual seconds after
 one of 8 members slows down, with one seed. It is a simulation, not a run on real servers.
 
 | Without | The coordinator sends 0.4 s late | Another member, 0.2 s | 0.4 s | A member computes 15 times slower |

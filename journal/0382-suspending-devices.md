@@ -9,7 +9,7 @@ The model of 0155 shows this once it charges a `begin` with the CPU time of 1.6 
 **Design.** Under a standing queue, a random fraction of the acks carries no grant. At those devices' `begin`, a backlog of over 0.2 s gives a retry-after of 3.5 to 7.7 s.
 The fraction follows the recent rate of such suspensions. Bursts and deep overloads still use reservations. No upload is repeated.
 
-`python -m experiments.scheduling_policies 'planned load' 'default|no susp'`: 8 modelled servers whose speeds differ by a third, one seed. Each cell has the figure without suspensions, then with them.
+`python -m experiments.scheduling.scheduling_policies 'planned load' 'default|no susp'`: 8 modelled servers whose speeds differ by a third, one seed. Each cell has the figure without suspensions, then with them.
 
 | Offered steps/s | Acked steps/s | Within 2 s | `begin` requests for each ack | p99 of the acked steps, s |
 |---|---|---|---|---|

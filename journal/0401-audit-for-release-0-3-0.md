@@ -4,7 +4,7 @@
 head gradients. This one is model-labelled: it is by a language model that wrote only one warning of the package ([0400](0400-review-for-release-0-3-0.md)).
 No person has reviewed it.
 
-**Method.** `experiments/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB` on a copy of the commit, with a new job of Pythia-70m and 4,096 tokens from
+**Method.** `tests/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB` on a copy of the commit, with a new job of Pythia-70m and 4,096 tokens from
 Banking77. The machine had 32 shared cores and a load average of about 10 to 35. No scenario timed out.
 
 The `handover` suite is new. All three holders of a history segment get SIGTERM while no copy proceeds. They must still run 25 s later while the

@@ -83,7 +83,7 @@ The service's rounds had about 1,040 tokens, so they used gradients of 4 levels 
 The run kept all 32 fronts in memory instead of replaying them, and took 43 minutes.
 
 Newton-Schulz iterations take 58 of a reference step's 70 TFLOP, and a core that shares the machine computes 0.18 TFLOP/s in bfloat16. The runs at 1.75e-4 and 7e-4 therefore used
-`experiments/gram_newton_schulz.py`, which iterates on the Gram matrix and skips half of each symmetric product. A matrix of 2,048 by 8,192 takes 3.0 s instead of 4.4. On two synthetic gradients its update differed from
+`experiments/optimizer/gram_newton_schulz.py`, which iterates on the Gram matrix and skips half of each symmetric product. A matrix of 2,048 by 8,192 takes 3.0 s instead of 4.4. On two synthetic gradients its update differed from
 float32 by 4.6% and 6.0%, against 1.4% and 4.6% for the usual bfloat16 iteration. A step took about 35 s on 8 cores with `OMP_PROC_BIND=true`, and 140 s with unbound threads that slept at each barrier.
 
 The best rate was run with the usual iteration, and not repeated with this one.

@@ -4,7 +4,7 @@
 for that sampling, and none ran `verify --deep`. This one is model-labelled: it is by a language model that wrote nothing in `src/`
 ([0460](0460-review-of-row-sampling-amx-and-the-last-round-changes.md)). No person has reviewed it.
 
-**Method.** `experiments/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB` on a copy of the commit, with a job of Pythia-70m and 4,096 tokens from Banking77.
+**Method.** `tests/promise_audit/run.sh DIRECTORY SEED REFERENCE_JOB` on a copy of the commit, with a job of Pythia-70m and 4,096 tokens from Banking77.
 
 The `large-rounds` suite is new. It runs the reference job with rounds of 1.5 to 4 s, and uploads bursts of 6,144 tokens to one server, until three of the members' batches had
 4,096 tokens. The coordinator is killed during the first burst. `splittune verify --deep` must then repeat every round. In every suite, the checker now also recomputes

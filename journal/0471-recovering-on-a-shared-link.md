@@ -6,7 +6,7 @@ A warehouse's handhelds share an uplink just as those devices shared their machi
 **Cause.** A device's inactivity timeout grew by 1.25 with each expiry and shrank by 0.9 with each success. Under lasting congestion, that settles at
 ln(1 / 0.9) / ln(1.25) = 0.47 timeouts for each success. Each timeout costs a handshake and another upload, which sustain the congestion. Doubling gives 0.15.
 
-**Method.** `experiments/shared_link.sh`: 180 devices offer 60 steps/s to one server, through a token bucket that limits packets, and that stalls for 4 s. The variants ran at the same time
+**Method.** `experiments/fleet/shared_link.sh`: 180 devices offer 60 steps/s to one server, through a token bucket that limits packets, and that stalls for 4 s. The variants ran at the same time
 on separate cores. Each cell is one run, with the timeouts, and the share of steps within 2 s in the last 20 s of the 60 s after the stall.
 
 | Link; queue | Growth 1.25, decay 0.9 | 2 and 0.9 (**chosen**) | 2 and 0.95 | 1.25 and 0.98 |

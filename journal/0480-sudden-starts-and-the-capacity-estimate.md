@@ -4,7 +4,7 @@
 [0382](0382-suspending-devices.md) has a run that acked 88 of 200 steps/s. **We fixed one fault of the capacity estimate. The start and the second shift are unchanged.**
 
 **Method.** Figures are simulated with the model of [0155](0155-round-size-and-routing.md) unless they are called real. The scenarios on 24 servers, slow commits, overload and failure are
-`python -m experiments.scheduling_policies '^release' default 10 11 12`. The smaller ones varied their speeds and rates. The real servers shared one virtual machine,
+`python -m experiments.scheduling.scheduling_policies '^release' default 10 11 12`. The smaller ones varied their speeds and rates. The real servers shared one virtual machine,
 whose host stole up to 28% of all its CPU time.
 
 ## The capacity estimate
@@ -57,7 +57,7 @@ The table has the share within 2 s in the first 15 s, on 8 servers at 5,100 step
 
 Using the unused capacity also sent 651 to 722 devices to a new server beside 23 overloaded ones, instead of under 300.
 
-With *division* (`experiments/new_device_division.patch`), servers report their counts of new devices, and redirect those beyond their share of the capacity at the first `begin`.
+With *division* (`experiments/scheduling/new_device_division.patch`), servers report their counts of new devices, and redirect those beyond their share of the capacity at the first `begin`.
 It needs no change to devices. With the margin of 16, on seeds that we had not tuned on:
 
 | Scenario | Without | With |

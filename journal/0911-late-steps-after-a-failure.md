@@ -26,5 +26,5 @@ None of 20 combinations of sizes and ages reached 1% in the first column. The ma
 **Tests.** `test_steps_of_an_aborted_round_do_not_wait_for_the_whole_backlog` requires 99% of every seed with the computation kept, and still
 of all seeds together without. `test_failure_at_any_phase_of_a_round_leaves_steps_on_time` failed at 9 of 11 phases.
 
-**Cost.** Smaller rounds drain a large backlog later. In `experiments.failover_latency`, the share on time falls from 98.5 to 98.3% at 8,000
+**Cost.** Smaller rounds drain a large backlog later. In `experiments.scheduling.failover_latency`, the share on time falls from 98.5 to 98.3% at 8,000
 steps/s, and from 97.4 to 97.1% in the partition. At 5,500 steps/s it rises from 99.5 to 99.6%.

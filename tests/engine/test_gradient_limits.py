@@ -9,13 +9,13 @@ import numpy as np
 import pytest
 import torch
 
-from experiments.promise_audit.transformer import apply_attention
 from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
 from splittune.engine.kernels.products.precision import select_product_types
 from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
 from splittune.protocol.messages import Encoding, StepPayload
+from tests.promise_audit.transformer import apply_attention
 from tests.support.engines import (
     ARCHITECTURES,
     build_settings,
