@@ -2,7 +2,7 @@
 
 **Found.** A model-labelled review of the journal. `create-pool` on an unmarked copy of the job, with an empty store, founds a second pool.
 
-**Cause.** That command reads the same bytes as at the first creation. The argument of [0370](0370-the-window-after-a-rollback.md) applies,
+**Cause.** That command reads the same bytes as at the first creation. The argument of [0370](../0370-the-window-after-a-rollback.md) applies,
 so no check can refuse it: a copy from before the creation, an empty store and empty disks are a rollback of everything to that time.
 A token that `prepare` writes and `create-pool` consumes would be in that copy too. Binding the job to its directory's inode would also refuse a job that was only moved.
 

@@ -15,4 +15,4 @@ are non-finite again.
 `tests/replication/rounds/test_non_finite_steps.py` for the real engine.
 
 **Cost.** An upload that is really non-finite aborts two rounds instead of one. No upload that passes validation is known to be
-([0119](0119-gradient-clipping.md)), so the abort itself stays.
+([0119](../0119-gradient-clipping.md)), so the abort itself stays.

@@ -1,6 +1,6 @@
 # The default export omitted acked steps
 
-**Found by** an independent, model-labelled reading of [0271](0271-the-averages-window.md), and reproduced: after 2.5M tokens, exports of different versions had the same bits.
+**Found by** an independent, model-labelled reading of [0271](../0271-the-averages-window.md), and reproduced: after 2.5M tokens, exports of different versions had the same bits.
 
 **Cause.** The average moved only when the tokens completed one 1,024th of its window, because float32 can lose a smaller move.
 

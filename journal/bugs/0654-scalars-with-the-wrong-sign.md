@@ -30,4 +30,4 @@ The pool that showed the bug, with the uploads that its grants list, now has no 
 **Tests.** `tests/engine/test_scalar_fidelity.py` bounds every scalar's error, and `test_round_matches_autograd` holds default scalars to the float32 tolerance.
 
 **Cost.** The engine does about 2,400 tokens a core-second, against 4,900 to 5,300 with int8 passes. A step's upload grows from 35 to 66 kB, and the device's passes are float32, which
-takes twice their time ([0210](0210-int8-front.md)). The packed weights of Pythia-1.4b grow from 2.8 to 5.7 GiB.
+takes twice their time ([0210](../0210-int8-front.md)). The packed weights of Pythia-1.4b grow from 2.8 to 5.7 GiB.

@@ -23,7 +23,7 @@ These options were considered later, and not built:
 | Option | Why not |
 |---|---|
 | Refuse reads unless the state was confirmed recently | Every read already confirms it, with the server's own store, which is valid and does not know its successor. |
-| Refuse reads without a majority of the last members | The last survivor could then not be backed up or exported, which loses the model. Two old servers of three still have a majority, and are the case of [0370](0370-the-window-after-a-rollback.md). |
+| Refuse reads without a majority of the last members | The last survivor could then not be backed up or exported, which loses the model. Two old servers of three still have a majority, and are the case of [0370](../0370-the-window-after-a-rollback.md). |
 | Exempt only `backup` from that refusal | It would still save the abandoned pool, which was this bug's symptom. |
 | At each start, retire the job's records that have an earlier timeline, for restores by 0.3.0 | That release allowed a test restore under another prefix of the same etcd. It leaves the same two records, so this would stop the real pool. |
 

@@ -6,7 +6,7 @@
 
 **Cause.** The listener accepted 32 connections in each iteration of its event loop, in order to limit the handshakes. But a connection costs
 nothing until its ClientHello arrives. It accepted 1,400 silent ones within a second, and their key exchanges then ran together.
-Each took 5 ms, since the script's client prefers P-384 on the test machine ([0152](0152-handshakes-and-storms.md)).
+Each took 5 ms, since the script's client prefers P-384 on the test machine ([0152](../0152-handshakes-and-storms.md)).
 
 **Fix.** A handshake starts once its socket is readable, and at most 64 start in two iterations.
 

@@ -1,7 +1,7 @@
 # Admission tests that passed by their seed
 
 **The failover test.** It required 99% of steps within 2 s around one failure, and 17 of 64 seeds missed that
-([0480](0480-sudden-starts-and-the-capacity-estimate.md)). The test was wrong: after a stop of 1 s, the late fraction depends on the phase
+([0480](../0480-sudden-starts-and-the-capacity-estimate.md)). The test was wrong: after a stop of 1 s, the late fraction depends on the phase
 of the round, and ranges from 98.5 to 99.9%. It now requires 99% over 24 seeds with 6 servers and 12 seeds with 24, which give 99.6% and
 99.5%. For every seed it also requires no refusal, and no latency above the target plus the stop; the largest is 2.54 s.
 

@@ -1,6 +1,6 @@
 # Honest text raised `regression` or `outlying_site`
 
-**Found by** reading [0176](0176-outliers-and-warnings.md), and reproduced with chosen losses.
+**Found by** reading [0176](../0176-outliers-and-warnings.md), and reproduced with chosen losses.
 
 | Symptom | Cause | Fix |
 |---|---|---|

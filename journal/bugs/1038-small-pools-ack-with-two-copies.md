@@ -5,7 +5,7 @@
 **Symptom.** After planned stops leave two of three or four servers, those ack with two copies. The first such commit also outdates the stopped
 servers' snapshots, so the loss of both disks loses the model.
 
-**Cause.** A pool that never had five members continues with two ([0112](0112-minimum-copy-count.md)).
+**Cause.** A pool that never had five members continues with two ([0112](../0112-minimum-copy-count.md)).
 
 **Fix.** None. A server that has exited cannot store a later step, so three copies need either the exit or the training to wait. The documents
 promise that a rolling restart of three servers ends and delays no ack, and that such a pool continues with two copies. The status

@@ -1,6 +1,6 @@
 # A replaced process that could not reach etcd kept running
 
-**Found by** reading [0323](0323-member-ids-and-isolated-failures.md), and reproduced in the simulation.
+**Found by** reading [0323](../0323-member-ids-and-isolated-failures.md), and reproduced in the simulation.
 
 **Cause.** Only its own write of the registration told it that it had been replaced.
 

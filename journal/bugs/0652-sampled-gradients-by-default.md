@@ -1,8 +1,8 @@
 # The default gradient omitted tokens and logits
 
 **Found by** an independent, model-labelled reading of the journal. The server's step must be an exact first-order step. By default the head's gradient was a sample of
-96 logits a token ([0352](0352-sampled-head-gradients.md)), and tokens after a round's first 2,048 were sampled and gave no gradient to two norms
-([0420](0420-sampling-the-tokens-of-the-backward-pass.md)).
+96 logits a token ([0352](../0352-sampled-head-gradients.md)), and tokens after a round's first 2,048 were sampled and gave no gradient to two norms
+([0420](../0420-sampling-the-tokens-of-the-backward-pass.md)).
 
 **Fix.** Both need `pool.uses_sampled_gradients`, which is off, also in existing jobs. Rounding, clipping and compression stay. Logs hold updates, so they replay as before.
 

@@ -1,6 +1,6 @@
 # Steps went unacked without a refusal
 
-**Found by.** A run of [0382](0382-suspending-devices.md) left 276 steps unacked. A model-labelled reading suggested the cause.
+**Found by.** A run of [0382](../0382-suspending-devices.md) left 276 steps unacked. A model-labelled reading suggested the cause.
 
 **Cause.** The estimator credited every round with the budget that the threads' speed allows. That speed omits the time in which threads
 wait for a core or a tile, so under contention the deadline truncated rounds far below the budget, and the capacity stayed high. The run's

@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**No bug.** The same review noted that a limit of 0 on `(rehearsal)` deletes the frozen copies. [0228](0228-which-sites-are-rehearsed.md) chose that, so that they stop using
+**No bug.** The same review noted that a limit of 0 on `(rehearsal)` deletes the frozen copies. [0228](../0228-which-sites-are-rehearsed.md) chose that, so that they stop using
 memory and cores. A small limit keeps them, which the manual now says.
