@@ -1,4 +1,4 @@
-"""The scripts in benchmarks/ and experiments/ import only names that exist."""
+"""The scripts in benchmarks/ and experiments/ import only names that exist, unless they name a commit."""
 
 import ast
 import importlib
@@ -14,6 +14,7 @@ def test_scripts_import_existing_names():
     imports = [
         (path, node.module, alias.name)
         for path in paths
+        if "Needs commit" not in path.read_text()
         for node in ast.walk(ast.parse(path.read_bytes()))
         if isinstance(node, ast.ImportFrom) and (node.module or "").startswith(("splittune", "tests."))
         for alias in node.names
