@@ -4,7 +4,7 @@ import { Tokenizer } from "@huggingface/tokenizers";
 import type { InferenceSession, Tensor } from "onnxruntime-node";
 import type { Bundle } from "./bundle.js";
 import { encodePasses } from "./encodings.js";
-import { computeSha256, type Encoding, type Front, type Payload } from "./replay.js";
+import { computeSha256, type Front, type Payload } from "./replay.js";
 
 // The variable must be set before the native library loads.
 process.env.ORT_DISABLE_TELEMETRY = "1";
@@ -71,7 +71,6 @@ export async function computePayload(
   front: Front,
   batch: Batch,
   seed: number,
-  encoding: Encoding,
 ): Promise<Payload> {
   const inputs = batch.flatMap((note) => note.inputs);
   const positions = batch.flatMap((note) => note.inputs.map((_, position) => BigInt(position)));
@@ -90,6 +89,6 @@ export async function computePayload(
   return {
     note_lengths: new Uint8Array(Uint16Array.from(batch, (note) => note.inputs.length).buffer),
     labels: new Uint8Array(Int32Array.from(batch.flatMap((note) => note.labels)).buffer),
-    ...encodePasses(activations, bundle.manifest.hidden_size, encoding),
+    ...encodePasses(activations),
   };
 }

@@ -46,15 +46,8 @@ test("the payload hash matches", () => {
   assert.equal(computePayloadHash(Object.fromEntries(entries) as Payload).toString("hex"), vectors.payload_hash);
 });
 
-test("the int8 payload matches", () => {
-  const plus = Array.from({ length: 66 }, (_, index) => (((index * 37) % 101) - 50) / 16);
-  const minus = plus.map((value, index) => (index < 64 ? value + (((index * 7) % 11) - 5) / 1024 : value));
-  const payload = {
-    note_lengths: Buffer.from(vectors.int8_payload.note_lengths, "hex"),
-    labels: Buffer.from(vectors.int8_payload.labels, "hex"),
-    ...encodePasses(Float32Array.from([...plus, ...minus]), 66, "int8"),
-  };
-  assert.equal(Buffer.from(payload.plus).toString("hex"), vectors.int8_payload.plus);
-  assert.equal(Buffer.from(payload.minus).toString("hex"), vectors.int8_payload.minus);
-  assert.equal(computePayloadHash(payload).toString("hex"), vectors.int8_payload_hash);
+test("the encoded passes match", () => {
+  const { plus, minus } = encodePasses(Float32Array.from(vectors.activations.flat(2)));
+  assert.equal(Buffer.from(plus).toString("hex"), vectors.payload.plus);
+  assert.equal(Buffer.from(minus).toString("hex"), vectors.payload.minus);
 });

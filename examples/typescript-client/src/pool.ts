@@ -27,7 +27,6 @@ interface Grant {
   seed: number;
   ticket: Uint8Array;
   upload_url?: string | null;
-  encodings?: string[];
   ack_timeout_seconds?: number;
 }
 

@@ -25,8 +25,7 @@ export interface Ack {
   scalar: number;
 }
 
-export type Encoding = "float16" | "int8";
-export type Payload = Record<"note_lengths" | "labels" | "plus" | "minus", Uint8Array> & { encoding?: Encoding };
+export type Payload = Record<"note_lengths" | "labels" | "plus" | "minus", Uint8Array>;
 
 export function extendChainHash(chainHash: Buffer, ack: Ack): Buffer {
   return computeSha256([chainHash, encodeAck(ack)]).subarray(0, 16);
@@ -121,8 +120,8 @@ export function encodeAck(ack: Ack): Buffer {
   return bytes;
 }
 
-export function computePayloadHash({ note_lengths, labels, plus, minus, encoding = "float16" }: Payload): Buffer {
-  const fields = [note_lengths, labels, plus, minus, ...(encoding === "float16" ? [] : [Buffer.from(encoding)])];
+export function computePayloadHash({ note_lengths, labels, plus, minus }: Payload): Buffer {
+  const fields = [note_lengths, labels, plus, minus];
   const parts = fields.flatMap((bytes) => [Uint32Array.of(bytes.length), bytes]);
   return computeSha256(parts).subarray(0, 16);
 }
@@ -131,6 +130,6 @@ export function computeSha256(parts: NodeJS.ArrayBufferView[]): Buffer {
   return parts.reduce((hash, part) => hash.update(part), createHash("sha256")).digest();
 }
 
-export function roundHalfToEven(value: number): number {
+function roundHalfToEven(value: number): number {
   return Math.abs(value % 1) === 0.5 ? 2 * Math.round(value / 2) : Math.round(value);
 }

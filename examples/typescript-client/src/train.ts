@@ -54,8 +54,7 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
       lastTicket = response.ticket;
       writeFileSync(ticketPath, lastTicket);
       const [batch] = batches;
-      const encoding = response.encodings?.includes("int8") ? "int8" : "float16";
-      const payload = await computePayload(session, bundle, front, batch, response.seed, encoding);
+      const payload = await computePayload(session, bundle, front, batch, response.seed);
       submittedHash = computePayloadHash(payload);
       uploads.appendUpload({ sequence: step.sequence, keys: batch.map((note) => note.key), payloadHash: submittedHash.toString("hex") });
       response = await pool.sendMessage("submit", { ticket: response.ticket, payload });

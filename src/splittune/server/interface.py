@@ -53,8 +53,8 @@ class Upload(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     ticket: Ticket
     payload: StepPayload
     payload_hash: bytes
-    # Why the payload is invalid. It must then not be read, and only a committed step gets an ack.
-    payload_error: str | None = None
+    # If set, the payload must not be read, and only a committed or pending step gets an ack.
+    rejection: Rejection | None = None
     requests_next_grant: bool = False
 
 

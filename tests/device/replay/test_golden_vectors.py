@@ -22,22 +22,20 @@ def test_page_names_protocol_version():
     assert PAGE.startswith(f"# Device protocol, version {PROTOCOL_VERSION}\n")
 
 
-def test_payload_hash():
-    payload = StepPayload(**{name: bytes.fromhex(value) for name, value in VECTORS["payload"].items()})
+def test_payload():
+    fields = {name: bytes.fromhex(value) for name, value in VECTORS["payload"].items()}
+    payload = StepPayload(**fields)
+    marked = StepPayload(**fields, pass_marker=bytes.fromhex(VECTORS["pass_marker"]))
+
+    assert encode_passes(np.float32(VECTORS["activations"]), Encoding.FLOAT16) == (
+        payload.plus,
+        payload.minus,
+    )
     assert identifiers.hash_payload(payload).hex() == VECTORS["payload_hash"]
-
-
-def test_int8_payload():
-    indexes = np.arange(66)
-    plus = (indexes * 37 % 101 - 50) / 16
-    minus = plus + np.where(indexes < 64, (indexes * 7 % 11 - 5) / 1024, 0)
-    fields = {name: bytes.fromhex(value) for name, value in VECTORS["int8_payload"].items()}
-    payload = StepPayload(**fields, encoding=Encoding.INT8)
-    marked = StepPayload(**fields, encoding=Encoding.INT8, pass_marker=bytes.fromhex(VECTORS["pass_marker"]))
-
-    assert encode_passes(np.float32([[plus], [minus]]), Encoding.INT8) == (payload.plus, payload.minus)
-    assert identifiers.hash_payload(payload).hex() == VECTORS["int8_payload_hash"]
-    assert identifiers.hash_payload(marked).hex() == VECTORS["marked_int8_payload_hash"]
+    assert identifiers.hash_payload(marked).hex() == VECTORS["marked_payload_hash"]
+    # Stored step records hold the hashes of int8 payloads. Release 0.3.1 computed this one.
+    int8_hash = identifiers.hash_payload(StepPayload(**fields, encoding=Encoding.INT8))
+    assert int8_hash.hex() == "983a5397a3daa6019fc7f18d46c40d1f"
 
 
 def test_steps(tmp_path):

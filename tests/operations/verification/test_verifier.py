@@ -1,7 +1,9 @@
 import json
 import random
+from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,9 +13,18 @@ from splittune.job.settings import JobDirectory
 from splittune.operations.verification import device_evidence, fronts
 from splittune.operations.verification.report import PromiseOutcome, Report
 from splittune.operations.verification.verifier import verify_run
-from splittune.protocol.events import AckEvent, DigestEvent, RefusalEvent, StartEvent, SubmitEvent
-from splittune.protocol.messages import RefusalCause
+from splittune.protocol.events import (
+    AckEvent,
+    DigestEvent,
+    EventWriter,
+    RefusalEvent,
+    StartEvent,
+    SubmitEvent,
+)
+from splittune.protocol.identifiers import hash_payload
+from splittune.protocol.messages import Encoding, RefusalCause
 from tests.support.jobs import copy_tiny_job
+from tests.support.raw_devices import build_payload
 from tests.support.synthetic_runs import SyntheticRun, generate_run
 
 
@@ -195,6 +206,26 @@ def test_deep_mode_without_payloads_is_unverified(build_report) -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1226")
 def test_deep_mode_without_payloads_leaves_checkpoints_unverified(build_report) -> None:
     assert build_report(is_deep=True).verdicts["P4"] is PromiseOutcome.UNVERIFIED
+
+
+def test_deep_mode_cannot_recompute_int8_payloads(tmp_path, job, run) -> None:
+    rows = 8 * (np.float32(0.01).tobytes() + bytes(range(64)))
+    payload = replace(build_payload(64), plus=rows, minus=rows, encoding=Encoding.INT8)
+    payload_hash = hash_payload(payload)
+    run.steps["payload_hash"] = payload_hash
+    for step_number in run.steps["step_number"].tolist():
+        for event_type in (SubmitEvent, AckEvent):
+            change_event(run, event_type, step_number, payload_hash=payload_hash.hex())
+    run.write_files(tmp_path)
+    with closing(EventWriter(tmp_path / "history" / "0.jsonl")) as log:
+        log.write_payload(payload_hash.hex(), payload)
+
+    report = verify_run(tmp_path, job.path, is_deep=True)
+
+    assert report.verdicts["P1"] is report.verdicts["P2"] is PromiseOutcome.UNVERIFIED
+    assert PromiseOutcome.VIOLATED not in report.verdicts.values()
+    assert "encoding=int8" in report.format_text()
+    assert "--keep-payloads" not in report.format_text()
 
 
 def test_sampled_replay_is_reported(build_report) -> None:

@@ -13,7 +13,15 @@ from splittune.common.credentials import create_client_context
 from splittune.common.secrets import create_secrets
 from splittune.protocol.control import SetPaused, SetRevoked, SetSiteLimit
 from splittune.protocol.identifiers import hash_payload
-from splittune.protocol.messages import Ack, Grant, HistoryRequest, PredictRequest, Rejection, SubmitRequest
+from splittune.protocol.messages import (
+    Ack,
+    Encoding,
+    Grant,
+    HistoryRequest,
+    PredictRequest,
+    Rejection,
+    SubmitRequest,
+)
 from tests.device.test_recovery import flip_middle_bit, truncate_file
 from tests.support.raw_devices import TIMEOUT_SECONDS, build_payload, retry_refusals
 
@@ -58,6 +66,23 @@ def test_retry_gets_original_ack_from_every_server_even_if_paused_and_stale(pool
         assert int(other.last_response.headers["Retry-After"]) >= 1
     finally:
         assert operator.execute_command(SetPaused(False)).step_count == step_count
+
+
+def test_int8_upload_is_rejected_unless_its_step_has_committed(device):
+    # Per token and pass: one float32 scale and 64 values. Releases up to 0.3.1 accept this payload.
+    rows = 8 * (np.float32(0.01).tobytes() + bytes(range(64)))
+    payload = device.build_payload(plus=rows, minus=rows, encoding=Encoding.INT8)
+    grant = device.obtain_grant()
+
+    reply = retry_refusals(lambda: device.submit_step(grant.ticket, payload))
+
+    assert grant.encodings == ("float16",)
+    assert isinstance(reply, Rejection)
+    assert reply.cause == "invalid_ticket"  # After `invalid_payload`, a device would skip its notes.
+    assert "encoding=int8" in reply.message
+    ack = device.take_step()
+    assert ack.sequence == 1
+    assert device.submit_step(grant.ticket, payload) == ack
 
 
 def test_device_may_change_server_after_every_ack(pool, device):

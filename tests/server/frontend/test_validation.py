@@ -9,8 +9,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.activations import encode_passes
-from splittune.protocol.messages import BeginRequest, Encoding, HistoryRequest, PredictRequest, SubmitRequest
+from splittune.protocol.messages import BeginRequest, HistoryRequest, PredictRequest, SubmitRequest
 from splittune.server.api.operator_api import decode_command
 from splittune.server.frontend.validation import PayloadValidator
 from splittune.server.replies import decode_message
@@ -40,7 +39,6 @@ def job_settings(tmp_path_factory):
         ({"note_lengths": np.array([65_535, 9], "<u2").tobytes()}, "the sum is 65544"),
         ({"plus": bytes(2 * 8 * 32)}, "plus has 512 bytes"),
         ({"minus": b""}, "minus has 0 bytes"),
-        ({"encoding": Encoding.INT8}, "expected 544 for int8"),
         ({"pass_marker": bytes(16)}, "pass_marker has 16 bytes"),
         ({"unseen_token_count": 9}, "unseen_token_count=9"),
         ({"unseen_token_count": -1}, "unseen_token_count=-1"),
@@ -96,26 +94,3 @@ def test_accepted_command_survives_replication(tag, fields):
     with contextlib.suppress(InvalidInputError):
         command = decode_command(msgspec.json.encode({"type": tag, "after_version": 0, **fields}))
         assert msgspec.msgpack.decode(msgspec.msgpack.encode(command), type=type(command)) == command
-
-
-def build_int8_payload(plus_value, minus_value):
-    passes = np.ones((2, 8, HIDDEN_SIZE), np.float32)
-    passes[:, 3, 5] = plus_value, minus_value
-    plus, minus = encode_passes(passes, Encoding.INT8)
-    return msgspec.structs.replace(build_payload(HIDDEN_SIZE), plus=plus, minus=minus, encoding=Encoding.INT8)
-
-
-def test_int8_values_within_the_limit_are_accepted(job_settings):
-    validator, limit = PayloadValidator(job_settings), job_settings.max_activation
-    validator.validate_step(build_int8_payload(0.99 * limit, -0.99 * limit))
-    for values in [(1.01 * limit, 0), (0.9 * limit, 1.01 * limit), (np.inf, 1), (1, np.nan)]:
-        with pytest.raises(InvalidInputError, match="max_activation"):
-            validator.validate_step(build_int8_payload(*values))
-
-
-@pytest.mark.parametrize("scale", [0.0, -1.0, 1e-40, np.nan, np.inf])
-def test_int8_scale_out_of_range_is_rejected(job_settings, scale):
-    payload = build_int8_payload(1, 2)
-    payload = msgspec.structs.replace(payload, minus=np.float32(scale).tobytes() + payload.minus[4:])
-    with pytest.raises(InvalidInputError, match="minus has scales"):
-        PayloadValidator(job_settings).validate_step(payload)

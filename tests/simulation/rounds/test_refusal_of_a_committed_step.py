@@ -31,7 +31,7 @@ def test_queue_does_not_refuse_a_step_that_the_ledger_contains(cause):
         )
         ticket.issued_at_seconds = 0.0
         upload = MagicMock(Upload, ticket=ticket, payload=payload, payload_hash=hash_payload(payload))
-        upload.payload_error, upload.requests_next_grant = None, False
+        upload.rejection, upload.requests_next_grant = None, False
         request = asyncio.create_task(service.submit_step(CALLER, upload))
         await asyncio.sleep(0.001)
         _, step = scheduler.enqueue_step.call_args.args

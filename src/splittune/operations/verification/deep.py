@@ -25,6 +25,7 @@ from splittune.operations.verification.pool_evidence import PoolEvidence
 from splittune.operations.verification.read_recorder import ReadRecord
 from splittune.operations.verification.reference import Batch, Reference, Scores
 from splittune.operations.verification.report import Findings, Violation
+from splittune.protocol.activations import SUPPORTED_ENCODINGS
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
@@ -40,8 +41,8 @@ _UNRECORDED_ARITHMETIC = Arithmetic(software="splittune 0.1.0")
 _MAX_DIAGNOSED_STEP_COUNT = 64  # Identifying a faulty step costs two rounds per step of its round.
 
 
-class _MissingPayloadError(Exception):
-    pass
+class _UnusablePayloadError(Exception):
+    """A round cannot be recomputed. The message names the step and the remedy."""
 
 
 @dataclass(frozen=True)
@@ -101,9 +102,9 @@ class RoundChecker:
         ):
             try:
                 self._compare_rounds(reference)
-            except _MissingPayloadError as error:
+            except _UnusablePayloadError as error:
                 self._report_substitution(reference)  # Another arithmetic generates other rehearsal steps.
-                self._mark_incomplete(f"{error}; run every device with --keep-payloads")
+                self._mark_incomplete(str(error))
 
     def _compare_rounds(self, reference: Reference) -> None:
         previous: _Round | None = None
@@ -168,11 +169,18 @@ class RoundChecker:
         payload_hash = step["payload_hash"].tobytes()
         try:
             payload = read_payload(self.history_directory, payload_hash.hex())
-            if hash_payload(payload) == payload_hash:
-                return payload
         except (FileNotFoundError, msgspec.DecodeError):
-            pass
-        raise _MissingPayloadError(f"the payload of {self.devices.describe_step(step)} is missing or corrupt")
+            payload = None
+        if payload is None or hash_payload(payload) != payload_hash:
+            problem = "is missing or corrupt; run every device with --keep-payloads"
+        elif payload.encoding not in SUPPORTED_ENCODINGS:
+            problem = (
+                f"has encoding={payload.encoding}, which this release cannot recompute; "
+                "verify the run with the release that recorded it"
+            )
+        else:
+            return payload
+        raise _UnusablePayloadError(f"the payload of {self.devices.describe_step(step)} {problem}")
 
     def _compare_scalars(self, current: _Round, scores: Scores) -> None:
         steps = current.steps

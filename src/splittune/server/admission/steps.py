@@ -278,8 +278,8 @@ class StepService:
 
     def _enqueue_step(self, device: DeviceAdmission, upload: Upload) -> QueuedStep:
         now, ticket, ledger = self._loop.time(), upload.ticket, self._member.ledger
-        if upload.payload_error is not None:
-            raise build_rejection(RejectionCause.INVALID_PAYLOAD, upload.payload_error)
+        if upload.rejection is not None:
+            raise RequestError(upload.rejection)
         if (
             ledger.version - ticket.version > self._settings.get_max_staleness_versions()
             or ticket.timeline != ledger.control.timeline  # Its version is not one of this timeline.

@@ -8,6 +8,7 @@ import msgspec
 from splittune.common.errors import InvalidInputError
 from splittune.common.signing import InvalidTicketError, Signer, Ticket
 from splittune.job.settings import JobSettings
+from splittune.protocol.activations import SUPPORTED_ENCODINGS
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
 from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
@@ -15,7 +16,9 @@ from splittune.protocol.messages import (
     BeginRequest,
     Encoding,
     Grant,
+    Rejection,
     RejectionCause,
+    StepPayload,
     SubmitRequest,
 )
 from splittune.server.frontend.validation import PayloadValidator
@@ -86,18 +89,24 @@ class StepRequests:
         )
 
     def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:
-        payload_error = None
-        try:
-            self.validator.validate_step(request.payload)
-        except InvalidInputError as error:
-            payload_error = str(error)
         return Upload(
             ticket=ticket,
             payload=request.payload,
             payload_hash=hash_payload(request.payload),
-            payload_error=payload_error,
+            rejection=self._check_payload(request.payload),
             requests_next_grant=request.requests_next_grant,
         )
+
+    def _check_payload(self, payload: StepPayload) -> Rejection | None:
+        if payload.encoding not in SUPPORTED_ENCODINGS:
+            # After this cause, devices of every release compute the same notes again under a new grant.
+            message = f"encoding={payload.encoding} is not accepted; call begin, and use one of its encodings"
+            return Rejection(cause=RejectionCause.INVALID_TICKET, message=message)
+        try:
+            self.validator.validate_step(payload)
+        except InvalidInputError as error:
+            return Rejection(cause=RejectionCause.INVALID_PAYLOAD, message=str(error))
+        return None
 
     def _validate_begin(self, caller: Caller, request: BeginRequest) -> None:
         if request.device_id != caller.device_id:

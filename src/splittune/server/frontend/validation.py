@@ -6,7 +6,7 @@ import numpy as np
 
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobSettings
-from splittune.protocol.activations import MIN_SCALE, decode_passes, get_row_size, view_int8_rows
+from splittune.protocol.activations import get_row_size
 from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
     NOTE_KEY_SIZE_BYTES,
@@ -32,6 +32,7 @@ class PayloadValidator:
         self.max_body_size_bytes = self._max_step_tokens * token_size_bytes + _ENVELOPE_SIZE_BYTES
 
     def validate_step(self, payload: StepPayload) -> None:
+        """payload has one of SUPPORTED_ENCODINGS."""
         token_count = payload.token_count
         if len(payload.labels) % 4:
             raise InvalidInputError(f"labels has {len(payload.labels)} bytes; expected a multiple of 4")
@@ -69,11 +70,8 @@ class PayloadValidator:
             )
         self._validate_size("plus", payload.plus, payload.encoding, token_count)
         self._validate_size("minus", payload.minus, payload.encoding, token_count)
-        if payload.encoding == Encoding.INT8:
-            self._validate_int8_passes(payload)
-        else:
-            self._validate_float16_values("plus", payload.plus)
-            self._validate_float16_values("minus", payload.minus)
+        self._validate_float16_values("plus", payload.plus)
+        self._validate_float16_values("minus", payload.minus)
 
     def validate_prompt(self, activations: bytes) -> None:
         token_count = len(activations) // (2 * self._hidden_size)
@@ -95,30 +93,11 @@ class PayloadValidator:
                 f"[token_count={token_count}, hidden_size={self._hidden_size}]"
             )
 
-    def _validate_int8_passes(self, payload: StepPayload) -> None:
-        magnitude_bound = 0.0
-        for name, data in (("plus", payload.plus), ("minus", payload.minus)):
-            scales = view_int8_rows(data, self._hidden_size)["scales"]
-            min_scale, max_scale = float(scales.min()), float(scales.max())
-            if not MIN_SCALE <= min_scale <= max_scale <= self._max_activation:
-                raise InvalidInputError(
-                    f"{name} has scales from {min_scale} to {max_scale}; each must be finite and between "
-                    f"{MIN_SCALE} and max_activation={self._max_activation}"
-                )
-            magnitude_bound += 128 * max_scale
-        if magnitude_bound > self._max_activation:  # Otherwise no value needs decoding.
-            for name, values in zip(
-                ("plus", "minus"), decode_passes(payload, self._hidden_size), strict=True
-            ):
-                self._validate_magnitude(name, float(np.abs(values).max()))
-
     def _validate_float16_values(self, name: str, activations: bytes) -> None:
         # Float16 magnitudes order as their bit patterns do, with NaN last. NumPy's integer maximum is
         # vectorized and its float16 maximum is not.
         magnitude_bits = (np.frombuffer(activations, "<u2") & _FLOAT16_MAGNITUDE_MASK).max()
-        self._validate_magnitude(name, float(magnitude_bits.view(np.float16)))
-
-    def _validate_magnitude(self, name: str, magnitude: float) -> None:
+        magnitude = float(magnitude_bits.view(np.float16))
         if not magnitude <= self._max_activation:
             raise InvalidInputError(
                 f"{name} contains the magnitude {magnitude}; every value must be finite and at most "
