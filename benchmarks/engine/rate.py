@@ -30,7 +30,7 @@ from splittune.engine.interface import RoundProgress
 from splittune.evaluation.roofline import count_flops_per_token, measure_gemm_rate
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
-from splittune.protocol.messages import StepPayload
+from splittune.protocol.messages import Encoding, StepPayload
 
 _EVENT_LOOP_PERIOD_SECONDS = 0.001
 
@@ -39,7 +39,7 @@ def compute_payloads(job: JobDirectory, step_count: int) -> list[StepPayload]:
     runtime = FrontRuntime(job.bundle_directory, thread_count=len(os.sched_getaffinity(0)))
     front, texts = Front(runtime.manifest, runtime.base_weights_path), PickNoteGenerator().sample_notes(100)
     steps = sample_steps(runtime.tokenizer, runtime.manifest.device, texts, step_count, seed=0)
-    encoding = job.load_settings().pool.get_upload_encoding()
+    encoding = Encoding.FLOAT16
     return [runtime.compute_payload(front, step, seed, encoding) for seed, step in enumerate(steps)]
 
 
@@ -116,16 +116,13 @@ def main() -> None:
     parser.add_argument("--steps", type=int, nargs="+", default=[256], help="steps per round")
     parser.add_argument("--rounds", type=int, default=7)
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--precision", choices=["auto", "float32", "bfloat16", "int8"], default="auto")
+    parser.add_argument("--precision", choices=["auto", "float32"], default="auto")
     parser.add_argument("--gil-fraction", type=float, default=0.0, help="emulated load of the event loop")
-    parser.add_argument("--midpoint-gradient", action="store_true")
     arguments = parser.parse_args()
 
     job = JobDirectory(arguments.job_directory)
     settings = EngineSettings.from_job(job.load_settings(), arguments.threads)
     settings = dataclasses.replace(settings, precision=arguments.precision)
-    if arguments.midpoint_gradient:
-        settings = dataclasses.replace(settings, uses_midpoint_gradient=True)
     payloads = compute_payloads(job, max(arguments.steps))
     with closing(Engine(settings, load_base_weights(job))) as engine:
         for step_count in arguments.steps:

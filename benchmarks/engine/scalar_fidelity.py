@@ -109,11 +109,8 @@ def main() -> None:
     variants = {
         "default": settings,
         "float32": dataclasses.replace(settings, precision="float32"),
-        "midpoint_gradient": dataclasses.replace(settings, uses_midpoint_gradient=True),
     }
-    sample = StepSample(
-        job, texts[::2], arguments.steps, thread_count, job.load_settings().pool.get_upload_encoding()
-    )
+    sample = StepSample(job, texts[::2], arguments.steps, thread_count)
     for step_count in arguments.training_steps:
         weights: Weights = load_base_weights(job)
         if step_count:

@@ -1,7 +1,6 @@
 """Trains the production engine with rounds of thousands of steps, on shuffled notes that are each used once.
 
-For speed, every step has the unperturbed base front, which runs in bfloat16 on many notes at once. The engine
-runs both passes although they are equal, because uses_midpoint_gradient disables the sampling of rows.
+For speed, every step has the unperturbed base front, which runs in bfloat16 on many notes at once.
 """
 
 import itertools
@@ -69,7 +68,7 @@ class RoundSource:
                 labels=np.concatenate([note[1:] for note, _ in step]).astype("<i4").tobytes(),
                 plus=b"".join(rows[0].tobytes() for _, rows in step),
                 minus=b"".join(rows[1].tobytes() for _, rows in step),
-                encoding=Encoding.INT8,
+                encoding=Encoding.FLOAT16,
             )
             for step in steps
         ]
@@ -80,8 +79,8 @@ class RoundSource:
         operations = PrefixOperations(architecture, self._weights, inputs, torch.bfloat16)
         hidden = operations.embed_tokens(operations.token_ids)
         hidden = run_blocks(operations, hidden, range(self._settings.cut_layer))
-        passes = encode_passes(hidden.expand(2, -1, -1).numpy(), Encoding.INT8)
-        rows = np.frombuffer(b"".join(passes), f"V{get_row_size(Encoding.INT8, architecture.hidden_size)}")
+        passes = encode_passes(hidden.expand(2, -1, -1).numpy(), Encoding.FLOAT16)
+        rows = np.frombuffer(b"".join(passes), f"V{get_row_size(Encoding.FLOAT16, architecture.hidden_size)}")
         rows = rows.reshape(2, -1)[:, operations.row_indexes.numpy()]
         return np.split(rows, np.cumsum([len(note) for note in inputs])[:-1], axis=1)
 

@@ -11,9 +11,6 @@ import torch
 from splittune.common.errors import InvalidInputError
 from splittune.engine.engine import Engine
 from splittune.engine.interface import NonFiniteStepsError
-from splittune.engine.kernels.products import precision as precision_module
-from splittune.engine.kernels.products.precision import LAYER_KINDS, Product
-from splittune.engine.kernels.products.row_sampling import EXACT_TOKEN_COUNT
 from splittune.engine.kernels.program import tracing
 from splittune.engine.scheduler import RoundControl
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
@@ -30,32 +27,18 @@ from tests.support.engines import (
     open_engine,
 )
 
-INT8_SAMPLING_OPTIONS = {"uses_int8_passes": True, "uses_sampled_gradients": True}
-PRECISION_CASES = [
-    ("float32", {}),
-    ("bfloat16", {}),
-    ("int8", {}),
-    ("auto", {}),
-    ("auto", INT8_SAMPLING_OPTIONS),
-]
+PRECISIONS = ["float32", "auto"]
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
 @pytest.mark.parametrize(
-    ("precision", "options", "tolerance", "scalar_tolerance"),
-    [
-        ("float32", {}, 2e-5, 1e-4),
-        ("bfloat16", {}, 0.1, 0.1),
-        ("int8", {}, 0.2, 0.346),
-        ("auto", {}, 0.2, 1e-4),
-        ("auto", INT8_SAMPLING_OPTIONS, 0.2, 0.346),
-    ],
+    ("precision", "tolerance", "scalar_tolerance"), [("float32", 2e-5, 1e-4), ("auto", 0.2, 1e-4)]
 )
-def test_round_matches_autograd(family, precision, options, tolerance, scalar_tolerance):
+def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
     payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
-    payloads += generate_payloads(ARCHITECTURES[family], 5, seed=2, encoding=Encoding.INT8)
-    with open_engine(family, precision=precision, **options) as engine:
+    payloads += generate_payloads(ARCHITECTURES[family], 5, seed=2)
+    with open_engine(family, precision=precision) as engine:
         scores, gradients = compute_round(engine, payloads)
     expected_scores, expected_gradients = compute_reference(engine.settings, engine.weights, payloads)
 
@@ -70,10 +53,10 @@ def test_round_matches_autograd(family, precision, options, tolerance, scalar_to
         assert (gradients[name] - expected).norm() <= tolerance * expected.norm(), name
 
 
-@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES)
-def test_plus_and_minus_take_the_same_numerical_path(precision, options):
+@pytest.mark.parametrize("precision", PRECISIONS)
+def test_plus_and_minus_take_the_same_numerical_path(precision):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
-    with open_engine(precision=precision, **options) as engine:
+    with open_engine(precision=precision) as engine:
         scores, _ = compute_round(
             engine, [msgspec.structs.replace(step, minus=step.plus) for step in payloads]
         )
@@ -89,33 +72,22 @@ def compute_swap_errors(precision, step_count):
     return np.reshape([score.scalar for score in scores], (2, -1)).sum(axis=0)
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("bfloat16", 0.02), ("auto", 2e-5)])
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("auto", 2e-5)])
 def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
     """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
     assert np.abs(compute_swap_errors(precision, 20)).max() <= tolerance
 
 
-def test_swapping_plus_and_minus_negates_int8_scalars_within_their_noise():
-    """A scalar is a mean over its tokens, so its error falls with the root of their number (journal/0660)."""
-    errors = compute_swap_errors("int8", 2000)
-    assert errors.std() < 0.0275
-    assert abs(errors.mean()) < 0.003
-    token_counts = [step.token_count for step in generate_payloads(ARCHITECTURES["neox"], 2000)]
-    assert (np.abs(errors) * np.sqrt(token_counts)).max() < 0.45
-
-
-@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES[1:])
-def test_rounding_neither_shifts_nor_scales_the_scalars(precision, options):
+def test_rounding_neither_shifts_nor_scales_the_scalars():
     payloads, scalars = generate_payloads(ARCHITECTURES["neox"], 1000), []
-    for name, overrides in (("float32", {}), (precision, options)):
-        with open_engine(precision=name, **overrides) as engine:
+    for precision in PRECISIONS:
+        with open_engine(precision=precision) as engine:
             scalars.append([score.scalar for score in compute_round(engine, payloads)[0]])
     assert np.polyfit(*scalars, 1) == pytest.approx([1, 0], abs=0.005)
 
 
-@pytest.mark.parametrize("precision", ["bfloat16", "int8"])
-def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars(precision):
-    settings, weights = build_settings(precision=precision), generate_weights(ARCHITECTURES["neox"])
+def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars():
+    settings, weights = build_settings(), generate_weights(ARCHITECTURES["neox"])
     head = weights["head.weight"]
     head[:, 1::2] = -head[:, ::2]  # Each row sums to 0, so the offset below does not change the logits.
     weights["final_norm.bias"] += 32
@@ -128,22 +100,9 @@ def test_large_mean_of_the_head_inputs_adds_no_rounding_noise_to_scalars(precisi
     assert np.std(np.subtract(scalars, expected)) < 0.15 * np.std(expected)
 
 
-@pytest.mark.parametrize("product", Product)
-def test_each_product_can_have_its_own_type(product, monkeypatch):
-    monkeypatch.setattr(
-        precision_module, "_INT8_PRODUCTS", frozenset((kind, product) for kind in LAYER_KINDS)
-    )
-    payloads = generate_payloads(ARCHITECTURES["llama"], 10)
-    with open_engine("llama", precision="int8") as engine:
-        _, gradients = compute_round(engine, payloads)
-    for name, expected in compute_reference(engine.settings, engine.weights, payloads)[1].items():
-        assert (gradients[name] - expected).norm() <= 0.06 * expected.norm(), name
-
-
-@pytest.mark.parametrize("uses_int8_passes", [False, True])
-def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default(uses_int8_passes):
+def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars():
     settings, weights = (
-        build_settings("llama", uses_int8_passes=uses_int8_passes),
+        build_settings("llama"),
         generate_weights(ARCHITECTURES["llama"]),
     )
     for layer in (1, 2):  # This scales one activation of each MLP without changing the MLP's output.
@@ -159,10 +118,9 @@ def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars_by_default(use
 
 
 @pytest.mark.parametrize("magnitude", [30, 100, -30])
-@pytest.mark.parametrize("uses_int8_passes", [False, True])
-def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnitude, uses_int8_passes):
+def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnitude):
     settings, weights = (
-        build_settings("llama", start_token_id=5, uses_int8_passes=uses_int8_passes),
+        build_settings("llama", start_token_id=5),
         generate_weights(ARCHITECTURES["llama"]),
     )
     # Only the start token has feature 0. The norms scale it by 1024 without changing any layer's output.
@@ -193,7 +151,7 @@ def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnit
 
 @pytest.mark.parametrize("field", ["plus", "minus"])
 @pytest.mark.parametrize("value", [math.nan, math.inf])
-@pytest.mark.parametrize("precision", ["float32", "int8", "auto"])
+@pytest.mark.parametrize("precision", PRECISIONS)
 def test_non_finite_steps_are_identified_and_leave_no_trace(field, value, precision):
     payloads = generate_payloads(ARCHITECTURES["neox"], 20)
     corrupted = list(payloads)
@@ -260,11 +218,11 @@ def test_wrong_sizes_are_rejected():
             compute_round(engine, [])
 
 
-@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES)
-def test_results_do_not_depend_on_thread_count(precision, options):
+@pytest.mark.parametrize("precision", PRECISIONS)
+def test_results_do_not_depend_on_thread_count(precision):
     payloads, results = generate_payloads(ARCHITECTURES["opt"], 40), []
     for thread_count in (1, 2, 5):
-        with open_engine("opt", precision=precision, thread_count=thread_count, **options) as engine:
+        with open_engine("opt", precision=precision, thread_count=thread_count) as engine:
             results.append((engine.train_round(payloads, PROGRESS), engine.compute_digest()))
     assert results[0] == results[1] == results[2]
 
@@ -283,15 +241,12 @@ def test_round_in_chunks_equals_the_whole_round(max_activation_bytes):
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
-@pytest.mark.parametrize(("precision", "options"), PRECISION_CASES)
-@pytest.mark.parametrize("uses_midpoint_gradient", [False, True])
-def test_score_does_not_depend_on_the_other_steps_of_its_round(
-    family, precision, options, uses_midpoint_gradient
-):
+@pytest.mark.parametrize("precision", PRECISIONS)
+def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision):
     architecture = ARCHITECTURES[family]
     payloads = generate_payloads(architecture, 8)
     payloads += generate_payloads(architecture, 2, seed=1, max_note_length=150)
-    payloads += generate_payloads(architecture, 6, seed=2, max_note_length=2, encoding=Encoding.INT8)
+    payloads += generate_payloads(architecture, 6, seed=2, max_note_length=2)
     for step, factor in zip(payloads[:3], (0, 1e-6, 1e4), strict=True):
         plus, minus = (
             (np.frombuffer(data, "<f2") * np.float32(factor)).astype("<f2").tobytes()
@@ -300,26 +255,17 @@ def test_score_does_not_depend_on_the_other_steps_of_its_round(
         payloads.append(msgspec.structs.replace(step, plus=plus, minus=minus))
     rng = np.random.default_rng(0)
 
-    with open_engine(
-        family, precision=precision, uses_midpoint_gradient=uses_midpoint_gradient, **options
-    ) as engine:
+    with open_engine(family, precision=precision) as engine:
         expected = [engine.compute_steps([step], lambda *_: None)[0] for step in payloads]
         for step_count in (2, 7, 60):
             indexes = rng.integers(len(payloads), size=step_count)
             scores = engine.compute_steps([payloads[index] for index in indexes], lambda *_: None)
-            token_stops = np.cumsum([payloads[index].token_count for index in indexes])
-            for index, score, token_stop in zip(indexes, scores, token_stops, strict=True):
-                is_sampled = engine.settings.uses_sampled_gradients and token_stop > EXACT_TOKEN_COUNT
-                if is_sampled and score.linearized_scalar is None:
-                    assert score == msgspec.structs.replace(expected[index], linearized_scalar=None)
-                else:
-                    assert score == expected[index]
+            assert scores == [expected[index] for index in indexes]
 
 
 @pytest.mark.parametrize("family", ["neox", "llama"])
-def test_last_step_of_a_large_round_contributes_to_every_gradient_by_default(family):
+def test_last_step_of_a_large_round_contributes_to_every_gradient(family):
     payloads = generate_payloads(ARCHITECTURES[family], 200)
-    assert sum(step.token_count for step in payloads) > 2 * EXACT_TOKEN_COUNT
     training = TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)
     with open_engine(family, training=training) as engine:
         whole, first, last = (
@@ -329,7 +275,7 @@ def test_last_step_of_a_large_round_contributes_to_every_gradient_by_default(fam
         assert (whole[name] - first[name] - expected).norm() <= 0.1 * expected.norm(), name
 
 
-def test_one_token_contributes_to_every_row_of_the_head_by_default():
+def test_one_token_contributes_to_every_row_of_the_head():
     [payload] = generate_payloads(ARCHITECTURES["neox"], 1, max_note_length=1)
     with open_engine(training=TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)) as engine:
         assert compute_round(engine, [payload])[1]["head.weight"].any(dim=1).all()
@@ -344,14 +290,6 @@ def test_stage_boundaries_do_not_change_results(family, monkeypatch):
     monkeypatch.setattr(tracing, "_BACKWARD_STAGE_WEIGHT_COUNT", 1)
     with open_engine(family, thread_count=3) as engine:
         assert (engine.train_round(payloads, PROGRESS), engine.compute_digest()) == expected
-
-
-def test_midpoint_gradient_approximates_the_loss_difference():
-    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
-    with open_engine(precision="float32", uses_midpoint_gradient=True) as engine:
-        scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
-    expected_scores, _ = compute_reference(engine.settings, engine.weights, payloads)
-    assert scalars == pytest.approx([score.scalar for score in expected_scores], rel=0.02, abs=0.02)
 
 
 @pytest.mark.parametrize(

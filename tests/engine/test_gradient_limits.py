@@ -1,6 +1,5 @@
 """No finite upload fails its round, outweighs honest steps, or changes another step's results."""
 
-import dataclasses
 import math
 from contextlib import closing
 
@@ -11,10 +10,9 @@ import torch
 
 from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
-from splittune.engine.kernels.products.precision import select_product_types
 from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.messages import StepPayload
 from tests.promise_audit.transformer import apply_attention
 from tests.support.engines import (
     ARCHITECTURES,
@@ -74,7 +72,7 @@ def compute_norm(gradients):
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
-@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+@pytest.mark.parametrize("precision", ["float32", "auto"])
 @pytest.mark.parametrize("token_count", [16, 128])
 def test_no_upload_outweighs_an_honest_step(family, precision, token_count):
     settings, weights = build_deep_model(family, precision=precision)
@@ -86,34 +84,8 @@ def test_no_upload_outweighs_an_honest_step(family, precision, token_count):
 
 
 @pytest.mark.parametrize("family", ["llama", "neox"])
-@pytest.mark.parametrize("token_count", [16, 128])
-def test_no_sampled_upload_outweighs_an_honest_step(family, token_count):
-    """The leading steps exceed `row_sampling.EXACT_TOKEN_COUNT`."""
+def test_degenerate_uploads_do_not_affect_the_other_steps_of_their_round(family):
     settings, weights = build_deep_model(family, precision="float32")
-    vars(settings)["product_types"] = dataclasses.replace(
-        settings.product_types,
-        relative_row_threshold=select_product_types(
-            "auto", uses_sampled_gradients=True
-        ).relative_row_threshold,
-    )
-    honest_step = build_honest_step(settings, weights, seed=1, token_count=token_count)
-    leading_steps = [build_honest_step(settings, weights, seed=2)] * 20
-    with closing(Engine(settings, weights)) as engine:
-        honest_norm = compute_norm(compute_round(engine, [honest_step])[1])
-        leading_gradients = compute_round(engine, leading_steps)[1]
-        for name, step in build_degenerate_steps(honest_step).items():
-            scores, gradients = compute_round(engine, [*leading_steps, step])
-            step_gradients = {key: gradient - leading_gradients[key] for key, gradient in gradients.items()}
-            assert scores[-1].linearized_scalar is None
-            assert compute_norm(step_gradients) < 3 * honest_norm, name
-
-
-@pytest.mark.parametrize("family", ["llama", "neox"])
-@pytest.mark.parametrize("uses_midpoint_gradient", [False, True])
-def test_degenerate_uploads_do_not_affect_the_other_steps_of_their_round(family, uses_midpoint_gradient):
-    settings, weights = build_deep_model(
-        family, precision="float32", uses_midpoint_gradient=uses_midpoint_gradient
-    )
     honest_step = build_honest_step(settings, weights, seed=1)
     steps = [honest_step, *build_degenerate_steps(honest_step).values(), honest_step]
     zeros = bytes(len(honest_step.plus))
@@ -155,25 +127,15 @@ def test_score_gradients_of_large_queries_are_clipped(family, monkeypatch):
     assert compute_norm(gradients) < 0.7 * compute_norm(unclipped_gradients)
 
 
-def test_midpoint_scalar_is_the_unclipped_derivative_with_large_queries():
-    architecture = ARCHITECTURES["neox"]
-    settings = build_settings("neox", precision="float32", uses_midpoint_gradient=True)
-    weights = generate_weights(architecture)
-    weights["blocks.2.attention_input.weight"][: architecture.head_count * architecture.head_size] *= 100
-    steps = generate_payloads(architecture, 10, encoding=Encoding.INT8, perturbation=1e-4)
-    with closing(Engine(settings, weights)) as engine:
-        scores, _ = compute_round(engine, steps)
-    expected_scalars = [score.scalar for score in compute_reference(settings, weights, steps)[0]]
-    assert [score.scalar for score in scores] == pytest.approx(expected_scalars, rel=0.02)
-
-
-def test_midpoint_scalar_of_a_clipped_step_is_the_unclipped_derivative():
+def test_linearized_scalar_of_a_clipped_step_is_that_of_the_unclipped_step(monkeypatch):
     settings, weights = build_settings("llama", precision="float32"), generate_weights(ARCHITECTURES["llama"])
     step = build_degenerate_steps(build_honest_step(settings, weights, seed=1))["repeated token"]
     minus = np.frombuffer(step.plus, "<f2") * 0.99 + 0.002
     step = msgspec.structs.replace(step, minus=minus.astype("<f2").tobytes())
-    with closing(Engine(dataclasses.replace(settings, uses_midpoint_gradient=True), weights)) as engine:
+    with closing(Engine(settings, weights)) as engine:
         [score], gradients = compute_round(engine, [step])
-    [expected_score], expected_gradients = compute_reference(settings, weights, [step])
+    monkeypatch.setattr(gradient_limits, "_LIMIT_FACTOR", math.inf)
+    with closing(Engine(settings, weights)) as engine:
+        [expected_score], expected_gradients = compute_round(engine, [step])
     assert compute_norm(gradients) < 0.9 * compute_norm(expected_gradients)
-    assert score.scalar == pytest.approx(expected_score.scalar, rel=0.02)
+    assert score.linearized_scalar == pytest.approx(expected_score.linearized_scalar, rel=1e-3)

@@ -7,7 +7,6 @@ import pytest
 
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
-from splittune.engine.kernels.products import precision as precision_module
 from splittune.engine.scheduler import RoundControl
 from tests.support.engines import ARCHITECTURES, build_settings, generate_payloads, generate_weights
 
@@ -69,18 +68,15 @@ def test_truncated_round_keeps_three_times_its_stale_tokens_and_is_repeatable():
     assert 0 < 3 * sum(token_counts[:count]) <= sum(token_counts) and len(payloads) < len(PAYLOADS)
 
 
-def test_truncated_round_with_sampled_stale_steps_is_repeatable_on_any_number_of_threads(monkeypatch):
-    # Random weights give all tokens similar norms, so the default threshold would keep nearly all.
-    monkeypatch.setattr(precision_module, "_RELATIVE_ROW_THRESHOLD", 1.5)
-    with open_engine("auto", thread_count=8, uses_sampled_gradients=True) as engine:
+def test_truncated_round_with_stale_steps_is_repeatable_on_any_number_of_threads():
+    with open_engine("auto", thread_count=8) as engine:
         flag = np.ones(1, np.int64)
         result = compute_steps(engine, PAYLOADS, version=1, max_stale_step_count=45, truncation_flag=flag)
     payloads, count = PAYLOADS[: len(result[0])], sum(score.version_lag for score in result[0])
-    with open_engine("auto", thread_count=1, uses_sampled_gradients=True) as engine:
+    with open_engine("auto", thread_count=1) as engine:
         assert result == compute_steps(engine, payloads, version=1, max_stale_step_count=count)
 
     assert 0 < count < len(payloads) < len(PAYLOADS)
-    assert result[0][count - 1].linearized_scalar is None  # Only a sampled step has none.
 
 
 @pytest.mark.parametrize("step_count", [1, 200])

@@ -52,7 +52,7 @@ def corrupt_payload(payload):
     return msgspec.structs.replace(payload, plus=np.full(len(payload.plus) // 2, np.nan, "<f2").tobytes())
 
 
-@pytest.mark.parametrize("precision", ["float32", "int8", "auto"])
+@pytest.mark.parametrize("precision", ["float32", "auto"])
 def test_truncated_round_equals_a_round_of_its_leading_steps(precision):
     rng, step_counts = random.Random(0), set()
     with open_trainer(precision=precision) as trainer:

@@ -85,7 +85,7 @@ def test_updates_of_a_small_round_fit_their_estimate(settings):
 
 def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size):
     weights, packed_bytes = packed_weights_and_size
-    trace, engine_settings = Trace(weights, False), EngineSettings.from_job(settings, 8)
+    trace, engine_settings = Trace(weights), EngineSettings.from_job(settings, 8)
     max_token_count = engine_settings.max_activation_bytes // trace.saved_bytes_per_row
     step_tokens = settings.device.max_step_tokens
 

@@ -8,7 +8,7 @@ import tomli_w
 from splittune.common.errors import InvalidInputError
 from splittune.engine.engine_settings import EngineSettings
 from splittune.job.bundle import load_manifest
-from splittune.job.settings import JobDirectory
+from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.job.training_settings import Schedule, TensorEncoding, TrainingSettings
 from tests.support.jobs import copy_tiny_job
 
@@ -59,6 +59,28 @@ def test_invalid_edit_names_the_file_and_the_cause(job, old, new, message):
 
     with pytest.raises(InvalidInputError, match=f"job.toml.*{message}"):
         job.load_settings()
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        'precision = "int8"',
+        'precision = "bfloat16"',
+        'precision = "auto"\nuses_int8_passes = true\nuses_sampled_gradients = true',
+        'precision = "auto"\nuses_midpoint_gradient = true',
+    ],
+)
+def test_stored_job_with_inexact_arithmetic_opens_with_the_default(job, lines):
+    expected = job.load_settings()
+    replace_text(job.settings_path, 'precision = "auto"', lines)
+
+    assert job.load_settings() == expected
+
+
+@pytest.mark.parametrize("pool", [{"precision": "int8"}, {"uses_int8_passes": True}])
+def test_new_job_cannot_select_inexact_arithmetic(job, pool):
+    with pytest.raises(InvalidInputError, match=next(iter(pool))):
+        apply_overrides(job.load_settings(), {"pool": pool})
 
 
 def test_missing_job_suggests_prepare(tmp_path):

@@ -11,12 +11,10 @@ from threadpoolctl import threadpool_info  # type: ignore[import-untyped]
 from splittune.engine.kernels.codegen.compilation import TARGET_FEATURES
 from splittune.protocol.arithmetic import Arithmetic
 
-# The x86-64 features that select the kernels' instructions. The others do not affect any result:
-# amx-int8 gives the same bits as avx512vnni.
+# The x86-64 features that select the kernels' instructions. The others do not affect any result.
 _KERNEL_FEATURES = (
     *("avx", "avx2", "fma", "f16c", "avxvnni"),
     *("avx512f", "avx512vl", "avx512bw", "avx512dq", "avx512vnni", "avx512bf16", "sse4a"),
-    "amx-bf16",
 )
 _PACKAGES = ("splittune", "numpy", "numba")
 

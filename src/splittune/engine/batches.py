@@ -12,7 +12,6 @@ from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.codegen.matrices import round_up
 from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
 from splittune.engine.kernels.layers.losses import RESULT_COUNT
-from splittune.engine.kernels.layers.uploads import IS_INT8
 from splittune.engine.kernels.program.task_graph import Int64Array, Tokens
 from splittune.job.architecture import Architecture
 from splittune.protocol.activations import get_row_size
@@ -43,10 +42,10 @@ def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architectur
 
     passes = [data for step in payloads for data in (step.plus, step.minus)]
     addresses = np.frombuffer(bytes((ctypes.c_char_p * len(passes))(*passes)), np.int64).reshape(-1, 2)
-    is_int8 = [step.encoding == Encoding.INT8 for step in payloads]
-    upload_addresses = np.column_stack([addresses, is_int8]).repeat(token_counts, axis=0)
     rows = np.arange(len(labels)) - (token_counts.cumsum() - token_counts).repeat(token_counts)
-    upload_addresses[:, :IS_INT8] += (rows * row_sizes.repeat(token_counts))[:, None]
+    upload_addresses = (
+        addresses.repeat(token_counts, axis=0) + (rows * row_sizes.repeat(token_counts))[:, None]
+    )
 
     note_starts = note_lengths.cumsum(dtype=np.int64) - note_lengths
     # A segment is the notes that start in one block of SEGMENT_LENGTH rows, so it depends on its step alone.
@@ -90,10 +89,9 @@ def _check_sizes(
     payloads: Sequence[StepPayload], architecture: Architecture
 ) -> tuple[npt.NDArray[np.uint16], Int64Array, Int64Array]:
     """Return the notes' lengths, and each step's token count and row size in bytes."""
-    row_sizes_by_encoding = {
-        encoding: get_row_size(encoding, architecture.hidden_size) for encoding in Encoding
-    }
-    row_sizes = np.array([row_sizes_by_encoding[step.encoding] for step in payloads])
+    if encodings := {step.encoding for step in payloads} - {Encoding.FLOAT16}:
+        raise InvalidInputError(f"the engine cannot read {encodings=}")
+    row_sizes = np.full(len(payloads), get_row_size(Encoding.FLOAT16, architecture.hidden_size))
     sizes = np.array(
         [(len(step.note_lengths), len(step.labels), len(step.plus), len(step.minus)) for step in payloads]
     )

@@ -56,7 +56,7 @@ class Engine:
         if settings.training.schedule is not Schedule.LINEAR:
             self.store.touch_average_pages()
         self._scheduler = RoundScheduler(settings, packed_weights, self.store, self.tiles)
-        self._calibrate_kernels(packed_weights, calibration.result())
+        self._calibrate_kernels(calibration.result())
 
     @property
     def weights(self) -> WeightArrays:
@@ -126,7 +126,7 @@ class Engine:
             view_update(last_update, tile.shape).state,
             progress,
             settings.training,
-            settings.product_types.float_type,
+            settings.product_types.muon,
             tile.key_rows,
             is_large_back=self._is_large_back,
         )
@@ -146,11 +146,8 @@ class Engine:
     def compute_digest(self) -> bytes:
         return self.store.compute_digest()
 
-    def _calibrate_kernels(self, packed_weights: PackedWeights, payloads: Sequence[StepPayload]) -> None:
-        """Set the centers and gradient limits. This compiles the kernels, so that no round waits."""
-        with packed_weights.calibrate_centers(payloads[0].token_count):
-            self._scheduler.run_round(payloads[:1], lambda tile_index, gradient: None, RoundControl())
-        self.store.discard_staged(self.store.version)  # Forces a repacking.
+    def _calibrate_kernels(self, payloads: Sequence[StepPayload]) -> None:
+        """Set the gradient limits. This compiles the kernels, so that no round waits."""
         tokens = self._scheduler.run_round(payloads[1:], lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
@@ -173,17 +170,12 @@ class Engine:
             linearized_scalars = np.nan_to_num(means[PROJECTION] / (2 * self.settings.epsilon))
             linearized_scalars = linearized_scalars.clip(-_MAX_SCALAR, _MAX_SCALAR)
             scalars = (means[PLUS_LOSS] - means[MINUS_LOSS]) / (2 * self.settings.epsilon)
-            if self.settings.uses_midpoint_gradient:
-                scalars = linearized_scalars
             results = np.array([means[PLUS_LOSS], scalars, linearized_scalars], np.float32)
         if not np.isfinite(results).all():
             raise FloatingPointError("a loss or scalar is not finite")
         unseen_stops = starts + [payload.unseen_token_count for payload in payloads]
         is_unseen = np.arange(len(tokens.results)) < unseen_stops.repeat(token_counts)
         unseen_sums = np.add.reduceat(tokens.results[:, [PLUS_LOSS, IS_CORRECT]] * is_unseen[:, None], starts)
-        linearized_count = (
-            0 if self.settings.uses_midpoint_gradient else self._scheduler.count_projected_steps(tokens)
-        )
         return list(
             map(
                 StepScore,
@@ -192,7 +184,7 @@ class Engine:
                 unseen_sums[:, 0].tolist(),
                 unseen_sums[:, 1].astype(int).tolist(),
                 (results[0] > compute_outlier_loss(self.settings.architecture.vocabulary_size)).tolist(),
-                [*results[2, :linearized_count].tolist(), *[None] * (len(payloads) - linearized_count)],
+                results[2].tolist(),
                 [int(index < control.stale_step_count) for index in range(len(payloads))],
             )
         )

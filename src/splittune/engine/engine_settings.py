@@ -23,9 +23,6 @@ class EngineSettings:
     thread_count: int = 1
     # A round whose saved activations exceed this runs in several chunks, and emits gradients in the last.
     max_activation_bytes: int = MAX_ACTIVATION_BYTES
-    uses_midpoint_gradient: bool = False  # See `PoolSettings.uses_midpoint_gradient`.
-    uses_int8_passes: bool = False  # See `PoolSettings.uses_int8_passes`.
-    uses_sampled_gradients: bool = False  # See `PoolSettings.uses_sampled_gradients`.
 
     def __post_init__(self) -> None:
         if self.thread_count < 1:
@@ -40,20 +37,12 @@ class EngineSettings:
             start_token_id=job.build_manifest().delimiters[0],
             training=job.resolve_training(),
             precision=job.pool.precision,
-            uses_midpoint_gradient=job.pool.uses_midpoint_gradient,
-            uses_int8_passes=job.pool.uses_int8_passes,
-            uses_sampled_gradients=job.pool.uses_sampled_gradients,
             thread_count=thread_count,
         )
 
     @cached_property
     def product_types(self) -> ProductTypes:
-        return select_product_types(
-            self.precision,
-            has_gated_mlp=self.architecture.has_gated_mlp,
-            uses_int8_passes=self.uses_int8_passes,
-            uses_sampled_gradients=self.uses_sampled_gradients,
-        )
+        return select_product_types(self.precision)
 
     @property
     def gradient_encoding(self) -> TensorEncoding:

@@ -35,9 +35,7 @@ class StepScore(msgspec.Struct, frozen=True):
     unseen_loss_sum: float = 0.0
     unseen_correct_count: int = 0
     is_outlying: bool = False  # See `outliers.compute_outlier_loss`.
-    # dot(gradient at the cut, plus - minus) / (2 * epsilon), unless that is the scalar itself. Later steps of
-    # a large round have none; see `kernels.row_sampling.EXACT_TOKEN_COUNT`.
-    linearized_scalar: float | None = None
+    linearized_scalar: float | None = None  # dot(gradient at the cut, plus - minus) / (2 * epsilon)
     version_lag: int = 0  # 1 if both passes used the version before the requested one.
 
 

@@ -30,7 +30,6 @@ from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena
 from splittune.engine.kernels.layers.losses import PROJECTION
 from splittune.engine.kernels.products.layouts import get_row_capacity
-from splittune.engine.kernels.products.row_sampling import EXACT_TOKEN_COUNT
 from splittune.engine.kernels.program import task_graph
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.kernels.program.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
@@ -73,7 +72,7 @@ class RoundScheduler:
         self._settings = settings
         self._store = store
         self._tiles = tiles
-        self._trace = Trace(weights, settings.uses_midpoint_gradient)
+        self._trace = Trace(weights)
         ranks = {name: rank for rank, name in enumerate([VECTORS_NAME, *self._trace.first_stage_indexes])}
         indexes = sorted(range(len(tiles)), key=lambda index: ranks[tiles[index].matrix_name])
         rows = [(index, *self._describe_tile(tiles[index])) for index in indexes]
@@ -92,11 +91,6 @@ class RoundScheduler:
     def max_chunk_token_count(self) -> int:
         """A longer round cannot be truncated, and needs a float32 accumulator for each weight."""
         return max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
-
-    def count_projected_steps(self, tokens: Tokens) -> int:
-        """Return the number of leading steps that have projections, which sampled microbatches lack."""
-        is_sampled = self._trace.code.relative_row_threshold > 0
-        return int(np.count_nonzero(tokens.step_stops <= (EXACT_TOKEN_COUNT if is_sampled else np.inf)))
 
     def close(self) -> None:
         self._threads.shutdown()
@@ -166,7 +160,7 @@ class RoundScheduler:
         return tokens._replace(results=tokens.results[: tokens.label_starts[count_kept_tokens()]])
 
     def _restore_projections(self, tokens: Tokens) -> None:
-        """Undo the effect of clipping on the projections, which give scalars in the midpoint mode."""
+        """Undo the effect of clipping on the projections, which give the linearized scalars."""
         with np.errstate(all="ignore"):
             gains = np.fmax(tokens.gradient_sizes / self.max_gradient_sizes, 1)
             indexes = tokens.label_order[tokens.label_starts[:-1]]
@@ -174,14 +168,12 @@ class RoundScheduler:
 
     def _describe_tile(self, tile: Tile) -> tuple[int, ...]:
         if tile.kind is TileKind.VECTOR:
-            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0, 0, 0, 0
+            return 0, len(self._trace.code.stage_starts) - 2, True, 0, tile.columns.start, 0, 0, 0
         operands = self._trace.gradient_operands[tile.matrix_name]
         fields = (
             operands.output_gradients.offset_per_row,
             operands.inputs.offset_per_row,
-            operands.inputs.row_stride,
             operands.output_gradients.element_type,
-            operands.pack_index,
         )
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
@@ -222,7 +214,6 @@ class RoundScheduler:
                 vector_gradients=Matrix(
                     vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, ElementType.FLOAT32
                 ),
-                packed_row_counts=np.empty((len(chunk), len(self._trace.code.opcodes)), np.int64),
                 accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes)
                 if len(chunks) > 1
                 else 0,

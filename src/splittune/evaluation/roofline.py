@@ -9,6 +9,7 @@ from functools import partial
 
 import torch
 
+from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.products.precision import Precision, select_product_types
 from splittune.engine.workers import WorkerPool
 from splittune.job.architecture import Architecture
@@ -26,7 +27,7 @@ class Roofline:
 
 def select_gemm_dtype(precision: Precision) -> torch.dtype:
     """Return the floating-point type in which PyTorch baselines multiply on this CPU."""
-    return torch.bfloat16 if select_product_types(precision).float_name == "bfloat16" else torch.float32
+    return torch.bfloat16 if select_product_types(precision).muon == ElementType.BFLOAT16 else torch.float32
 
 
 def count_flops_per_token(architecture: Architecture, cut_layer: int) -> int:

@@ -1,17 +1,26 @@
 """The `[pool]` section of job.toml. Timeouts and the staleness bound follow from the round time."""
 
 import math
-from typing import Literal
+from collections.abc import Mapping
+from typing import Any, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.messages import Encoding
 
 _MAX_STALENESS_VERSIONS = 65_535  # Step records hold staleness as uint16.
 # Heartbeats take a fifth of the timeout. Below this, an ordinary scheduling delay expels a healthy server.
 _MIN_PEER_TIMEOUT_SECONDS = 0.2
+
+
+def migrate_pool_section(section: Mapping[str, Any]) -> dict[str, Any]:
+    """Return a stored section with the default arithmetic in place of any that gave wrong scalars."""
+    return {
+        name: "auto" if name == "precision" and value in ("int8", "bfloat16") else value
+        for name, value in section.items()
+        if name not in ("uses_int8_passes", "uses_midpoint_gradient", "uses_sampled_gradients")
+    }
 
 
 def get_max_logged_round_count(snapshot_interval_versions: int) -> int:
@@ -39,20 +48,9 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # Under a backlog, a member computes this share of the tokens that it takes at the previous version,
     # instead of waiting for the update (journal/0243, 0390).
     max_stale_fraction: float = 0.25
-    # Input type of matrix products. On CPUs with AVX2, "auto" selects int8 for the backward pass only.
-    precision: Literal["auto", "float32", "bfloat16", "int8"] = "auto"
-    # Computes the scalar as dot(gradient at the midpoint, plus - minus) / (2 * epsilon), which skips the
-    # minus pass: about 1.3x the steps per second. Off because P2 specifies a loss difference, and because
-    # scalar agreement is then not monitored. Turn it on if the pool is compute-bound (journal/0013).
-    uses_midpoint_gradient: bool = False
-    # Devices upload int8, and with precision="auto", the forward products are int8: half the upload
-    # and about 2x the steps per second. Off because about one scalar in 300 is then wrong by more than a
-    # standard deviation. Turn it on if links or compute limit the pool (journal/0210, 0350, 0654).
-    uses_int8_passes: bool = False
-    # With precision="auto", the backward pass uses unbiased samples of the logits and of a large round's
-    # tokens: about 1.1x the steps per second. Off because a token then no longer contributes to every
-    # weight's gradient. Turn it on if the pool is compute-bound (journal/0352, 0420, 0652).
-    uses_sampled_gradients: bool = False
+    # "auto" multiplies in the fastest types that keep every scalar exact. "float32" also keeps the gradients
+    # exact, at less than half the speed; use it as a reference for accuracy (journal/0654, 1430).
+    precision: Literal["auto", "float32"] = "auto"
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
@@ -88,10 +86,6 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 f"pool.lag_timeout_seconds={self.lag_timeout_seconds} must be at least twice "
                 f"target_round_seconds={self.target_round_seconds}, or a full round would count as lagging"
             )
-
-    def get_upload_encoding(self) -> Encoding:
-        """Return the smallest encoding that grants list."""
-        return Encoding.INT8 if self.uses_int8_passes else Encoding.FLOAT16
 
     def get_min_round_seconds(self) -> float:
         if self.min_round_seconds is not UNSET:

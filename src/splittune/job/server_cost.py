@@ -38,7 +38,7 @@ _SCRATCH_BYTES_PER_FEATURE = 8  # For each row of a microbatch, and each logit.
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
 # See `engine.base_weights`. The head is float32, and so is all of a model that was trained in that type.
 _BASE_BYTES, _FLOAT32_BASE_BYTES = 2, 4
-_PACKED_BYTES = {"auto": 2.1, "int8": 2.1, "bfloat16": 4, "float32": 8}  # With their scales.
+_PACKED_BYTES = {"auto": 5.1, "float32": 8}  # With their scales.
 _VALUE_BYTES = {
     TensorEncoding.INT4: 0.5,
     TensorEncoding.INT8: 1,
@@ -177,18 +177,9 @@ def estimate_update_bytes(settings: JobSettings) -> int:
 
 
 def estimate_packed_bytes(settings: JobSettings) -> int:
-    """Return an upper bound on `PackedWeights`. It is reached on a CPU with AVX2 and without bfloat16."""
-    architecture, precision = settings.architecture, settings.pool.precision
-    shapes = architecture.get_back_shapes(settings.cut_layer)
-    size_bytes = _PACKED_BYTES[precision] * sum(map(math.prod, shapes.values()))
-    if precision == "auto" and not settings.pool.uses_int8_passes:  # See `select_product_types`.
-        size_bytes += 3 * sum(map(math.prod, shapes.values()))
-    elif precision == "auto":
-        score_size = (architecture.head_count + architecture.key_value_head_count) * architecture.head_size
-        row_bytes = 4 * score_size + 3 * architecture.mlp_size * architecture.has_gated_mlp
-        size_bytes += (architecture.layer_count - settings.cut_layer) * architecture.hidden_size * row_bytes
-        size_bytes += math.prod(shapes["head.weight"])
-    return round(size_bytes)
+    """Return an upper bound on `PackedWeights`, on a CPU with AVX2."""
+    shapes = settings.architecture.get_back_shapes(settings.cut_layer)
+    return round(_PACKED_BYTES[settings.pool.precision] * sum(map(math.prod, shapes.values())))
 
 
 def estimate_scratch_bytes(settings: JobSettings, row_count: int) -> int:

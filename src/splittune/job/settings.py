@@ -13,7 +13,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.job.architecture import Architecture
 from splittune.job.bundle import BundleManifest, TensorSpecification, load_manifest
 from splittune.job.device_settings import DeviceSettings
-from splittune.job.pool_settings import PoolSettings
+from splittune.job.pool_settings import PoolSettings, migrate_pool_section
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 
 JOB_FORMAT_VERSION = 3
@@ -179,6 +179,8 @@ class JobDirectory:
             if format_version in (1, 2) and isinstance(training := table.setdefault("training", {}), dict):
                 defaults = _FORMAT_1_TRAINING_DEFAULTS if format_version == 1 else {}
                 table["training"] = defaults | _FORMAT_2_ENCODINGS | training
+            if isinstance(pool := table.get("pool"), dict):
+                table["pool"] = migrate_pool_section(pool)
             settings = msgspec.convert(table, JobSettings)
             _check_manifest(settings, load_manifest(self.bundle_directory))
         except (msgspec.ValidationError, InvalidInputError) as error:

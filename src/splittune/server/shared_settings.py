@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from splittune.job.pool_settings import migrate_pool_section
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import Schedule
 from splittune.replication.interface import PoolMismatchError
@@ -59,6 +60,9 @@ def _decode_values(key: str, stored: bytes | None) -> dict[str, Any]:
 
 
 def compare_shared_values(values: dict[str, Any], expected_values: dict[str, Any]) -> None:
+    if "pool.precision" in expected_values:
+        section = migrate_pool_section({"precision": expected_values["pool.precision"]})
+        expected_values = expected_values | {"pool.precision": section["precision"]}
     for name, value in values.items():
         if value != (expected := expected_values.get(name, value)):
             remedy = "use `splittune extend`" if name == "training.token_budget" else "prepare a new job"
@@ -84,9 +88,6 @@ def _select_shared_values(settings: JobSettings) -> dict[str, Any]:
         "training.token_budget": settings.training.get_token_budget(),
         "pool.max_staleness_versions": settings.pool.get_max_staleness_versions(),
         "pool.precision": settings.pool.precision,
-        "pool.uses_midpoint_gradient": settings.pool.uses_midpoint_gradient,
-        "pool.uses_int8_passes": settings.pool.uses_int8_passes,
-        "pool.uses_sampled_gradients": settings.pool.uses_sampled_gradients,
     }
     if settings.training.schedule is Schedule.LINEAR:  # It keeps no average, and that default has changed.
         del values["training.average_power"]

@@ -36,15 +36,12 @@ def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
         "tests/engine/test_codecs.py",
         "tests/engine/test_engine.py::test_round_matches_autograd",
         "tests/engine/test_engine.py::test_swapping_plus_and_minus_negates_the_scalar",
-        "tests/engine/test_engine.py::test_swapping_plus_and_minus_negates_int8_scalars_within_their_noise",
         "tests/engine/test_engine.py::test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars",
         "tests/engine/test_engine.py::test_rounding_neither_shifts_nor_scales_the_scalars",
-        f"{independence_test}[False-auto-options3-llama]",
-        f"{independence_test}[False-auto-options4-llama]",
-        f"{independence_test}[False-int8-options2-opt]",
+        f"{independence_test}[auto-llama]",
+        f"{independence_test}[auto-opt]",
         "tests/engine/kernels/test_int8_products.py",
         "tests/engine/kernels/test_memory_bounds.py",
-        "tests/engine/kernels/test_sparse_gradients.py",
     ]
     run_python("-m", "pytest", "-q", "-p", "no:cacheprovider", *test_paths)
 

@@ -7,11 +7,11 @@ from splittune.engine.kernels.codegen.compilation import HAS_SEPARATE_ADDERS, co
 from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.codegen.matrices import ABSENT_MATRIX, Arena, Matrix, view_array
 from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
-from splittune.engine.kernels.products.int8_products import (
-    PassOperands,
-    StartRows,
+from splittune.engine.kernels.products.dispatch import PACKING_WORKSPACE_BYTES, pack_weights
+from splittune.engine.kernels.products.int8_operands import ROW_WORKSPACE_BYTES, pack_columns, quantize_rows
+from splittune.engine.kernels.products.integer_products import (
     accumulate_gradient,
-    multiply_passes,
+    multiply_rows,
 )
 from splittune.engine.kernels.products.layouts import (
     PANEL_WIDTH,
@@ -20,13 +20,11 @@ from splittune.engine.kernels.products.layouts import (
     get_row_stride,
     get_weights_size,
 )
-from splittune.engine.kernels.products.quantization import ROW_WORKSPACE_BYTES, pack_columns, quantize_rows
-from splittune.engine.kernels.products.weight_packing import PACKING_WORKSPACE_BYTES, pack_weights
 
 ELEMENT_TYPES = [ElementType.INT8, ElementType.INT7] if HAS_SEPARATE_ADDERS else [ElementType.INT8]
 _pack_columns, _accumulate_gradient = map(compile_entry_point, (pack_columns, accumulate_gradient))
-_pack_weights, _quantize_rows, _multiply_passes = map(
-    compile_entry_point, (pack_weights, quantize_rows, multiply_passes)
+_pack_weights, _quantize_rows, _multiply_rows = map(
+    compile_entry_point, (pack_weights, quantize_rows, multiply_rows)
 )
 
 
@@ -39,18 +37,10 @@ def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_m
     address = arenas[2].reserve_bytes(get_row_capacity(len(values)) * row_stride)
     inputs = Matrix(address, row_stride, *values.shape, ElementType.INT8)
     outputs = np.full((len(values), len(values)), np.nan, np.float32)
-    _pack_weights(view_array(values), True, ABSENT_MATRIX, weights, ElementType.INT8, workspace)
-    _quantize_rows(view_array(values), ABSENT_MATRIX, inputs, True, workspace)
+    _pack_weights(view_array(values), True, weights, ElementType.INT8, workspace)
+    _quantize_rows(view_array(values), inputs, True, workspace)
 
-    _multiply_passes(
-        weights,
-        0,
-        PassOperands(inputs, ABSENT_MATRIX, view_array(outputs)),
-        PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX),
-        StartRows(np.zeros(0, np.int64), ABSENT_MATRIX),
-        0,
-        workspace,
-    )
+    _multiply_rows(inputs, weights, view_array(outputs))
 
     np.testing.assert_allclose(outputs, values @ values.T, atol=0.01)
 

@@ -14,7 +14,6 @@ from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.round_resources import RoundResources
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
-from splittune.protocol.messages import Encoding
 from tests.support.engines import (
     PROGRESS,
     build_settings,
@@ -64,17 +63,8 @@ def generate_architecture(rng, has_head_norm):
 
 
 @pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize(
-    ("precision", "is_sampled", "tolerance"),
-    [
-        ("float32", False, 1e-4),
-        ("bfloat16", False, 0.1),
-        ("int8", False, 0.2),
-        ("auto", False, 0.2),
-        ("auto", True, 0.2),
-    ],
-)
-def test_random_architecture_stays_within_its_memory(seed, precision, is_sampled, tolerance, monkeypatch):
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("auto", 0.2)])
+def test_random_architecture_stays_within_its_memory(seed, precision, tolerance, monkeypatch):
     monkeypatch.setattr(Arena, "reserve_bytes", reserve_guarded_bytes)
     shared_arena = Arena()
     monkeypatch.setattr(
@@ -86,18 +76,14 @@ def test_random_architecture_stays_within_its_memory(seed, precision, is_sampled
     settings = build_settings(
         architecture=architecture,
         precision=precision,
-        uses_sampled_gradients=is_sampled,
-        uses_int8_passes=is_sampled,
         max_activation_bytes=1 if seed % 2 else 1 << 30,
     )
     weights = generate_weights(architecture, seed)
     # The default encoding compresses wide matrices, with a larger error than that of the products.
     training = TrainingSettings(gradient_encoding=TensorEncoding.BFLOAT16)
     with closing(Engine(dataclasses.replace(settings, training=training), weights)) as engine:
-        for max_note_length, encoding in ((2, Encoding.INT8), (70, Encoding.FLOAT16)):
-            payloads = generate_payloads(
-                architecture, int(rng.integers(1, 6)), seed, max_note_length, encoding
-            )
+        for max_note_length in (2, 70):
+            payloads = generate_payloads(architecture, int(rng.integers(1, 6)), seed, max_note_length)
             scores, gradients = compute_round(engine, payloads)
         expected_scores, expected_gradients = compute_reference(settings, weights, payloads)
     with closing(Engine(settings, weights)) as engine:

@@ -10,7 +10,6 @@ import functools
 import time
 from collections import defaultdict
 from collections.abc import Sequence
-from pathlib import Path
 
 import gevent
 import gevent.monkey
@@ -24,7 +23,6 @@ from splittune.emulation.fleet.device_worker import Slot
 from splittune.emulation.fleet.settings import FleetSettings
 from splittune.emulation.fleet.worker_table import EmulatedDevice, WorkerTable
 from splittune.emulation.fleet.workload import sample_steps
-from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import Encoding, StepPayload
 
 _PAYLOAD_COUNT = 128
@@ -64,7 +62,7 @@ def run_load_worker(
 ) -> None:
     gevent.get_hub().NOT_ERROR += (SplittuneError,)  # The shard reports it, without a traceback.
     texts = [text for visits in slot_visits[:_SAMPLED_DEVICE_COUNT] for text in visits[0].load_notes(0)]
-    encoding = JobDirectory(Path(settings.job_directory)).load_settings().pool.get_upload_encoding()
+    encoding = Encoding.FLOAT16
     payloads = precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index, encoding)
     states = defaultdict[str, DeviceState](functools.partial(_PrecomputedState, payloads))
     record_ack = functools.partial(table.record_ack, worker_index)

@@ -84,7 +84,7 @@ class StepRequests:
             ack_timeout_seconds=permit.ack_timeout_seconds,
             heartbeat_seconds=self.heartbeat_seconds if has_heartbeats else permit.ack_timeout_seconds,
             lifetime_seconds=permit.lifetime_seconds,
-            encodings=tuple(Encoding) if self._settings.pool.uses_int8_passes else (Encoding.FLOAT16,),
+            encodings=(Encoding.FLOAT16,),
             max_pass_marker_size_bytes=MAX_PASS_MARKER_SIZE_BYTES,
         )
 

@@ -21,7 +21,7 @@ from numba.core.compiler_lock import global_compiler_lock
 
 _PACKAGE_DIRECTORY = Path(__file__).parents[3]
 # Compiled code embeds the constants that kernels import.
-_IMPORTED_MODULES = ("job/architecture", "model/definition", "model/numpy_operations", "protocol/activations")
+_IMPORTED_MODULES = ("job/architecture", "model/definition", "model/numpy_operations")
 _SOURCES = b"".join(
     path.read_bytes()
     for pattern in ("engine/kernels/**/*", *_IMPORTED_MODULES)
@@ -37,12 +37,9 @@ def get_storage_error() -> str | None:
     return _storage_errors[0] if _storage_errors else None
 
 
-def attach_code_cache(dispatcher: Any, features: list[str]) -> None:
-    """Make a Numba dispatcher load and store its compiled code, which uses the CPU features in features.
-
-    Numba's own key has the CPU's features, but not whether the operating system permits AMX.
-    """
-    cache = dispatcher._cache = _CodeCache(dispatcher.py_func, features)
+def attach_code_cache(dispatcher: Any) -> None:
+    """Make a Numba dispatcher load and store its compiled code."""
+    cache = dispatcher._cache = _CodeCache(dispatcher.py_func)
     compile_signature = dispatcher.compile
 
     def compile_and_unlock(signature: Any) -> Any:
@@ -80,16 +77,13 @@ class _CodeCache(caching.FunctionCache):
 
     _impl_class = _CacheImplementation
 
-    def __init__(self, function: Any, features: list[str]) -> None:
+    def __init__(self, function: Any) -> None:
         super().__init__(function)
-        self._features = features
         self.file_lock = contextlib.ExitStack()  # Its exit closes the locked file.
         self._locked_file: BinaryIO | None = None
 
     def _load_overload(self, signature: Any, context: Any) -> Any:
-        key = repr(
-            (signature, context.codegen().magic_tuple(), self._features, numba.__version__, sys.version)
-        )
+        key = repr((signature, context.codegen().magic_tuple(), numba.__version__, sys.version))
         name = f"{self._py_func.__name__}-{hashlib.sha256(key.encode()).hexdigest()[:16]}.kernel"
         path, data = Path(self.cache_path, name), None
         with self._record_storage_error():

@@ -1,9 +1,6 @@
 # mypy: disable-error-code="attr-defined, no-untyped-call"
 """Decorators that compile kernels with Numba, and the features of the CPU that they target."""
 
-import ctypes
-import os
-import sys
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
@@ -17,31 +14,10 @@ from splittune.engine.kernels.codegen.code_cache import attach_code_cache
 Function = TypeVar("Function", bound=Callable[..., Any])
 Intrinsic = Callable[..., Any]
 
-_SYS_ARCH_PRCTL, _ARCH_REQ_XCOMP_PERM, _XFEATURE_XTILEDATA = 158, 0x1023, 18
-
-
-def _request_amx_permission() -> bool:
-    """Ask Linux to enable AMX for all threads. The permission is inherited by fork, and cleared by exec.
-
-    Linux refuses before version 5.16, and if a thread's alternate signal stack cannot hold the registers.
-    """
-    arguments = map(ctypes.c_long, (_SYS_ARCH_PRCTL, _ARCH_REQ_XCOMP_PERM, _XFEATURE_XTILEDATA))
-    return sys.platform == "linux" and not ctypes.CDLL(None).syscall(*arguments)
-
-
-def _select_target_features() -> list[str]:
-    """NUMBA_CPU_NAME and NUMBA_CPU_FEATURES select a lower instruction level than the host's."""
-    text = codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
-    features: list[str] = text.split(",")
-    # AMX speeds up the products on Intel CPUs that have it (journal/0430). It is off because the current
-    # kernels have not run on one. Set SPLITTUNE_AMX=1 where tests/engine passes with it (journal/0659).
-    is_amx_requested = os.environ.get("SPLITTUNE_AMX") == "1" or config.CPU_FEATURES is not None
-    if is_amx_requested and "+amx-" in text and "+avx512bf16" in features and _request_amx_permission():
-        return features
-    return [feature for feature in features if not feature.startswith("+amx-")]
-
-
-TARGET_FEATURES = _select_target_features()
+# NUMBA_CPU_NAME and NUMBA_CPU_FEATURES select a lower instruction level than the host's.
+TARGET_FEATURES: list[str] = (
+    codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+).split(",")
 HAS_AVX2 = "+avx2" in TARGET_FEATURES
 HAS_AVX512 = "+avx512f" in TARGET_FEATURES
 HAS_AVX512_BYTES = "+avx512bw" in TARGET_FEATURES
@@ -49,8 +25,6 @@ HAS_VNNI = "+avx512vnni" in TARGET_FEATURES or ("+avxvnni" in TARGET_FEATURES an
 # AMD's cores, which alone have SSE4a, add vectors on two pipes that do not multiply.
 HAS_SEPARATE_ADDERS = "+avx512vnni" in TARGET_FEATURES and "+sse4a" in TARGET_FEATURES
 HAS_NATIVE_BFLOAT16 = "+avx512bf16" in TARGET_FEATURES
-HAS_AMX_INT8 = "+amx-int8" in TARGET_FEATURES and HAS_VNNI and not HAS_SEPARATE_ADDERS
-HAS_AMX_BFLOAT16 = "+amx-bf16" in TARGET_FEATURES
 
 # Without Numba's runtime, kernels cannot allocate, and threads do not contend for arrays' reference counts.
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
@@ -62,7 +36,7 @@ def compile_entry_point(function: Function, *, releases_gil: bool = True) -> Fun
     If an argument contains an enum, Numba infers its type in Python on each call (journal/0490).
     """
     dispatcher = numba.njit(nogil=releases_gil, **_OPTIONS)(function)
-    attach_code_cache(dispatcher, TARGET_FEATURES)
+    attach_code_cache(dispatcher)
     return cast(Function, dispatcher)
 
 

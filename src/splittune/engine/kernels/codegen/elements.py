@@ -12,19 +12,18 @@ FLOAT32_BYTES = 4
 
 
 class ElementType(IntEnum):
-    """The values are not stored. See `quantization` and `encodings` for the scales of the integer types."""
+    """The values are not stored. See `int8_operands` and `encodings` for the scales of the integer types."""
 
     FLOAT32 = 0  # Also the type of words and hashes that are only moved.
     BFLOAT16 = auto()
     INT8 = auto()
     INT4 = auto()
-    INT7 = auto()  # Bytes with half the range of INT8, which `int8_microkernel` multiplies faster.
+    INT7 = auto()  # Bytes with half the range of INT8, which `integer_microkernel` multiplies faster.
     # See `compression`.
     LEVELS_4 = auto()
     LOW_RANK_LEVELS_4 = auto()
     LOW_RANK_LEVELS_6 = auto()
     LOW_RANK_LEVELS_16 = auto()
-    SPARSE = auto()  # See `sparse_gradients`.
     FLOAT16 = auto()  # Only for `engine.base_weights`.
 
 

@@ -177,6 +177,18 @@ def copy_matrix(source: Matrix, target: Matrix) -> None:
 
 
 @compile_kernel
+def combine_rows(source: Matrix, terms: Matrix, sign: float, target: Matrix) -> None:
+    """Set target, in float32 or bfloat16, to source plus sign times the optional terms."""
+    for row in range(source.row_count):
+        for column in range(0, source.column_count, WIDE_LANE_COUNT):
+            prefetch_wide(source, row + 2, column)
+            value = load_wide(source, row, column)
+            if terms.address:
+                value = multiply_add(load_wide(terms, row, column), sign, value)
+            store_converted(target, row, column, value)
+
+
+@compile_kernel
 def add_rows(source: Matrix, totals: Matrix) -> None:
     """Add source to float32 totals. If the row_stride of totals is 0, it receives the column sums."""
     for row in range(source.row_count):

@@ -198,9 +198,7 @@ def _apply_to_note(projections: Matrix, context: Matrix, heads: Heads) -> None:
 
 
 @compile_kernel
-def _backpropagate_softmax(
-    query: Matrix, context_gradients: Matrix, max_sensitivity: float, workspace: int
-) -> None:
+def _backpropagate_softmax(query: Matrix, context_gradients: Matrix, workspace: int) -> None:
     """Turn the probabilities' gradients into the unscaled scores' clipped ones, and store both transposes."""
     length, scale = query.row_count, 1 / math.sqrt(query.column_count)
     stride, gradients_offset = _get_temporary_stride(length), _get_temporary_offset(_SCORE_GRADIENTS, length)
@@ -224,7 +222,7 @@ def _backpropagate_softmax(
         sizes = compute_square_root(sum_over_keys(squares)) * compute_square_root(
             compute_squared_norms(query, index)
         )
-        limits = compute_square_root(compute_squared_norms(context_gradients, index)) * max_sensitivity
+        limits = compute_square_root(compute_squared_norms(context_gradients, index)) * MAX_SCORE_SENSITIVITY
         factors = select_less(limits, sizes, limits / sizes, 1.0)
         transposed = (
             workspace + _get_temporary_offset(_TRANSPOSED_PROBABILITIES, length) + index * VECTOR_BYTES
@@ -239,7 +237,7 @@ def _backpropagate_softmax(
 
 @compile_kernel
 def _backpropagate_note(
-    projections: Matrix, context_gradients: Matrix, gradients: Matrix, heads: Heads, max_sensitivity: float
+    projections: Matrix, context_gradients: Matrix, gradients: Matrix, heads: Heads
 ) -> None:
     head_count, group_count = _count_heads(projections, context_gradients, heads)
     group_size, length, workspace = head_count // group_count, projections.row_count, heads.workspace
@@ -258,7 +256,7 @@ def _backpropagate_note(
         context_gradient = _get_head(context_gradients, head, heads)
         _compute_probabilities(query, key, workspace)
         _compute_scores(context_gradient, _get_head(projections, value_index, heads), score_gradients)
-        _backpropagate_softmax(query, context_gradient, max_sensitivity, workspace)
+        _backpropagate_softmax(query, context_gradient, workspace)
         for block_index in range(_count_blocks(length)):
             for next_head in (head + 1, key_index + 1, value_index + 1):
                 _prefetch_head(gradients, next_head, block_index, heads.head_size)
@@ -300,12 +298,7 @@ def apply_attention(projections: Matrix, context: Matrix, notes: Notes, heads: H
 
 @compile_kernel
 def backpropagate_attention(
-    projections: Matrix,
-    context_gradients: Matrix,
-    gradients: Matrix,
-    notes: Notes,
-    heads: Heads,
-    max_sensitivity: float,
+    projections: Matrix, context_gradients: Matrix, gradients: Matrix, notes: Notes, heads: Heads
 ) -> None:
     """Set the gradients of one segment's projections, given them as apply_attention left them."""
     stop, row_bytes = projections.row_count, round_up(gradients.column_count * FLOAT32_BYTES, VECTOR_BYTES)
@@ -321,12 +314,11 @@ def backpropagate_attention(
             slice_rows(context_gradients, stop - length, length),
             slice_rows(gradients, stop - length, length),
         )
-        if notes.shares_start[
-            index
-        ]:  # Only the first note passes on the gradient of the start token's context.
+        # Only the first note passes on the gradient of the start token's context.
+        if notes.shares_start[index]:
             _swap_rows(note, projections)
             _swap_rows(note_context, zeros)
-        _backpropagate_note(note, note_context, note_gradients, heads, max_sensitivity)
+        _backpropagate_note(note, note_context, note_gradients, heads)
         if notes.shares_start[index]:
             _swap_rows(note, projections)
             _swap_rows(note_context, zeros)

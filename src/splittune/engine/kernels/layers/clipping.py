@@ -6,7 +6,7 @@ A segment is a run of one step's notes; see `engine.batches`. The square of its 
 
 with length = max(token_count, _MIN_LENGTH) and coherence = min(SEGMENT_LENGTH / token_count, 1). The second
 term covers tokens that repeat one gradient, whose weight gradients add up linearly. A start token that notes
-share is one token. The rows may be a sample of the tokens (see `row_sampling`).
+share is one token.
 """
 
 import math
@@ -35,7 +35,7 @@ def compute_row_norms(source: Matrix, norms: Matrix) -> None:
 
 
 @compile_inline
-def _compute_size(segment: Matrix, row_weights: Matrix, token_count: int) -> float:
+def _compute_size(segment: Matrix, row_weights: Matrix) -> float:
     squares, squared_sums = broadcast_wide(0.0), broadcast_wide(0.0)
     for column in range(0, segment.column_count, WIDE_LANE_COUNT):
         total, column_squares = broadcast_wide(0.0), broadcast_wide(0.0)
@@ -46,24 +46,21 @@ def _compute_size(segment: Matrix, row_weights: Matrix, token_count: int) -> flo
             total += value
             column_squares = multiply_add(value, value, column_squares)
         squares, squared_sums = squares + column_squares, multiply_add(total, total, squared_sums)
-    coherence = min(SEGMENT_LENGTH / token_count, 1.0)
+    coherence = min(SEGMENT_LENGTH / segment.row_count, 1.0)
     squared_size = max(reduce_sum(squares), coherence * reduce_sum(squared_sums))
-    return math.sqrt(squared_size / max(token_count, _MIN_LENGTH))
+    return math.sqrt(squared_size / max(segment.row_count, _MIN_LENGTH))
 
 
 @compile_kernel
-def clip_gradients(
-    gradients: Matrix, row_weights: Matrix, clipped: Matrix, token_count: int, max_size: float
-) -> float:
-    """Scale clipped in place, by the factor that limits the size of one segment's gradients to max_size.
+def clip_gradients(gradients: Matrix, row_weights: Matrix, max_size: float) -> float:
+    """Scale one segment's gradients in place, so that their size is at most max_size.
 
-    clipped is gradients or a SPARSE sample of them. The size counts each row times its optional row weight.
-    Returns the original size.
+    The size counts each row times its optional row weight. Returns the original size.
     """
-    size = _compute_size(gradients, row_weights, token_count)
+    size = _compute_size(gradients, row_weights)
     if size > max_size:
         factor = max_size / size
-        for row in range(clipped.row_count):
-            for column in range(0, clipped.column_count, WIDE_LANE_COUNT):
-                store_vector(clipped, row, column, load_wide(clipped, row, column) * factor)
+        for row in range(gradients.row_count):
+            for column in range(0, gradients.column_count, WIDE_LANE_COUNT):
+                store_vector(gradients, row, column, load_wide(gradients, row, column) * factor)
     return size

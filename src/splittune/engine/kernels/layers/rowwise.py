@@ -47,18 +47,6 @@ _TAIL_DERIVATIVE_SERIES = tuple((-16 * np.polyder(_TAIL_SERIES)).tolist())
 _MAX_TAIL_ARGUMENT = 9.0  # Keeps products of the tail normal.
 
 
-@compile_kernel
-def combine_rows(source: Matrix, terms: Matrix, sign: float, target: Matrix) -> None:
-    """Set target, in float32 or bfloat16, to source plus sign times the optional terms."""
-    for row in range(source.row_count):
-        for column in range(0, source.column_count, WIDE_LANE_COUNT):
-            prefetch_wide(source, row + 2, column)
-            value = load_wide(source, row, column)
-            if terms.address:
-                value = multiply_add(load_wide(terms, row, column), sign, value)
-            store_converted(target, row, column, value)
-
-
 @compile_inline
 def _compute_statistics(
     inputs: Matrix, row: int, is_centered: bool, epsilon: float
@@ -158,24 +146,18 @@ def _evaluate_activation(code: int, value: Vector) -> tuple[Vector, Vector]:
 
 
 @compile_inline
-def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, copy: Matrix, code: int) -> None:
+def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
     width = outputs.column_count
     is_gated = inputs.column_count > width
-    first_derivatives, first_copy = slice_columns(derivatives, 0, width), slice_columns(copy, 0, width)
+    first_derivatives = slice_columns(derivatives, 0, width)
     for row in range(outputs.row_count):
         for column in range(0, width, WIDE_LANE_COUNT):
             prefetch_wide(inputs, row + 1, column)
-            value = load_wide(inputs, row, column)
-            if copy.address:
-                prefetch_wide_converted(copy, row + 1, column)
-                store_converted(first_copy, row, column, value)
-            value, derivative = _evaluate_activation(code, value)
+            value, derivative = _evaluate_activation(code, load_wide(inputs, row, column))
             if is_gated:
                 if derivatives.address:
                     store_converted(derivatives, row, width + column, value)
                 factor = load_wide(inputs, row, width + column)
-                if copy.address:
-                    store_converted(copy, row, width + column, factor)
                 value, derivative = value * factor, derivative * factor
             store_vector(outputs, row, column, value)
             if derivatives.address:
@@ -184,15 +166,15 @@ def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, copy: M
 
 
 @compile_kernel
-def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, copy: Matrix, code: int) -> None:
+def apply_activation(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: int) -> None:
     """Apply the activation, gated if inputs is wider than outputs.
 
-    At most one of derivatives and copy is present. Both have the shape of inputs.
+    derivatives is optional, and has the shape of inputs.
     """
     if derivatives.address:
-        _activate_rows(inputs, outputs, derivatives, ABSENT_MATRIX, code)
+        _activate_rows(inputs, outputs, derivatives, code)
     else:  # The constant removes the derivative's instructions.
-        _activate_rows(inputs, outputs, ABSENT_MATRIX, copy, code)
+        _activate_rows(inputs, outputs, ABSENT_MATRIX, code)
 
 
 @compile_kernel

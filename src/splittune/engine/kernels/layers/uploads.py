@@ -5,7 +5,6 @@ import numpy.typing as npt
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES
 from splittune.engine.kernels.codegen.matrices import Matrix, load_vector, store_vector
 from splittune.engine.kernels.codegen.vectors import (
     LANE_COUNT,
@@ -15,41 +14,30 @@ from splittune.engine.kernels.codegen.vectors import (
     reduce_sum,
 )
 from splittune.engine.kernels.layers.losses import PROJECTION, Labels
-from splittune.protocol.activations import GROUP_SIZE
 
-# The columns of a token's upload: the addresses of its two rows, and whether they are int8 or float16.
-PLUS_ADDRESS, MINUS_ADDRESS, IS_INT8, UPLOAD_FIELD_COUNT = range(4)
+# The columns of a token's upload: the addresses of its two rows.
+PLUS_ADDRESS, MINUS_ADDRESS, UPLOAD_FIELD_COUNT = range(3)
 _FLOAT16_BYTES = 2
 
 Uploads = npt.NDArray[np.int64]
 
 
 @compile_inline
-def _load_scaled(address: int, column: int, width: int) -> Vector:
-    values_address = address + (width + GROUP_SIZE - 1) // GROUP_SIZE * FLOAT32_BYTES
-    scale = memory.load_scalar(address + column // GROUP_SIZE * FLOAT32_BYTES)
-    return memory.load_int8(values_address + column, width - column) * scale
-
-
-@compile_inline
 def _load_passes(uploads: Uploads, row: int, column: int, width: int) -> tuple[Vector, Vector]:
     """Return the values of the plus pass and of minus - plus."""
     plus_address, minus_address = uploads[row, PLUS_ADDRESS], uploads[row, MINUS_ADDRESS]
-    if uploads[row, IS_INT8]:
-        return _load_scaled(plus_address, column, width), _load_scaled(minus_address, column, width)
     plus = memory.load_float16(plus_address + column * _FLOAT16_BYTES, width - column)
     return plus, memory.load_float16(minus_address + column * _FLOAT16_BYTES, width - column) - plus
 
 
 @compile_kernel
 def load_uploads(uploads: Uploads, plus: Matrix, differences: Matrix) -> None:
-    """Decode the plus pass and minus - plus. If differences is absent, set plus to the midpoint."""
+    """Decode the plus pass and minus - plus."""
     for row in range(plus.row_count):
         for column in range(0, plus.column_count, LANE_COUNT):
             value, difference = _load_passes(uploads, row, column, plus.column_count)
-            if differences.address:
-                store_vector(differences, row, column, difference)
-            store_vector(plus, row, column, value if differences.address else value + difference * 0.5)
+            store_vector(plus, row, column, value)
+            store_vector(differences, row, column, difference)
 
 
 @compile_kernel

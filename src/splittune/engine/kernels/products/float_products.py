@@ -1,10 +1,10 @@
-"""Matrix products in float32 and bfloat16."""
+"""Matrix products in float32, and in bfloat16 for Muon."""
 
 import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.codegen import memory
-from splittune.engine.kernels.codegen.compilation import HAS_AMX_BFLOAT16, compile_inline, compile_kernel
+from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
@@ -18,7 +18,6 @@ from splittune.engine.kernels.codegen.matrices import (
     transpose_matrix,
 )
 from splittune.engine.kernels.codegen.vectors import LANE_COUNT, VECTOR_BYTES, broadcast_scalar
-from splittune.engine.kernels.products.amx import STEP_WORD_COUNT
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_STRIDE,
@@ -26,7 +25,7 @@ from splittune.engine.kernels.products.layouts import (
     WORD_BYTES,
     count_words,
 )
-from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH, build_microkernel, multiply_amx_rows
+from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH, build_microkernel
 
 _BLOCK_HEIGHT = 6  # Products read and write rows up to the next multiple of this.
 _GRADIENT_BLOCK_HEIGHT = 4  # Divides PANEL_WIDTH.
@@ -81,20 +80,6 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
         word_count = count_words(left.column_count, left.element_type)
         for panel_start in range(0, outputs.column_count, PANEL_WIDTH):
             next_panel = weights + word_count * PANEL_STRIDE
-            # AMX rounds differently, so the choice must not depend on the number of rows.
-            if HAS_AMX_BFLOAT16 and is_bfloat16 and word_count % STEP_WORD_COUNT == 0:
-                multiply_amx_rows(
-                    left.row_count,
-                    word_count,
-                    (left.address, left.row_stride),
-                    weights,
-                    bias + panel_start * FLOAT32_BYTES if bias else 0,
-                    (get_address(addend, 0, panel_start) if addend.address else 0, addend.row_stride),
-                    (get_address(outputs, 0, panel_start), outputs.row_stride),
-                    (next_panel, next_panel - weights),
-                )
-                weights = next_panel
-                continue
             for column in range(panel_start, panel_start + PANEL_WIDTH, BLOCK_WIDTH):
                 for block_index in range(block_count):
                     row = block_index * _BLOCK_HEIGHT
@@ -130,9 +115,7 @@ def compute_gram(inputs: Matrix, gram: Matrix, panel_address: int) -> None:
 
 
 @compile_kernel
-def accumulate_gradient(
-    operands: npt.NDArray[np.int64], element_type: ElementType, total: Matrix, is_initialized: bool
-) -> None:
+def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initialized: bool) -> None:
     """Add each microbatch's left.T @ right in order to total, whose memory is padded to whole panels.
 
     A row of operands is (address of packed left, address of packed right, token count). Unless
@@ -141,7 +124,7 @@ def accumulate_gradient(
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
         for index in range(len(operands)):
-            word_count = count_words(operands[index, 2], element_type)
+            word_count = operands[index, 2]
             panel_bytes = word_count * PANEL_STRIDE
             left, right = operands[index, 0] + strip_start // PANEL_WIDTH * panel_bytes, operands[index, 1]
             for column in range(0, strip.column_count, BLOCK_WIDTH):
@@ -150,7 +133,7 @@ def accumulate_gradient(
                     left_block = left + row // PANEL_WIDTH * panel_bytes + row % PANEL_WIDTH * WORD_BYTES
                     address = get_address(strip, row, column)
                     _multiply_gradient_block(
-                        element_type == ElementType.BFLOAT16,
+                        False,
                         word_count,
                         (left_block, WORD_BYTES, PANEL_STRIDE),
                         (right_block, PANEL_STRIDE),

@@ -2,8 +2,10 @@
 
 A packed matrix is a sequence of panels of 64 columns. A panel is a sequence of rows of 64 words (see
 `microkernel`), so a product reads it sequentially. Packed weights repeat that layout for each
-DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. See `quantization` for int8.
+DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. See `int8_operands` for int8.
 """
+
+from typing import NamedTuple
 
 from splittune.engine.kernels.codegen.compilation import compile_inline
 from splittune.engine.kernels.codegen.elements import (
@@ -24,6 +26,14 @@ OFFSETS_OFFSET, TERMS_OFFSET, WORDS_OFFSET = PANEL_STRIDE, 2 * PANEL_STRIDE, 3 *
 _ROW_HEADER_BYTES = 2 * FLOAT32_BYTES  # For each depth block of an int8 row: a scale and an initial total.
 
 
+class PassOperands(NamedTuple):
+    """One forward pass's operands of a product."""
+
+    inputs: Matrix
+    addend: Matrix  # Optional.
+    outputs: Matrix
+
+
 @compile_inline
 def get_row_capacity(row_count: int) -> int:
     """Return the rows to allocate for an operand. Extra rows cover any kernel's last block, or a header."""
@@ -32,8 +42,6 @@ def get_row_capacity(row_count: int) -> int:
 
 def get_row_stride(column_count: int, element_type: ElementType) -> int:
     """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
-    if element_type == ElementType.SPARSE:
-        return get_row_stride(2 * column_count, ElementType.FLOAT32)
     block_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE
     scale_bytes = (block_count if has_byte_codes(element_type) else 1) * _ROW_HEADER_BYTES
     value_bytes = round_up(column_count, PANEL_WIDTH) * get_element_size(element_type)
@@ -63,13 +71,9 @@ def get_packed_size(row_count: int, column_count: int, element_type: ElementType
 
 @compile_inline
 def get_weights_size(depth: int, column_count: int, element_type: ElementType) -> int:
-    """Return the size in bytes of packed weights.
-
-    In int8, the depth is padded to whole groups, and a panel ends with a row of float32 start terms.
-    """
-    multiple, extra_depth = (PANEL_WIDTH, WORD_BYTES) if has_byte_codes(element_type) else (1, 0)
-    block_count, remainder = divmod(round_up(depth, multiple), DEPTH_BLOCK_SIZE)
-    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE + extra_depth, column_count, element_type)
-    if remainder:
-        size_bytes += get_packed_size(remainder + extra_depth, column_count, element_type)
-    return size_bytes
+    """Return the size in bytes of packed weights. In int8, the depth is padded to whole groups."""
+    block_count, remainder = divmod(
+        round_up(depth, PANEL_WIDTH if has_byte_codes(element_type) else 1), DEPTH_BLOCK_SIZE
+    )
+    size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, element_type)
+    return size_bytes + (get_packed_size(remainder, column_count, element_type) if remainder else 0)

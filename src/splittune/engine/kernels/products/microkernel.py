@@ -38,7 +38,6 @@ from splittune.engine.kernels.codegen.vectors import (
     emit_shuffle,
     multiply_add,
 )
-from splittune.engine.kernels.products.amx import emit_panel_product
 from splittune.engine.kernels.products.layouts import (
     PANEL_WIDTH,
 )
@@ -90,21 +89,6 @@ def _emit_stores(
                 builder.store(builder.fadd(builder.load(total), value), total)
     for cell, total in totals.items():
         store_full_vector(builder, emit_cell_address(builder, output, *cell), builder.load(total))
-
-
-@define_intrinsic(void(int64, int64, STRIDED, int64, int64, STRIDED, STRIDED, STRIDED))
-def multiply_amx_rows(builder: Any, *arguments: Any) -> None:
-    """Like `build_microkernel`, for bfloat16 rows and one panel. See `amx.emit_panel_product`."""
-    row_count, word_count, left, right, bias, addend, output, prefetch = arguments
-
-    def emit_row(row: Any, products: list[Vector]) -> None:
-        totals = {
-            (row, index): cgutils.alloca_once_value(builder, value) for index, value in enumerate(products)
-        }
-        _emit_stores(builder, totals, bias, addend, output)
-
-    left = cgutils.unpack_tuple(builder, left)
-    emit_panel_product(builder, "tdpbf16ps", row_count, word_count, left, right, prefetch, emit_row)
 
 
 def build_microkernel(row_count: int, column_count: int) -> Intrinsic:

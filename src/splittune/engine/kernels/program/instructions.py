@@ -7,7 +7,6 @@ from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.products.layouts import get_row_stride
 from splittune.engine.kernels.program.interpreter import (
     MAX_OPERAND_COUNT,
-    NO_SELECTION,
     OPERAND_DTYPE,
     Opcode,
     Region,
@@ -24,14 +23,6 @@ class Operand:
     offset: int = 0
     offset_per_row: int = 0  # Scaled by the microbatch's row capacity, so that its buffers are contiguous.
     row_stride: int = 0
-    selection: "Operand | None" = None  # If present, the matrix has only the rows of that `row_sampling`.
-
-    @property
-    def selection_offset_per_row(self) -> int:
-        if self.selection is None:
-            return NO_SELECTION
-        assert self.selection.region is Region.SCRATCH, "a selection is used in one stage"
-        return self.selection.offset_per_row
 
 
 ABSENT = Operand(0, region=Region.ABSOLUTE)
@@ -41,7 +32,6 @@ ABSENT = Operand(0, region=Region.ABSOLUTE)
 class Instruction:
     opcode: Opcode
     operands: list[Operand]
-    is_for_cut_gradient: bool = False
 
 
 def encode_operands(instruction: Instruction) -> list[tuple[int, ...]]:
@@ -80,8 +70,7 @@ def assign_memory(
     saved_operands = set(gradient_operands)
     instructions = [(index, instruction) for index, stage in enumerate(stages) for instruction in stage]
     for index, (stage_index, instruction) in enumerate(instructions):
-        selections = (operand.selection for operand in instruction.operands if operand.selection)
-        for operand in (*instruction.operands, *selections):
+        for operand in instruction.operands:
             last_uses[operand] = index
             if first_stages.setdefault(operand, stage_index) != stage_index:
                 saved_operands.add(operand)

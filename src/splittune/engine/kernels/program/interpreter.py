@@ -7,74 +7,53 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.codegen.elements import cast_element_type, has_byte_codes
+from splittune.engine.kernels.codegen.elements import cast_element_type
 from splittune.engine.kernels.codegen.matrices import (
     Matrix,
     add_rows,
     clear_matrix,
-    copy_matrix,
-    slice_columns,
+    combine_rows,
 )
-from splittune.engine.kernels.layers import (
-    attention,
-    clipping,
-    head_norms,
-    losses,
-    rowwise,
-    sparse_gradients,
-    uploads,
-)
-from splittune.engine.kernels.products import float_products as products
-from splittune.engine.kernels.products import int8_products, quantization, row_sampling
-from splittune.engine.kernels.products.layouts import get_row_capacity
+from splittune.engine.kernels.layers import attention, clipping, head_norms, losses, rowwise, uploads
+from splittune.engine.kernels.products import dispatch
+from splittune.engine.kernels.products.layouts import PassOperands, get_row_capacity
 
 _STRIP_HEIGHT = 16
-MAX_OPERAND_COUNT = 11
+MAX_OPERAND_COUNT = 8
 OPERAND_DTYPE = np.dtype(
     [
         (name, np.int64)
         for name in ("region", "offset", "offset_per_row", "row_stride", "width", "element_type")
     ]
-    + [("selection_offset_per_row", np.int64)]  # Within Region.SCRATCH, or NO_SELECTION.
 )
-NO_SELECTION = -1
 
 
 class Opcode(IntEnum):
     """Each comment lists the operands; brackets mark optional ones."""
 
     # These work on each row by itself.
-    LOAD = auto()  # plus or midpoint, [minus - plus]
+    LOAD = auto()  # plus, minus - plus
     ADD = auto()  # source, totals
     SUM = auto()  # two terms, their sum
-    ROUND = auto()  # source, [centers], source minus centers in the type of a product
-    SAMPLE = auto()  # source, its copy in Region.SAMPLES
-    GATHER = auto()  # source, selection, its kept rows
-    GATHER_GRADIENTS = auto()  # source, selection, its kept rows times their factors
-    SCATTER = auto()  # kept rows, selection, all rows
-    SCATTER_ADD = auto()  # kept rows, selection, totals
+    ROUND = auto()  # source, [subtrahend], their difference in the type of a product
     ROW_NORMS = auto()  # source, the norm of each row
     NORM = auto()  # inputs, weight, [bias], outputs
     NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient or each row's term of it
     HEAD_NORM = auto()  # projections, weight, outputs
     HEAD_NORM_BACKWARD = auto()  # projections, weight, gradients, weight gradient
-    ACTIVATION = auto()  # inputs, outputs, [derivatives], [copy of inputs; not with derivatives]
+    ACTIVATION = auto()  # inputs, outputs, [derivatives]
     ACTIVATION_BACKWARD = auto()  # derivatives, output gradients, input gradients
     PLUS_LOSS = auto()  # logits, which become their gradients
     MINUS_LOSS = auto()  # logits
-    SPARSIFY = auto()  # gradients of the logits, their sparse sample
-    MULTIPLY_SPARSE = auto()  # sparse inputs, weights, outputs
     PROJECT_DIFFERENCE = auto()  # gradients at the cut
     # These work on one segment at a time.
     ATTENTION = auto()  # cosines, sines, projections (rotated in place), context
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
-    ROUND_START = auto()  # source, centers, start direction, result of ROUND, coefficient; for the first row
-    SELECT = auto()  # gradients, selection
-    CLIP = auto()  # gradients, [row weights], the first or its sparse sample
+    CLIP = auto()  # gradients, [row weights]
     # These work on the whole microbatch.
-    # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference],
-    # [coefficients of ROUND_START], [floating-point weights and inputs for the leading outputs]
-    MULTIPLY = auto()
+    MULTIPLY = auto()  # packed weights, inputs, outputs
+    # packed weights, [bias], then inputs, [addend] and outputs of the plus pass and of the difference
+    MULTIPLY_PASSES = auto()
     PACK_INPUTS = auto()  # source, packed
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
 
@@ -86,7 +65,6 @@ class Region(IntEnum):
     SCRATCH = 1  # Belongs to a thread, and is valid during one stage.
     SAVED = 2  # Belongs to a microbatch, and is valid until the weights' gradients are complete.
     VECTOR_GRADIENTS = 3
-    SAMPLES = 4  # Exists only during calibration.
 
 
 class Code(NamedTuple):
@@ -95,15 +73,11 @@ class Code(NamedTuple):
     opcodes: npt.NDArray[np.int64]
     operands: npt.NDArray[np.void]  # [len(opcodes), MAX_OPERAND_COUNT]
     stage_starts: npt.NDArray[np.int64]  # Indexes into opcodes; the last is len(opcodes).
-    is_for_cut_gradient: npt.NDArray[np.bool_]  # By instruction; see `Microbatch.is_sampled`.
     clip_indexes: npt.NDArray[np.int64]  # For each instruction, the number of earlier CLIP instructions.
     max_gradient_sizes: npt.NDArray[np.float64]  # By clip index; infinite until calibrated.
-    samples_address: npt.NDArray[np.int64]  # One element; 0 skips the SAMPLE instructions.
     scratch_bytes_per_row: int
     head_count: int
     head_size: int
-    max_score_sensitivity: float  # See `attention`.
-    relative_row_threshold: float  # See `row_sampling.select_rows`. With 0, no microbatch is sampled.
     activation_code: int
     norm_epsilon: float
 
@@ -111,7 +85,6 @@ class Code(NamedTuple):
 class Microbatch(NamedTuple):
     """Consecutive segments that one thread computes together."""
 
-    is_sampled: bool  # Whether its backward pass samples rows, and omits the gradient at the cut.
     note_lengths: npt.NDArray[np.uint16]  # Without a shared start token.
     shares_start: npt.NDArray[np.bool_]  # By note: whether its start token is the first of its segment.
     upload_addresses: npt.NDArray[np.int64]  # [token_count, uploads.UPLOAD_FIELD_COUNT]
@@ -120,13 +93,12 @@ class Microbatch(NamedTuple):
     labels: losses.Labels
     saved_address: int
     vector_gradients: Matrix
-    packed_row_counts: npt.NDArray[np.int64]  # By instruction; valid for those that pack.
 
 
 class _Rows(NamedTuple):
     """The rows of a microbatch on which an instruction works."""
 
-    region_addresses: tuple[int, int, int, int, int]
+    region_addresses: tuple[int, int, int, int]
     capacity: int
     start: int
     stop: int
@@ -136,19 +108,12 @@ class _Rows(NamedTuple):
 @compile_inline
 def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
     address = rows.region_addresses[operand["region"]] + operand["offset"]
-    start, stop = rows.start, rows.stop
-    if operand["selection_offset_per_row"] != NO_SELECTION:
-        selection = (
-            rows.region_addresses[Region.SCRATCH.value] + operand["selection_offset_per_row"] * rows.capacity
-        )
-        start = row_sampling.count_kept_rows(selection, start)
-        stop = row_sampling.count_kept_rows(selection, stop)
     if operand["region"] != Region.ABSOLUTE:  # Rotary tables have a row for each position in a note.
-        address += operand["offset_per_row"] * rows.capacity + operand["row_stride"] * start
+        address += operand["offset_per_row"] * rows.capacity + operand["row_stride"] * rows.start
     return Matrix(
         address,
         operand["row_stride"],
-        stop - start,
+        rows.stop - rows.start,
         operand["width"],
         cast_element_type(operand["element_type"]),
     )
@@ -171,22 +136,9 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.ADD:
         add_rows(first, second)
     elif opcode == Opcode.SUM:
-        rowwise.combine_rows(first, second, 1.0, third)
+        combine_rows(first, second, 1.0, third)
     elif opcode == Opcode.ROUND:
-        if has_byte_codes(third.element_type):
-            quantization.quantize_rows(first, second, third, True, workspace)
-        else:
-            rowwise.combine_rows(first, second, -1.0, third)
-    elif opcode == Opcode.SAMPLE:
-        if code.samples_address[0]:
-            copy_matrix(first, second)
-    elif opcode in (Opcode.GATHER, Opcode.GATHER_GRADIENTS):
-        row_sampling.gather_rows(first, second, third, opcode == Opcode.GATHER_GRADIENTS)
-    elif opcode in (Opcode.SCATTER, Opcode.SCATTER_ADD):
-        row_sampling.scatter_rows(first, second, third, opcode == Opcode.SCATTER_ADD)
-    elif opcode == Opcode.SELECT:
-        relative_threshold = code.relative_row_threshold if microbatch.is_sampled else 0.0
-        row_sampling.select_rows(first, second, rows.start, relative_threshold)
+        dispatch.round_rows(first, second, third, workspace)
     elif opcode == Opcode.ROW_NORMS:
         clipping.compute_row_norms(first, second)
     elif opcode == Opcode.NORM:
@@ -198,7 +150,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.HEAD_NORM_BACKWARD:
         head_norms.backpropagate_head_norm(first, second, third, fourth, code.head_count, code.norm_epsilon)
     elif opcode == Opcode.ACTIVATION:
-        rowwise.apply_activation(first, second, third, fourth, code.activation_code)
+        rowwise.apply_activation(first, second, third, code.activation_code)
     elif opcode == Opcode.ACTIVATION_BACKWARD:
         rowwise.backpropagate_activation(first, second, third)
     elif opcode in (Opcode.ATTENTION, Opcode.ATTENTION_BACKWARD):
@@ -206,70 +158,30 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         if opcode == Opcode.ATTENTION:
             attention.apply_attention(third, fourth, rows.notes, heads)
         else:
-            attention.backpropagate_attention(
-                third, fourth, fifth, rows.notes, heads, code.max_score_sensitivity
-            )
+            attention.backpropagate_attention(third, fourth, fifth, rows.notes, heads)
     elif opcode in (Opcode.PLUS_LOSS, Opcode.MINUS_LOSS):
         labels = losses.slice_labels(microbatch.labels, rows.start, rows.stop)
         losses.compute_losses(first, opcode == Opcode.PLUS_LOSS, labels)
-    elif opcode == Opcode.SPARSIFY:
-        sparse_gradients.sample_rows(first, second, workspace)
-    elif opcode == Opcode.MULTIPLY_SPARSE:
-        sparse_gradients.multiply_sparse(first, second, third)
     elif opcode == Opcode.PROJECT_DIFFERENCE:
         labels = losses.slice_labels(microbatch.labels, rows.start, rows.stop)
         uploads.project_difference(first, microbatch.upload_addresses[tokens], labels)
-    elif opcode == Opcode.MULTIPLY:
-        operands, plus = code.operands[index], int8_products.PassOperands(third, fourth, fifth)
-        difference = int8_products.PassOperands(
-            _resolve_operand(operands[5], rows),
-            _resolve_operand(operands[6], rows),
-            _resolve_operand(operands[7], rows),
-        )
-        if has_byte_codes(third.element_type):
-            start_rows = int8_products.StartRows(
-                microbatch.segment_lengths, _resolve_operand(operands[8], rows)
-            )
-            float_weights = _resolve_operand(operands[9], rows)
-            if float_weights.address:
-                float_inputs = _resolve_operand(operands[10], rows)
-                float_outputs = slice_columns(fifth, 0, float_weights.column_count)
-                products.multiply_packed(
-                    float_inputs, float_weights.address, second.address, fourth, float_outputs
-                )
-            int8_products.multiply_passes(
-                first.address,
-                second.address,
-                plus,
-                difference,
-                start_rows,
-                float_weights.column_count,
-                workspace,
-            )
-        else:
-            products.multiply_packed(third, first.address, second.address, fourth, fifth)
-            if difference.inputs.address:
-                products.multiply_packed(
-                    difference.inputs, first.address, 0, difference.addend, difference.outputs
-                )
-    elif opcode == Opcode.ROUND_START:
-        quantization.quantize_start_row(first, second, third, fourth, fifth, workspace)
     elif opcode == Opcode.CLIP:
         clip_index = code.clip_indexes[index]
-        size = clipping.clip_gradients(
-            first, second, third, rows.stop - rows.start, code.max_gradient_sizes[clip_index]
-        )
+        size = clipping.clip_gradients(first, second, code.max_gradient_sizes[clip_index])
         microbatch.gradient_sizes[tokens, clip_index] = size
+    elif opcode == Opcode.MULTIPLY:
+        dispatch.multiply_rows(second, first.address, third)
+    elif opcode == Opcode.MULTIPLY_PASSES:
+        difference = PassOperands(
+            _resolve_operand(code.operands[index, 5], rows),
+            _resolve_operand(code.operands[index, 6], rows),
+            _resolve_operand(code.operands[index, 7], rows),
+        )
+        dispatch.multiply_passes(
+            first.address, second.address, PassOperands(third, fourth, fifth), difference
+        )
     else:
-        microbatch.packed_row_counts[index] = first.row_count
-        if has_byte_codes(second.element_type):
-            quantization.pack_columns(
-                first, second.address, second.element_type, opcode == Opcode.PACK_GRADIENTS, third
-            )
-        else:
-            products.pack_panels(first, second.address, second.element_type, True)
-            if third.address:
-                add_rows(first, third)
+        dispatch.pack_gradient_operand(first, second, opcode == Opcode.PACK_GRADIENTS, third)
 
 
 @compile_inline
@@ -285,8 +197,7 @@ def _run_instructions(
         for row in range(rows.start, rows.stop, height):
             strip = _Rows(rows.region_addresses, rows.capacity, row, min(row + height, rows.stop), rows.notes)
             for index in range(start, strip_stop):
-                if not (microbatch.is_sampled and code.is_for_cut_gradient[index]):
-                    _run_instruction(code, index, microbatch, strip, workspace)
+                _run_instruction(code, index, microbatch, strip, workspace)
         start = strip_stop
 
 
@@ -297,13 +208,7 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
     Consecutive instructions that need not see all rows run together on a few, so their operands stay cached.
     """
     row_count, capacity = len(microbatch.segment_lengths), get_row_capacity(len(microbatch.segment_lengths))
-    regions = (
-        0,
-        scratch,
-        microbatch.saved_address,
-        microbatch.vector_gradients.address,
-        code.samples_address[0],
-    )
+    regions = 0, scratch, microbatch.saved_address, microbatch.vector_gradients.address
     workspace = scratch + capacity * code.scratch_bytes_per_row
     if stage == 0:
         clear_matrix(microbatch.vector_gradients)

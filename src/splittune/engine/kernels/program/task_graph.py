@@ -22,8 +22,6 @@ from splittune.engine.kernels.codegen.elements import (
     FLOAT32_BYTES,
     ElementType,
     cast_element_type,
-    get_element_size,
-    has_byte_codes,
 )
 from splittune.engine.kernels.codegen.matrices import (
     Matrix,
@@ -48,17 +46,15 @@ from splittune.engine.kernels.codegen.synchronization import (
     write_int32,
 )
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
-from splittune.engine.kernels.layers import attention, sparse_gradients
+from splittune.engine.kernels.layers import attention
 from splittune.engine.kernels.layers.losses import Labels
-from splittune.engine.kernels.products import float_products as products
-from splittune.engine.kernels.products import int8_products, quantization
+from splittune.engine.kernels.products import dispatch
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_WIDTH,
     get_packed_size,
     get_row_capacity,
 )
-from splittune.engine.kernels.products.row_sampling import EXACT_TOKEN_COUNT
 from splittune.engine.kernels.program.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.program.truncation import Truncation, get_kept_count, update_truncation
 from splittune.engine.kernels.updates.encodings import encode_rows
@@ -76,8 +72,7 @@ Int64Array = npt.NDArray[np.int64]
 TILE_DTYPE = np.dtype(
     [(name, np.int64) for name in ("index", "first_stage")]  # first_stage is the first that reads the tile.
     + [(name, np.int64) for name in ("last_stage", "is_vector", "row", "column")]
-    + [(name, np.int64) for name in ("left_offset", "right_offset", "right_stride", "element_type")]
-    + [("pack_index", np.int64)]  # Of the instruction that packs right. Unused if left is SPARSE.
+    + [(name, np.int64) for name in ("left_offset", "right_offset", "element_type")]
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
 
@@ -115,7 +110,6 @@ class Chunk(NamedTuple):
     lease_number: int
     oldest_lease_number: Int64Array
     vector_gradients: Matrix  # One row for each microbatch of this and the earlier chunks.
-    packed_row_counts: Int64Array  # [microbatch, instruction]
     accumulators: int  # The address of ACCUMULATOR_BYTES for each tile; 0 if the round has one chunk.
     truncation: Truncation
     is_first: bool
@@ -180,7 +174,7 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
         REPACKING_SCRATCH_BYTES,
         buffer_bytes
         + attention.get_workspace_size(max_note_length, max_row_bytes)
-        + quantization.ROW_WORKSPACE_BYTES,
+        + dispatch.ROW_WORKSPACE_BYTES,
     )
 
 
@@ -228,11 +222,10 @@ def _claim_task(
 
 
 @compile_inline
-def _get_microbatch(code: Code, tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
+def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
     start, stop, vectors = chunk.token_starts[index], chunk.token_starts[index + 1], chunk.vector_gradients
     notes = slice(chunk.note_starts[index], chunk.note_starts[index + 1])
     return Microbatch(
-        code.relative_row_threshold > 0 and start >= EXACT_TOKEN_COUNT,
         tokens.note_lengths[notes],
         tokens.shares_start[notes],
         tokens.upload_addresses[start:stop],
@@ -241,7 +234,6 @@ def _get_microbatch(code: Code, tokens: Tokens, chunk: Chunk, index: int) -> Mic
         Labels(tokens.label_starts[start : stop + 1], tokens.label_order, tokens.labels, tokens.results),
         chunk.saved_addresses[index],
         slice_rows(vectors, vectors.row_count - (len(chunk.token_starts) - 1) + index, 1),
-        chunk.packed_row_counts[index],
     )
 
 
@@ -259,25 +251,16 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix, operands: Int64Arr
     for index in range(len(operands)):
         token_count = chunk.token_starts[index + 1] - chunk.token_starts[index]
         address, row_capacity = chunk.saved_addresses[index], get_row_capacity(token_count)
-        left, right = (
-            address + tile["left_offset"] * row_capacity,
-            address + tile["right_offset"] * row_capacity,
+        left = tile["left_offset"] * row_capacity + get_packed_size(token_count, tile["row"], element_type)
+        right = tile["right_offset"] * row_capacity + get_packed_size(
+            token_count, tile["column"], element_type
         )
-        if element_type == ElementType.SPARSE:
-            right += tile["column"] * get_element_size(sparse_gradients.DENSE_TYPE)
-        else:
-            token_count = chunk.packed_row_counts[index, tile["pack_index"]]
-            left += get_packed_size(token_count, tile["row"], element_type)
-            right += get_packed_size(token_count, tile["column"], element_type)
-        operands[index, 0], operands[index, 1], operands[index, 2] = left, right, token_count
-    if element_type == ElementType.SPARSE:
-        sparse_gradients.accumulate_gradient(
-            operands, tile["row"], tile["right_stride"], total, not chunk.is_first
+        operands[index, 0], operands[index, 1], operands[index, 2] = (
+            address + left,
+            address + right,
+            token_count,
         )
-    elif has_byte_codes(element_type):
-        int8_products.accumulate_gradient(operands, element_type, total, not chunk.is_first)
-    else:
-        products.accumulate_gradient(operands, element_type, total, not chunk.is_first)
+    dispatch.accumulate_gradient(operands, element_type, total, not chunk.is_first)
 
 
 @compile_inline
@@ -355,7 +338,7 @@ def run_tasks(
             if is_final and chunk.is_last:
                 _send_value(outputs, KEPT_COUNT_FINAL)
             if index < get_kept_count(chunk.truncation):
-                run_stage(code, stage, _get_microbatch(code, tokens, chunk, index), scratch)
+                run_stage(code, stage, _get_microbatch(tokens, chunk, index), scratch)
             _add_to_counter(progress.completion_counts, task, 1)
             is_complete = _add_to_counter(progress.stage_completion_counts, stage, 1) == microbatch_count
             signal_event(inputs.events)

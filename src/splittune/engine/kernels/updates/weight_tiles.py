@@ -9,7 +9,6 @@ from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
-    ABSENT_MATRIX,
     Matrix,
     clear_matrix,
     copy_matrix,
@@ -17,7 +16,6 @@ from splittune.engine.kernels.codegen.matrices import (
     load_converted,
     load_vector,
     read_matrix,
-    slice_rows,
     store_vector,
 )
 from splittune.engine.kernels.codegen.synchronization import (
@@ -29,8 +27,8 @@ from splittune.engine.kernels.codegen.synchronization import (
     unlock_mutex,
 )
 from splittune.engine.kernels.codegen.vectors import LANE_COUNT, extend_hashes
+from splittune.engine.kernels.products.dispatch import PACKING_WORKSPACE_BYTES, pack_weights
 from splittune.engine.kernels.products.layouts import DEPTH_BLOCK_SIZE
-from splittune.engine.kernels.products.weight_packing import PACKING_WORKSPACE_BYTES, pack_weights
 from splittune.engine.kernels.updates.encodings import add_encoded
 
 Int64Array = npt.NDArray[np.int64]
@@ -41,9 +39,9 @@ REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPAC
 
 # The offsets of five matrices within a row of `WeightTiles.locations`. A `BlockLocation` follows them.
 _WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, *_BLOCK_LOCATION = (
-    index * len(Matrix._fields) for index in range(10)
+    index * len(Matrix._fields) for index in range(8)
 )
-_FORWARD_COPY, _FLOAT_COPY, _BACKWARD_COPY, _CENTERS, _UNPACKED_COPY = _BLOCK_LOCATION
+_FORWARD_COPY, _BACKWARD_COPY, _UNPACKED_COPY = _BLOCK_LOCATION
 
 
 class WeightTiles(NamedTuple):
@@ -148,15 +146,10 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
     unlock_mutex(mutex)
     if committed_version > version:
         return False
-    centers = read_matrix(tiles.locations, index, _CENTERS)
-    for start in (_FORWARD_COPY, _FLOAT_COPY, _BACKWARD_COPY):
-        target, is_forward = read_matrix(tiles.locations, index, start), start != _BACKWARD_COPY
+    for start in (_FORWARD_COPY, _BACKWARD_COPY):
+        target = read_matrix(tiles.locations, index, start)
         if target.address:
-            rows, constants = (
-                slice_rows(staged, 0, target.row_count),
-                centers if is_forward else ABSENT_MATRIX,
-            )
-            pack_weights(rows, is_forward, constants, target.address, target.element_type, scratch)
+            pack_weights(staged, start == _FORWARD_COPY, target.address, target.element_type, scratch)
     unpacked = read_matrix(tiles.locations, index, _UNPACKED_COPY)
     if unpacked.address:
         copy_matrix(staged, unpacked)

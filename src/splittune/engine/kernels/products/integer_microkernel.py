@@ -47,7 +47,6 @@ from splittune.engine.kernels.codegen.vectors import (
     emit_shuffle,
     multiply_add,
 )
-from splittune.engine.kernels.products.amx import BLOCK_HEIGHT, emit_panel_product
 from splittune.engine.kernels.products.layouts import (
     OFFSETS_OFFSET,
     PANEL_STRIDE,
@@ -277,54 +276,3 @@ def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bo
                 emit_stores(None)
 
     return multiply_block
-
-
-def build_int8_amx_kernel(*, is_left_panel: bool) -> Intrinsic:
-    """Like `build_int8_microkernel`, for any number of rows, which is the first argument. The differences:
-
-    left: (address of the first word, stride between rows, address of the first scale). A row's words are
-        contiguous, also if is_left_panel; see `amx.emit_panel_product`.
-    prefetch: (address, size in bytes).
-    """
-
-    @define_intrinsic(void(int64, int64, UniTuple(int64, 3), int64, int64, int64, STRIDED, STRIDED, STRIDED))
-    def multiply_rows(builder: Any, *arguments: Any) -> None:
-        row_count, word_count, left, right, terms, bias, addend, output, prefetch = arguments
-        left_words, left_stride, left_scales = cgutils.unpack_tuple(builder, left)
-        column_scales, column_totals = _load_row(builder, right), _load_row(builder, right, OFFSETS_OFFSET)
-        constants = _emit_constants(builder, terms, bias)
-
-        def emit_product(addend: Any) -> None:
-            def emit_row(row: Any, products: list[Vector]) -> None:
-                totals = [
-                    builder.add(*(builder.bitcast(value, INTEGERS) for value in pair))
-                    for pair in zip(products, column_totals, strict=True)
-                ]
-                for operand in [output] if is_left_panel or addend is None else [output, addend]:
-                    for index in _VECTOR_INDEXES:
-                        later_row = builder.add(row, row.type(BLOCK_HEIGHT))
-                        prefetch_line(builder, emit_cell_address(builder, operand, later_row, index))
-                address = emit_address(
-                    builder, left_scales, row, WORD_BYTES if is_left_panel else left_stride
-                )
-                epilogue.emit_row(builder, row, address, totals)
-
-            epilogue = _Epilogue(is_left_panel, column_scales, constants, addend, output)
-            words = builder.add(right, right.type(WORDS_OFFSET))
-            emit_panel_product(
-                builder,
-                "tdpbusd",
-                row_count,
-                word_count,
-                (left_words, left_stride),
-                words,
-                prefetch,
-                emit_row,
-            )
-
-        with builder.if_else(cgutils.is_not_null(builder, builder.extract_value(addend, 0))) as branches:
-            for branch, operand in zip(branches, (addend, None), strict=True):
-                with branch:
-                    emit_product(operand)
-
-    return multiply_rows

@@ -1,7 +1,7 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call"
 """Rounds the operands of int8 products, and defines their layouts (journal/0130).
 
-A word holds four codes within +-MAX_CODE. Those of INT7 are within +-MAX_INT7_CODE. See `int8_microkernel`
+A word holds four codes within +-MAX_CODE. Those of INT7 are within +-MAX_INT7_CODE. See `integer_microkernel`
 for the left operand's offsets and the initial totals.
 
 An int8 row holds its words, padded to whole groups of 64 values, and then a float32 scale and an int32
@@ -27,7 +27,6 @@ from splittune.engine.kernels.codegen.compilation import (
 )
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
-    ABSENT_MATRIX,
     Matrix,
     load_vector,
     prefetch_wide,
@@ -49,11 +48,10 @@ from splittune.engine.kernels.codegen.vectors import (
     emit_reduction,
     emit_shuffle,
     multiply_add,
-    reduce_sum,
     select_less,
     select_maximum,
 )
-from splittune.engine.kernels.products.int8_microkernel import (
+from splittune.engine.kernels.products.integer_microkernel import (
     HAS_INT16_SUMS,
     MAX_CODE,
     MAX_INT7_CODE,
@@ -82,8 +80,7 @@ _SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] fo
 _STRIP_HEIGHT = 4
 _ROTATED_ROW_COUNT = 2 if HAS_AVX512 else 1  # At a time.
 _STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
-# Holds the staged rows of a strip, or one result of `halve_panel`.
-ROW_WORKSPACE_BYTES = max(_STRIP_HEIGHT * _STAGING_STRIDE, WORDS_OFFSET + PANEL_WIDTH * DEPTH_BLOCK_SIZE)
+ROW_WORKSPACE_BYTES = _STRIP_HEIGHT * _STAGING_STRIDE
 
 Group = tuple[Vector, Vector, Vector, Vector]
 
@@ -174,29 +171,14 @@ def _add_pair_products(builder: Any, words: Vector, totals: Vector) -> Vector:
     return add_byte_products(builder, words, swapped, totals)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR))
-def _add_codes(builder: Any, words: Vector, totals: Vector) -> Vector:
-    """Add the codes of each word of a left INT7 row to the int32 total in its lane."""
-    offsets = [MAX_CODE * (index // WORD_BYTES % RUN_LENGTH != 1) for index in range(VECTOR_BYTES)]
-    codes = builder.sub(builder.bitcast(words, _BYTES), _BYTES(offsets))
-    return add_byte_products(builder, _BYTES(1), codes, totals)
-
-
-@define_intrinsic(VECTOR(VECTOR, VECTOR))
-def _compute_row_total(builder: Any, pair_totals: Vector, code_totals: Vector) -> Vector:
-    """Return an INT7 row's initial total: a quarter of its codes' sum, minus the products of its pairs."""
+@define_intrinsic(VECTOR(VECTOR))
+def _compute_row_total(builder: Any, pair_totals: Vector) -> Vector:
+    """Return an INT7 row's initial total, which cancels the products of its pairs."""
     is_first = ir.VectorType(ir.IntType(1), LANE_COUNT)(
         [lane % RUN_LENGTH == 0 for lane in range(LANE_COUNT)]
     )
     pairs = builder.select(is_first, builder.bitcast(pair_totals, INTEGERS), INTEGERS(0))
-    quarters = builder.sub(builder.bitcast(code_totals, INTEGERS), builder.shl(pairs, INTEGERS(2)))
-    quarters = builder.add(emit_reduction(builder, quarters, ir.IRBuilder.add), INTEGERS(2))
-    return builder.bitcast(builder.ashr(quarters, INTEGERS(2)), FLOATS)
-
-
-@define_intrinsic(VECTOR(VECTOR))
-def _halve_codes(builder: Any, words: Vector) -> Vector:
-    return builder.bitcast(builder.ashr(builder.bitcast(words, _BYTES), _BYTES(1)), FLOATS)
+    return builder.bitcast(builder.neg(emit_reduction(builder, pairs, ir.IRBuilder.add)), FLOATS)
 
 
 @compile_inline
@@ -287,25 +269,12 @@ def _store_scale(magnitudes: Vector, target: Matrix, row: int, start: int, stagi
 
 
 @compile_inline
-def _rotate_rows(
-    source: Matrix, centers: Matrix, target: Matrix, is_left: bool, row: int, start: int, staging: int
-) -> None:
+def _rotate_rows(source: Matrix, target: Matrix, is_left: bool, row: int, start: int, staging: int) -> None:
     """Stage the depth block of row, and with AVX-512 that of the next row, and store their scales."""
     next_row = min(row + 1, source.row_count - 1) if HAS_AVX512 else row
     magnitudes = next_magnitudes = broadcast_scalar(_MIN_MAGNITUDE)
     for column in range(start, min(start + DEPTH_BLOCK_SIZE, source.column_count), _GROUP_SIZE):
-        if centers.address and column + _GROUP_SIZE <= source.column_count:  # Subtracts straight from memory.
-            group = _subtract_groups(
-                _load_full_group(source, row, column), _load_full_group(centers, row, column)
-            )
-            next_group = _subtract_groups(
-                _load_full_group(source, next_row, column), _load_full_group(centers, next_row, column)
-            )
-        else:
-            group, next_group = _load_group(source, row, column), _load_group(source, next_row, column)
-            if centers.address:
-                group = _subtract_groups(group, _load_group(centers, row, column))
-                next_group = _subtract_groups(next_group, _load_group(centers, next_row, column))
+        group, next_group = _load_group(source, row, column), _load_group(source, next_row, column)
         for later_row in range(row + _ROTATED_ROW_COUNT, row + 2 * _ROTATED_ROW_COUNT):
             prefetch_wide(source, later_row, column)
             memory.prefetch_line(target.address + (later_row + 2) * target.row_stride + column)
@@ -322,10 +291,10 @@ def _rotate_rows(
 
 
 @compile_kernel
-def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
-    """Set the int8 rows of target to source minus the optional centers, using ROW_WORKSPACE_BYTES."""
+def quantize_rows(source: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
+    """Set the int8 rows of target to source, using ROW_WORKSPACE_BYTES."""
     offsets = broadcast_scalar(ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
-    is_int7 = HAS_SEPARATE_ADDERS and target.element_type == ElementType.INT7
+    is_int7 = HAS_SEPARATE_ADDERS and is_left and target.element_type == ElementType.INT7
     if is_int7:
         offsets = _replace_second_words(offsets, ROUNDING_OFFSET)
     # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
@@ -334,11 +303,11 @@ def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
             for row in range(first_row, stop_row, _ROTATED_ROW_COUNT):
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
-                _rotate_rows(source, centers, target, is_left, row, start, staging)
+                _rotate_rows(source, target, is_left, row, start, staging)
             for row in range(first_row, stop_row):
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
                 factor = memory.load_full_vector(staging)
-                pair_totals = code_totals = broadcast_scalar(0.0)
+                pair_totals = broadcast_scalar(0.0)
                 address = target.address + row * target.row_stride + start
                 for column in range(0, min(DEPTH_BLOCK_SIZE, source.column_count - start), _GROUP_SIZE):
                     group = _load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
@@ -346,112 +315,40 @@ def quantize_rows(source: Matrix, centers: Matrix, target: Matrix, is_left: bool
                     memory.store_full_vector(address + column, words)
                     if is_int7:
                         pair_totals = _add_pair_products(words, pair_totals)
-                        code_totals = _add_codes(words, code_totals)
                 if is_int7:
                     total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
-                    memory.store_float32(total_address, 1, _compute_row_total(pair_totals, code_totals))
-
-
-@compile_kernel
-def quantize_start_row(
-    source: Matrix, centers: Matrix, direction: Matrix, target: Matrix, coefficient: Matrix, workspace: int
-) -> None:
-    """Like `quantize_rows` for the first row, without its component along the unit vector direction.
-
-    Stores the size of that component in coefficient. It uses one row of workspace more.
-    """
-    width, products = source.column_count, broadcast_scalar(0.0)
-    for column in range(0, width, LANE_COUNT):
-        centered = load_vector(source, 0, column) - load_vector(centers, 0, column)
-        products = multiply_add(centered, load_vector(direction, 0, column), products)
-    size = reduce_sum(products)
-    store_vector(coefficient, 0, 0, broadcast_scalar(size))
-    remainder = Matrix(workspace + ROW_WORKSPACE_BYTES, 0, 1, width, ElementType.FLOAT32)
-    for column in range(0, width, LANE_COUNT):
-        value = multiply_add(load_vector(direction, 0, column), -size, load_vector(source, 0, column))
-        store_vector(remainder, 0, column, value)
-    quantize_rows(remainder, centers, target, True, workspace)
+                    memory.store_float32(total_address, 1, _compute_row_total(pair_totals))
 
 
 _ROW_STRIDE = DEPTH_BLOCK_SIZE + VECTOR_BYTES
-WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * (_ROW_STRIDE + DEPTH_BLOCK_SIZE) + WORDS_OFFSET + PANEL_STRIDE
-
-
-@compile_inline
-def _halve_word(source: int, target: int, offset: int) -> Vector:
-    words = _halve_codes(memory.load_full_vector(source + offset))
-    memory.store_full_vector(target + offset, words)
-    return words
-
-
-@compile_inline
-def _halve_run(source: int, target: int, offset: int, totals: Vector) -> Vector:
-    words = totals
-    for position in range(RUN_LENGTH):
-        previous, words = words, _halve_word(source, target, offset + position * PANEL_STRIDE)
-        totals = _extend_totals(totals, previous, words, position, False)
-    return totals
+WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * (_ROW_STRIDE + DEPTH_BLOCK_SIZE) + WORDS_OFFSET
 
 
 @compile_kernel
-def halve_panel(source: int, target: int, word_count: int) -> None:
-    """Write the scales, totals and words of an INT8 panel of weights in INT7. target may be source.
-
-    Halving rounds down, by a quarter of a code on average. The initial totals of INT7 rows make up for that.
-    """
-    first = second = third = fourth = broadcast_scalar(0.0)
-    for offset in range(WORDS_OFFSET, WORDS_OFFSET + word_count * PANEL_STRIDE, RUN_LENGTH * PANEL_STRIDE):
-        first = _halve_run(source, target, offset, first)
-        second = _halve_run(source, target, offset + VECTOR_BYTES, second)
-        third = _halve_run(source, target, offset + 2 * VECTOR_BYTES, third)
-        fourth = _halve_run(source, target, offset + 3 * VECTOR_BYTES, fourth)
-    for index, totals in enumerate((first, second, third, fourth)):
-        offset = index * VECTOR_BYTES
-        memory.store_full_vector(target + offset, memory.load_full_vector(source + offset) * 2.0)
-        memory.store_full_vector(target + OFFSETS_OFFSET + offset, _negate_totals(totals))
-
-
-@compile_kernel
-def pack_weight_panel(
-    columns: Matrix, centers: Matrix, address: int, element_type: ElementType, workspace: int
-) -> None:
-    """Write one panel, given its transpose.
-
-    centers has two rows: the centers and the start direction. Their products with the weights are the panel's
-    terms and its start terms, which are 0 if centers is absent.
-    """
+def pack_weight_panel(columns: Matrix, address: int, element_type: ElementType, workspace: int) -> None:
+    """Write one panel, given its transpose, using WEIGHT_WORKSPACE_BYTES. It has no terms."""
     depth, panel = columns.column_count, workspace + PANEL_WIDTH * _ROW_STRIDE
     word_count = round_up(depth, _GROUP_SIZE) // WORD_BYTES
-    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, ElementType.INT8)
-    quantize_rows(columns, ABSENT_MATRIX, rows, False, panel)
-    start_terms_offset = WORDS_OFFSET + word_count * PANEL_STRIDE
+    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, element_type)
+    quantize_rows(columns, rows, False, panel)
     for index in range(PANEL_WIDTH):
-        scale, products, start_products = 0.0, broadcast_scalar(0.0), broadcast_scalar(0.0)
-        if index < columns.row_count:
-            scale = memory.load_scalar(get_scale_address(rows, index, 0))
-            for column in range(0, depth if centers.address else 0, LANE_COUNT):
-                weights = load_vector(columns, index, column)
-                products = multiply_add(weights, load_vector(centers, 0, column), products)
-                start_products = multiply_add(weights, load_vector(centers, 1, column), start_products)
+        scale = memory.load_scalar(get_scale_address(rows, index, 0)) if index < columns.row_count else 0.0
         memory.store_float32(panel + index * FLOAT32_BYTES, 1, scale)
-        memory.store_float32(panel + TERMS_OFFSET + index * FLOAT32_BYTES, 1, reduce_sum(products))
-        memory.store_float32(
-            panel + start_terms_offset + index * FLOAT32_BYTES, 1, reduce_sum(start_products)
-        )
     transpose_matrix(
         Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, ElementType.FLOAT32),
         Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
     )
-    if HAS_SEPARATE_ADDERS and element_type == ElementType.INT7:
-        halve_panel(panel, panel, word_count)
-    else:
-        for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
-            totals = broadcast_scalar(0.0)
-            for address_offset in range(WORDS_OFFSET + offset, start_terms_offset, PANEL_STRIDE):
-                words = memory.load_full_vector(panel + address_offset)
-                totals = _extend_totals(totals, words, words, RUN_LENGTH, False)
-            memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
-    for offset in range(0, start_terms_offset + PANEL_STRIDE, VECTOR_BYTES):
+    for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
+        totals = words = broadcast_scalar(0.0)
+        for index in range(word_count):
+            previous, words = (
+                words,
+                memory.load_full_vector(panel + WORDS_OFFSET + index * PANEL_STRIDE + offset),
+            )
+            position = _get_run_position(index, word_count, element_type)
+            totals = _extend_totals(totals, previous, words, position, False)
+        memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
+    for offset in range(0, WORDS_OFFSET + word_count * PANEL_STRIDE, VECTOR_BYTES):
         memory.store_nontemporal(address + offset, memory.load_full_vector(panel + offset))
 
 

@@ -1,0 +1,120 @@
+"""The interface of the linear layers' products. Each function calls the module of its operands' type.
+
+The trace selects the types (see `precision`). FLOAT32 supports every product, and INT8 and INT7 support those
+of the backward pass.
+"""
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.engine.kernels.codegen import memory
+from splittune.engine.kernels.codegen.compilation import compile_kernel
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType, has_byte_codes
+from splittune.engine.kernels.codegen.matrices import (
+    ABSENT_MATRIX,
+    Matrix,
+    add_rows,
+    combine_rows,
+    copy_matrix,
+    slice_columns,
+    slice_rows,
+    transpose_matrix,
+)
+from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
+from splittune.engine.kernels.products import float_products, int8_operands, integer_products
+from splittune.engine.kernels.products.layouts import (
+    DEPTH_BLOCK_SIZE,
+    PANEL_STRIDE,
+    PANEL_WIDTH,
+    PassOperands,
+    get_weights_size,
+)
+
+_STAGING_STRIDE = DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES
+_STAGING_BYTES = PANEL_WIDTH * _STAGING_STRIDE
+PACKING_WORKSPACE_BYTES = 2 * _STAGING_BYTES + int8_operands.WEIGHT_WORKSPACE_BYTES
+ROW_WORKSPACE_BYTES = int8_operands.ROW_WORKSPACE_BYTES
+
+
+@compile_kernel
+def _transpose_strip(strip: Matrix, workspace: int) -> Matrix:
+    """Return the transpose of at most 64 rows or 64 columns, whose memory need not be padded."""
+    height, width = strip.row_count, strip.column_count
+    strides = (_STAGING_STRIDE, PANEL_STRIDE) if height <= PANEL_WIDTH else (PANEL_STRIDE, _STAGING_STRIDE)
+    padded = Matrix(workspace, strides[0], height, width, ElementType.FLOAT32)
+    transposed = Matrix(workspace + _STAGING_BYTES, strides[1], width, height, ElementType.FLOAT32)
+    copy_matrix(strip, padded)
+    transpose_matrix(padded, transposed)
+    return transposed
+
+
+@compile_kernel
+def pack_weights(
+    weights: Matrix, is_transposed: bool, address: int, element_type: ElementType, workspace: int
+) -> None:
+    """Pack at most 512 x 512 float32 weights or their transpose, using PACKING_WORKSPACE_BYTES bytes."""
+    depth = weights.column_count if is_transposed else weights.row_count
+    for start in range(0, weights.row_count if is_transposed else weights.column_count, PANEL_WIDTH):
+        strip = (
+            slice_rows(weights, start, PANEL_WIDTH)
+            if is_transposed
+            else slice_columns(weights, start, PANEL_WIDTH)
+        )
+        if is_transposed != has_byte_codes(element_type):  # Quantization reads the depth along rows.
+            strip = _transpose_strip(strip, workspace)
+        panel = address + get_weights_size(depth, start, element_type)
+        if has_byte_codes(element_type):
+            int8_operands.pack_weight_panel(strip, panel, element_type, workspace + 2 * _STAGING_BYTES)
+        else:
+            float_products.pack_panels(strip, panel, element_type, True)
+    memory.fence_stores()
+
+
+@compile_kernel
+def round_rows(source: Matrix, subtrahend: Matrix, target: Matrix, workspace: int) -> None:
+    """Set a left operand to source minus a subtrahend, which only the forward passes can have."""
+    if has_byte_codes(target.element_type):
+        int8_operands.quantize_rows(source, target, True, workspace)
+    else:
+        combine_rows(source, subtrahend, -1.0, target)
+
+
+@compile_kernel
+def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: PassOperands) -> None:
+    """Set each pass's outputs to inputs @ weights + addend, and add the optional bias to those of plus.
+
+    The addend of difference may be the outputs of plus. Rows of bias and outputs are padded to whole panels.
+    """
+    float_products.multiply_packed(plus.inputs, weights, bias, plus.addend, plus.outputs)
+    float_products.multiply_packed(difference.inputs, weights, 0, difference.addend, difference.outputs)
+
+
+@compile_kernel
+def multiply_rows(inputs: Matrix, weights: int, outputs: Matrix) -> None:
+    """Set outputs = inputs @ weights, in the backward pass."""
+    if has_byte_codes(inputs.element_type):
+        integer_products.multiply_rows(inputs, weights, outputs)
+    else:
+        float_products.multiply_packed(inputs, weights, 0, ABSENT_MATRIX, outputs)
+
+
+@compile_kernel
+def pack_gradient_operand(source: Matrix, target: Matrix, is_left: bool, column_totals: Matrix) -> None:
+    """Write an operand of `accumulate_gradient`, and add its column sums to the optional column_totals."""
+    if has_byte_codes(target.element_type):
+        int8_operands.pack_columns(source, target.address, target.element_type, is_left, column_totals)
+    else:
+        float_products.pack_panels(source, target.address, target.element_type, True)
+        if column_totals.address:
+            add_rows(source, column_totals)
+
+
+@compile_kernel
+def accumulate_gradient(
+    operands: npt.NDArray[np.int64], element_type: ElementType, total: Matrix, is_initialized: bool
+) -> None:
+    """See `float_products.accumulate_gradient`."""
+    if has_byte_codes(element_type):
+        integer_products.accumulate_gradient(operands, element_type, total, is_initialized)
+    else:
+        float_products.accumulate_gradient(operands, total, is_initialized)
