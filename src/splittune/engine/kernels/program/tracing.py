@@ -238,20 +238,20 @@ class Trace:
     ) -> Operand:
         """Emit the inputs' gradients, and return the packed gradients of the outputs."""
         matrix, factor = self._weights.backward_matrices[f"{name}.weight"], gradients
+        if matrix.element_type != gradients.element_type:
+            factor = Operand(gradients.width, matrix.element_type)
+            factor = self._emit_once(Opcode.ROUND, gradients, ABSENT, factor)
         # Clipping changes the gradients in place, so a product that reads them directly comes first.
-        if matrix.element_type == gradients.element_type:
+        if is_product_first := factor is gradients:
             self._emit_instruction(Opcode.MULTIPLY, matrix, factor, input_gradients)
-        else:
-            factor = self._emit_once(
-                Opcode.ROUND, gradients, ABSENT, Operand(gradients.width, matrix.element_type)
-            )
-        if name.endswith(("head", "attention_input")) or (
-            self.architecture.has_gated_mlp and ".mlp_" in name
-        ):
+        is_gated = self.architecture.has_gated_mlp and ".mlp_" in name
+        if is_gated and name.endswith("mlp_output"):  # Its gradients are also those of the residual stream.
+            gradients = self._emit_instruction(Opcode.ROUND, gradients, ABSENT, Operand(gradients.width))
+        if is_gated or name.endswith(("head", "attention_input")):
             self._emit_clipping(gradients, input_norms, is_propagated=False)
         bias_gradient = self._weights.get_vector(f"{name}.bias", is_gradient=True)
         packed = self._emit_packing(gradients, matrix.element_type, bias_gradient)
-        if factor is not gradients:
+        if not is_product_first:
             self._emit_instruction(Opcode.MULTIPLY, matrix, factor, input_gradients)
         return packed
 
