@@ -63,7 +63,7 @@ class StubGateway:
         return PERMIT
 
     async def submit_step(self, caller, upload):
-        assert upload.payload_error is None
+        assert upload.rejection is None
         self.step_count += 1
         await asyncio.sleep(ACK_DELAY_SECONDS)
         await self._commit.wait()
@@ -142,9 +142,9 @@ def run_clients(arguments, settings, secrets, shard_index, results):
         np.random.lognormal(np.log(arguments.tokens) - 0.18, 0.6, 200).clip(1, 256).round().astype(int)
     ):
         passes = np.random.randn(2, count, settings.architecture.hidden_size).astype(np.float32)
-        plus, minus = encode_passes(passes, Encoding.INT8)
+        plus, minus = encode_passes(passes, Encoding.FLOAT16)
         fields = {"note_lengths": np.array([count], "<u2").tobytes(), "labels": bytes(4 * count)}
-        payloads.append(StepPayload(**fields, plus=plus, minus=minus, encoding=Encoding.INT8))
+        payloads.append(StepPayload(**fields, plus=plus, minus=minus))
     uvloop.run(run_devices())
 
 

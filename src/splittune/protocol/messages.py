@@ -28,7 +28,7 @@ class Encoding(StrEnum):
     """The layout of `StepPayload.plus` and `StepPayload.minus`; see `protocol.activations`."""
 
     FLOAT16 = "float16"
-    INT8 = "int8"
+    INT8 = "int8"  # Never scored. Retries and recorded payloads of releases 0.2.0 to 0.3.1 name it.
 
 
 class WeightKind(StrEnum):
@@ -48,7 +48,7 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     note_lengths: bytes  # uint16 [note_count]; the sum is token_count
     labels: bytes  # int32 [token_count]
     plus: bytes  # One row per token.
-    minus: bytes  # One row per token. In the int8 encoding, the difference minus - plus.
+    minus: bytes  # One row per token.
     encoding: Encoding = Encoding.FLOAT16
     unseen_token_count: int = 0  # This many leading tokens belong to notes on their first pass.
     # Empty, or 8 to 11 opaque bytes that become the end of the payload hash, and so return in the history.
@@ -102,7 +102,7 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     lifetime_seconds: (
         float  # An upload that starts within this time of the grant is not expected to be stale.
     )
-    encodings: tuple[str, ...]  # Those that an upload should use. Clients skip unknown names.
+    encodings: tuple[str, ...]  # Those that the pool accepts. Clients skip unknown names.
     accepts_pass_marker: bool = True  # Devices of release 0.2.0 send no marker without it.
     max_pass_marker_size_bytes: int = PASS_MARKER_SIZE_BYTES
 

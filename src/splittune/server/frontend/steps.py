@@ -14,7 +14,6 @@ from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
     Ack,
     BeginRequest,
-    Encoding,
     Grant,
     Rejection,
     RejectionCause,
@@ -84,7 +83,7 @@ class StepRequests:
             ack_timeout_seconds=permit.ack_timeout_seconds,
             heartbeat_seconds=self.heartbeat_seconds if has_heartbeats else permit.ack_timeout_seconds,
             lifetime_seconds=permit.lifetime_seconds,
-            encodings=(Encoding.FLOAT16,),
+            encodings=SUPPORTED_ENCODINGS,
             max_pass_marker_size_bytes=MAX_PASS_MARKER_SIZE_BYTES,
         )
 
