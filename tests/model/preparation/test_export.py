@@ -9,7 +9,7 @@ import torch
 import transformers
 from huggingface_hub import ModelCard
 from safetensors.torch import load_file
-from tokenizers import Tokenizer
+from tokenizers import Tokenizer, processors
 
 from splittune.common.errors import InvalidInputError
 from splittune.evaluation.models import score_exported_model
@@ -61,6 +61,69 @@ def test_default_tokenizer_call_scores_like_evaluate(tmp_path, model_type, vocab
     job = prepare_job(PrepareOptions(model=source, vocabulary_size=vocabulary_size), tmp_path / "job")
 
     assert_transformers_score_matches(job, export_base_model(job, tmp_path / "model"))
+
+
+def set_template(directory, single, pair, start_name="<s>"):
+    tokenizer = Tokenizer.from_file(f"{directory}/tokenizer.json")
+    special_tokens = [{"id": start_name, "ids": [VOCABULARY_SIZE], "tokens": ["<s>"]}, (END_OF_TEXT, 0)]
+    template = processors.TemplateProcessing(single=single, pair=pair, special_tokens=special_tokens)
+    tokenizer.post_processor = processors.Sequence([processors.ByteLevel(trim_offsets=True), template])
+    tokenizer.save(f"{directory}/tokenizer.json")
+
+
+@pytest.mark.parametrize(
+    ("single", "pair"), [("<s> $A", "<s> $A $B:1"), (f"<s> $A {END_OF_TEXT}", f"<s> $A {END_OF_TEXT} <s> $B")]
+)
+def test_export_tokenizes_as_its_source_does(tmp_path, single, pair):
+    source = save_model_with_bos(tmp_path / "source", pad_token=END_OF_TEXT)
+    set_template(source, single, pair)
+    options = {"padding_side": "left", "truncation_side": "left", "split_special_tokens": True}
+    update_json_file(tmp_path / "source/tokenizer_config.json", options)
+    job = prepare_job(PrepareOptions(model=source), tmp_path / "job")
+
+    def tokenize_samples(directory):
+        tokenizer = transformers.AutoTokenizer.from_pretrained(directory)
+        return [
+            dict(tokenizer("wet <|user|> box", return_offsets_mapping=True)),
+            dict(tokenizer(*SAMPLE_NOTES[:2], return_token_type_ids=True)),
+            dict(tokenizer(["a", SAMPLE_NOTES[0]], padding=True, truncation=True, max_length=8)),
+        ]
+
+    assert tokenize_samples(export_base_model(job, tmp_path / "model")) == tokenize_samples(source)
+    assert ("also appends a token" in (tmp_path / "model/README.md").read_text()) == (END_OF_TEXT in single)
+
+
+@pytest.mark.parametrize("start_name", [None, "<s>", "prefix"])  # The last is in an export of release 0.3.1.
+def test_template_names_the_bos_token_as_converters_expect(tmp_path, start_name):
+    if start_name is None:
+        source = save_model(build_model(), tmp_path / "source")
+    else:
+        source = save_model_with_bos(tmp_path / "source")
+        set_template(source, f"{start_name} $A", f"{start_name} $A {start_name} $B", start_name)
+    directory = export_base_model(
+        prepare_job(PrepareOptions(model=source), tmp_path / "job"), tmp_path / "model"
+    )
+
+    processor = json.loads((directory / "tokenizer.json").read_text())["post_processor"]
+    first_item, _ = processor.get("processors", [processor])[-1]["single"]
+    bos_token = json.loads((directory / "tokenizer_config.json").read_text())["bos_token"]
+    assert first_item["SpecialToken"]["id"] == bos_token == ("<s>" if start_name else END_OF_TEXT)
+
+
+@pytest.mark.parametrize(
+    ("path", "name", "hub_name"),
+    [("picker-1b", "picker-1b", None), ("models--acme--picker/snapshots/0a1b", "acme/picker", "acme/picker")],
+)
+def test_exports_of_a_job_and_its_successor_name_the_base_model(tmp_path, path, name, hub_name):
+    model = save_model(build_model(), tmp_path / "private" / path)
+    for index in range(2):
+        job = prepare_job(PrepareOptions(model=str(model)), tmp_path / f"job-{index}")
+        model = export_base_model(job, tmp_path / f"model-{index}")
+
+        card = ModelCard.load(model / "README.md")
+        assert f"base model is `{name}`" in card.text
+        assert card.data.base_model == hub_name
+        assert not any(b"private" in path.read_bytes() for path in model.iterdir())
 
 
 def test_export_of_a_successor_job_has_one_prefix(tmp_path):

@@ -12,7 +12,7 @@ import numpy.typing as npt
 import torch
 import transformers
 from huggingface_hub.errors import StrictDataclassError
-from tokenizers import Tokenizer, processors
+from tokenizers import Tokenizer
 from torch import Tensor
 from transformers.utils import GENERATION_CONFIG_NAME
 
@@ -30,6 +30,7 @@ from splittune.model.families import (
     read_architecture,
 )
 from splittune.model.job_weights import load_front_weights
+from splittune.model.preparation.base_model import read_base_model, write_base_model
 from splittune.model.preparation.export_source import ExportSource, write_export_source
 from splittune.model.preparation.model_card import MODEL_CARD_NAME, build_model_card
 from splittune.model.preparation.source_model import (
@@ -40,6 +41,7 @@ from splittune.model.preparation.source_model import (
     load_tokenizer,
     update_json_file,
 )
+from splittune.model.preparation.start_token import set_start_token
 from splittune.model.preparation.token_options import list_token_ids
 
 NamedArrays = Mapping[str, Tensor] | Mapping[str, npt.NDArray[np.float32]]
@@ -145,9 +147,9 @@ def _write_description(job: JobDirectory, config: ModelConfig, directory: Path) 
     settings = job.load_settings()
     tokenizer = _build_tokenizer(job, config)
     tokenizer.save_pretrained(directory)
-    model_card = build_model_card(
-        settings, config.model_type, tokenizer.start_token, tokenizer.special_tokens["eos_token"]
-    )
+    if base_model := read_base_model(job.huggingface_directory):
+        write_base_model(directory, base_model)
+    model_card = build_model_card(settings, config.model_type, tokenizer, base_model)
     (directory / MODEL_CARD_NAME).write_text(model_card, encoding="utf-8")
     options = load_generation_options(str(job.huggingface_directory))
     options["bos_token_id"] = config.bos_token_id
@@ -160,12 +162,7 @@ def _build_tokenizer(job: JobDirectory, config: ModelConfig) -> SourceTokenizer:
     """Return the job's tokenizer, changed to start each text with config.bos_token_id as training does."""
     source = load_tokenizer(str(job.huggingface_directory), vocabulary_size=None, texts=())
     source.start_token = get_token_text(source.tokenizer, config.bos_token_id)
-    # The template has a syntax of its own, so it refers to the token by a fixed name.
-    source.tokenizer.post_processor = processors.TemplateProcessing(
-        single="prefix $A",
-        pair="prefix $A prefix:1 $B:1",
-        special_tokens=[{"id": "prefix", "ids": [config.bos_token_id], "tokens": [source.start_token]}],
-    )
+    source.tokenizer = set_start_token(source.tokenizer, source.start_token, config.bos_token_id)
     if "bos_token" not in str(source.chat_template):  # A chat template must render as it did.
         source.special_tokens["bos_token"] = source.start_token
     source.model_max_length = min(source.model_max_length, config.max_position_embeddings)

@@ -9,7 +9,6 @@ from typing import Any
 
 import msgspec
 import torch
-from transformers.utils import GENERATION_CONFIG_NAME
 
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
@@ -98,11 +97,9 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             shutil.copytree(options.previous_job.secrets_directory, staged.secrets_directory)
             SecretsDirectory(staged.secrets_directory).write_monitor_credential()
         write_access_rules(staging_directory, access_rules)
-        config.save_pretrained(staged.huggingface_directory)
-        source_model.update_json_file(
-            staged.huggingface_directory / GENERATION_CONFIG_NAME, generation_options
+        source_model.write_export_files(
+            staged.huggingface_directory, options.model, config, generation_options, source
         )
-        source.save_pretrained(staged.huggingface_directory)
         staged.bundle_directory.mkdir()
         source.tokenizer.save(str(staged.bundle_directory / bundle.TOKENIZER_FILE_NAME), pretty=False)
         save_base_weights(staged, architecture, cut_layer, weights, embedding_dtype)

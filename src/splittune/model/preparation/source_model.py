@@ -20,6 +20,8 @@ from transformers.utils.peft_utils import find_adapter_config_file
 from splittune.common.errors import InvalidInputError
 from splittune.job.bundle import NoteDelimiters
 from splittune.model.families import ModelConfig, convert_to_canonical
+from splittune.model.preparation.base_model import identify_base_model, write_base_model
+from splittune.model.preparation.start_token import find_added_token_ids
 from splittune.model.preparation.token_options import (
     Options,
     list_token_ids,
@@ -29,6 +31,13 @@ from splittune.model.preparation.token_options import (
 from splittune.model.preparation.vocabulary import trim_vocabulary
 
 _ROUND_TRIP_TEXT = "short pick in aisle 12, asked for 4 more cases"
+# Transformers applies these around the tokenizer, so tokenizer.json lacks them.
+_CALL_OPTION_NAMES = (
+    "padding_side",
+    "truncation_side",
+    "split_special_tokens",
+    "clean_up_tokenization_spaces",
+)
 _ADAPTER_ADVICE = (
     "merge the adapter into its base model with PEFT's merge_and_unload(), and save that in a new directory"
 )
@@ -43,6 +52,7 @@ class SourceTokenizer:
     original_ids: list[int] | None  # The source model's id of each token; None if none was removed.
     chat_template: str | dict[str, str] | None
     model_max_length: int
+    call_options: Options
 
     def get_delimiters(self) -> NoteDelimiters:
         return NoteDelimiters(*map(self._get_token_id, (self.start_token, self.special_tokens["eos_token"])))
@@ -63,7 +73,7 @@ class SourceTokenizer:
         )
         wrapper.save_pretrained(directory)
         # Transformers 5 writes its new name for the class, and reads both. Transformers 4 has only this one.
-        options: Options = {"tokenizer_class": "PreTrainedTokenizerFast"}
+        options: Options = {"tokenizer_class": "PreTrainedTokenizerFast", **self.call_options}
         if self.additional_special_tokens:
             options["additional_special_tokens"] = self.additional_special_tokens
         update_json_file(directory / "tokenizer_config.json", options)
@@ -126,6 +136,7 @@ def load_tokenizer(model: str, vocabulary_size: int | None, texts: Sequence[str]
         original_ids=None,
         chat_template=wrapper.chat_template,
         model_max_length=wrapper.model_max_length,
+        call_options={name: getattr(wrapper, name) for name in _CALL_OPTION_NAMES},
     )
     if vocabulary_size is not None:
         chat_tokens = [
@@ -150,8 +161,7 @@ def get_token_text(tokenizer: Tokenizer, token_id: int) -> str:
 
 def _find_start_token(tokenizer: Tokenizer, special_tokens: dict[str, str], config: ModelConfig) -> str:
     """Return the token that the tokenizer itself prepends, or else a declared BOS, or else the EOS."""
-    encoding = tokenizer.encode(_ROUND_TRIP_TEXT)
-    prefix_ids = encoding.ids[: encoding.special_tokens_mask.index(0)]
+    prefix_ids, _ = find_added_token_ids(tokenizer)
     if len(prefix_ids) > 1:
         raise InvalidInputError(f"the tokenizer starts a text with token_ids={prefix_ids}; the limit is one")
     if prefix_ids:
@@ -176,6 +186,16 @@ def adapt_config(config: ModelConfig, generation_options: Options, source: Sourc
         new_ids = {original_id: token_id for token_id, original_id in enumerate(source.original_ids)}
         config.update(renumber_token_options(config.to_dict(), new_ids))
         generation_options.update(renumber_token_options(generation_options, new_ids))
+
+
+def write_export_files(
+    directory: Path, model: str, config: ModelConfig, generation_options: Options, source: SourceTokenizer
+) -> None:
+    """Write what an export needs besides the weights. Call `adapt_config` first."""
+    config.save_pretrained(directory)
+    update_json_file(directory / GENERATION_CONFIG_NAME, generation_options)
+    source.save_pretrained(directory)
+    write_base_model(directory, identify_base_model(model))
 
 
 def load_weights(model: str, original_ids: list[int] | None) -> dict[str, Tensor]:

@@ -61,7 +61,7 @@ def _list_byte_tokens(definition: Mapping[str, Any]) -> set[str]:
     if model["type"] == "BPE" and not (model["continuing_subword_prefix"] or model["end_of_word_suffix"]):
         if model["byte_fallback"]:
             return {f"<0x{value:02X}>" for value in range(256)} | {_SENTENCEPIECE_SPACE}
-        stages = _list_stages(definition["pre_tokenizer"], "pretokenizers")
+        stages = list_stages(definition["pre_tokenizer"], "pretokenizers")
         if any(stage["type"] == "ByteLevel" for stage in stages):
             return set(pre_tokenizers.ByteLevel.alphabet())
     raise InvalidInputError(
@@ -70,7 +70,7 @@ def _list_byte_tokens(definition: Mapping[str, Any]) -> set[str]:
     )
 
 
-def _list_stages(component: dict[str, Any] | None, sequence_key: str) -> list[dict[str, Any]]:
+def list_stages(component: dict[str, Any] | None, sequence_key: str) -> list[dict[str, Any]]:
     """Return the stages of a tokenizer component that is absent, single or a Sequence."""
     return [] if component is None else list(component.get(sequence_key, [component]))
 
@@ -116,7 +116,7 @@ def _build_tokenizer(definition: dict[str, Any], tokens: Sequence[str]) -> Token
         for added_token in definition["added_tokens"]
         if added_token["content"] in new_ids
     ]
-    for processor in _list_stages(definition["post_processor"], "processors"):
+    for processor in list_stages(definition["post_processor"], "processors"):
         for special_token in processor.get("special_tokens", {}).values():
             special_token["ids"] = [new_ids[token] for token in special_token["tokens"]]
     return Tokenizer.from_str(json.dumps(definition))
