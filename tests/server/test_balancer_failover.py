@@ -1,6 +1,9 @@
 """The shipped nginx site in front of scripted servers, of which one is unavailable or silent."""
 
 import contextlib
+import re
+import select
+import socket
 import threading
 import time
 from collections import Counter
@@ -28,6 +31,8 @@ def pool(tmp_path):
         pool.servers = [SimpleNamespace(address=url.removeprefix("https://")) for url in pool.urls]
         pool.balancer_address = reservation.address
         configuration = NGINX_CONFIGURATION.format(directory=tmp_path, site=NGINX_SITES["deploy"])
+        events = re.search(r"events \{.*\}", NGINX_SITES["deploy"])[0]  # The example's advice.
+        configuration = re.sub(r"events \{.*\}", events, configuration, count=1)
         configuration = configuration.replace("listen 443", f"listen {reservation.address}")
         port = int(reservation.address.rpartition(":")[2])
         with run_proxy(["nginx", "-e", "stderr", "-c"], configuration, pool, tmp_path / "nginx.conf", port):
@@ -37,6 +42,19 @@ def pool(tmp_path):
 def send_request(pool):
     with contextlib.closing(PoolConnection([pool.balancer_address], pool.credential)) as connection:
         return connection.send_request("POST", "/v1/submit", b"step", timeout_seconds=60).status
+
+
+def test_idle_connections_beyond_the_default_limit_stay_open(pool):
+    host, _, port = pool.balancer_address.rpartition(":")
+    closed_connections = select.poll()
+    with contextlib.ExitStack() as stack:
+        for _ in range(850):
+            closed_connections.register(
+                stack.enter_context(socket.create_connection((host, port))), select.POLLIN
+            )
+        send_request(pool)  # nginx accepts connections in order.
+
+        assert closed_connections.poll(0) == []
 
 
 def test_unavailable_server_does_not_attract_the_requests(pool):

@@ -102,7 +102,7 @@ def run_nginx(pool, directory, site, port):
 
 
 def run_haproxy(pool, directory, passthrough_port, terminating_port):
-    configuration = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("maxconn 32768", "maxconn 256")
+    configuration = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("maxconn 131072", "maxconn 256")
     configuration = configuration.replace("bind :8443", f"bind 127.0.0.1:{passthrough_port}")
     configuration = configuration.replace("bind :443", f"bind 127.0.0.1:{terminating_port}")
     return run_proxy(
