@@ -1,8 +1,15 @@
 """Verification can fail: each silent bug, injected into real processes, violates the expected promise."""
 
 import pytest
+from msgspec.structs import replace
 
 from splittune.cli.main import main
+from splittune.operations.verification.read_recorder import (
+    RecordingReader,
+    append_read,
+    create_read_log,
+    load_reads,
+)
 from splittune.operations.verification.report import PromiseOutcome, Report
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.events import AckFields
@@ -60,6 +67,31 @@ def test_deep_mode_names_the_one_faulty_step(start_with_bug, capsys, bug: str, p
     assert (
         f"step {ack.step_number} (device {ack.device_id}, sequence {ack.sequence})" in capsys.readouterr().out
     )
+
+
+def test_deep_mode_passes_no_checkpoint_that_it_has_not_reproduced(create_deployment) -> None:
+    deployment = create_deployment(server_count=2)
+    deployment.start_servers()
+    with deployment.create_client() as client:
+        first_read = RecordingReader(client, deployment.directory).read_pool(is_checkpoint=True)
+    append_read(create_read_log(deployment.directory), first_read)
+    deployment.start_training()
+    deployment.wait_for_progress()
+    assert deployment.verify_promises().is_passed
+    reads = load_reads(deployment.directory, deployment.job.load_settings().job_id)
+    last_read = max(reads, key=lambda read: read.version)
+
+    def verify_reads(*reads) -> dict[str, PromiseOutcome]:
+        for path in create_read_log(deployment.directory).parent.glob("reads-*"):
+            path.unlink()
+        for read in reads:
+            append_read(create_read_log(deployment.directory), read)
+        return verify_run(deployment.directory, deployment.job.path, is_deep=True).verdicts
+
+    verdicts = verify_reads(replace(last_read, checkpoint_digest="other weights"))
+    assert (verdicts["P1"], verdicts["P4"]) == (PromiseOutcome.VIOLATED, PromiseOutcome.UNVERIFIED)
+    verdicts = verify_reads(replace(first_read, checkpoint_digest="other weights"))
+    assert verdicts["P4"] is PromiseOutcome.VIOLATED
 
 
 def test_doubled_client_update_violates_p3(create_deployment) -> None:

@@ -67,7 +67,9 @@ def test_servers_of_different_instruction_levels_hold_identical_weights_and_veri
         deployment.directory, deployment.job.path, is_deep=True, replay_seconds=TIMEOUT_SECONDS
     )
     assert not report.has_violation, report.format_text()
-    assert report.verdicts["P1"] == report.verdicts["P2"] == PromiseOutcome.UNVERIFIED
+    assert (
+        report.verdicts["P1"] == report.verdicts["P2"] == report.verdicts["P4"] == PromiseOutcome.UNVERIFIED
+    )
     assert "riscv64" in report.format_text()
 
 

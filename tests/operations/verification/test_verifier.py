@@ -203,7 +203,6 @@ def test_deep_mode_without_payloads_is_unverified(build_report) -> None:
     assert "--keep-payloads" in report.format_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1226")
 def test_deep_mode_without_payloads_leaves_checkpoints_unverified(build_report) -> None:
     assert build_report(is_deep=True).verdicts["P4"] is PromiseOutcome.UNVERIFIED
 

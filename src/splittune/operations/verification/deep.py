@@ -108,7 +108,7 @@ class RoundChecker:
 
     def _compare_rounds(self, reference: Reference) -> None:
         previous: _Round | None = None
-        wrong_reads: list[ReadRecord] = []
+        wrong_reads = self._find_wrong_reads(reference, step_count=0)
         for current in self._iterate_rounds(reference):
             follows_update = previous is not None and previous.parent_version + 1 == current.parent_version
             scores = reference.score_batches(current.batches, follows_update=follows_update)
@@ -126,7 +126,8 @@ class RoundChecker:
             self._report_wrong_reads(wrong_reads)
             self._compare_scalars(current, scores)
             reference.apply_gradients(scores, current.progress, current.arithmetics)
-            previous, wrong_reads = current, self._find_wrong_reads(reference, current)
+            previous = current
+            wrong_reads = self._find_wrong_reads(reference, int(current.steps["step_number"][-1]))
 
         if wrong_reads and self._report_substitution(reference):
             return
@@ -197,8 +198,8 @@ class RoundChecker:
     def _list_checkpoint_reads(self, step_count: int) -> list[ReadRecord]:
         return [read for read in self.reads if read.checkpoint_digest and read.step_count == step_count]
 
-    def _find_wrong_reads(self, reference: Reference, applied: _Round) -> list[ReadRecord]:
-        reads = self._list_checkpoint_reads(int(applied.steps["step_number"][-1]))
+    def _find_wrong_reads(self, reference: Reference, step_count: int) -> list[ReadRecord]:
+        reads = self._list_checkpoint_reads(step_count)
         average, live = map(reference.compute_digest, WeightKind) if reads else (None, None)
         return [
             read
@@ -269,9 +270,11 @@ class RoundChecker:
         self.findings["P1"].add_violation(Violation(message, step_numbers))
         if step_numbers[-1] < len(self.pool.steps):
             self.findings["P2"].mark_incomplete(f"scalars from version {version} on cannot be recomputed")
+        if any(read.checkpoint_digest and read.step_count >= step_numbers[-1] for read in self.reads):
+            self.findings["P4"].mark_incomplete(f"checkpoints from version {version} on cannot be recomputed")
 
     def _mark_incomplete(self, reason: str) -> None:
-        for promise in ("P1", "P2"):
+        for promise in ("P1", "P2", "P4"):
             self.findings[promise].mark_incomplete(reason)
 
 
