@@ -3,6 +3,8 @@
     front_accuracy.py JOB CORPUS TOKEN_COUNT int8|float32 SEED
 
 32 devices share the notes and train their fronts. Uploads and servers use int8 in both variants.
+
+Needs commit 4c1d67b.
 """
 
 import sys

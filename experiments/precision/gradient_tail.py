@@ -4,6 +4,8 @@
 
 The arguments are those of product_precision.py. The reference is the float32 engine. A step is one note of at
 most 24 tokens, and counts with its worst matrix. The slope is the gradient's projection on the reference.
+
+Needs commit 4c1d67b.
 """
 
 import dataclasses

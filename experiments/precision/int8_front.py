@@ -6,6 +6,8 @@
 The weights are the uint8 left operand of ONNX Runtime's MatMulInteger, with one scale per row. Inputs have
 one scale per token. The minus pass is the plus pass's product plus the product of the difference, and the
 rank-one perturbation stays in float32. The times exclude deriving the int8 weights, so they are lower bounds.
+
+Needs commit 4c1d67b.
 """
 
 import io

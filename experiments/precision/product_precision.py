@@ -7,6 +7,8 @@ CORPUS is a directory with train.jsonl and heldout.jsonl. A VARIANT is a value o
 int8 in every product, optionally with exceptions: "all-head.forward-weight_gradient". "dense" is "auto"
 without the sampling of the head's gradients, and "unsampled" is "auto" without that of rows.
 Fronts are frozen.
+
+Needs commit 4c1d67b.
 """
 
 import dataclasses

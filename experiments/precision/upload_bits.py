@@ -4,6 +4,8 @@
 
 The coarser codes travel in the int8 encoding, so the engine reads exactly the values of a narrower format.
 The reference is the float32 engine on float16 uploads of the float32 front.
+
+Needs commit 4c1d67b.
 """
 
 import dataclasses

@@ -7,6 +7,8 @@ At the horizon, rounds of 200,000 tokens have a rate of 1.4e-4, and a horizon ha
 random walk depends on rate ** 2 * rounds, so 1,500 rounds at 8e-4 stand for one horizon of 10 billion tokens.
 Matrices and vectors decay with that time constant toward a target: zero, base or none. A probe trains a copy
 on PROBE_CORPUS, which the job has never seen. Run it from the repository's root (journal/0224).
+
+Needs commit 4c1d67b.
 """
 
 import dataclasses

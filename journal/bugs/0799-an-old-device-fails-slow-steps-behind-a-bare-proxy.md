@@ -20,3 +20,5 @@ direct ones. Withholding heartbeats from both would make every direct device of 
 the manual rules out. That case of the test is expected to fail.
 
 **Cost.** Another direct client with those two headers in nginx's order gets heartbeats only if it sends `Sent-Connection`.
+
+**Deleted in 0.4.0,** with its tests: it served only devices of 0.2.0, which now need a proxy that sets `X-Forwarded-For`.
