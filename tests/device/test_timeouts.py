@@ -9,6 +9,7 @@ import time
 import pytest
 
 from splittune.common.errors import SplittuneError
+from splittune.operations.client import OperatorClient
 from splittune.operations.downloads import download_file
 from splittune.protocol.events import TimeoutEvent
 from splittune.protocol.http_stream import HttpStream
@@ -40,8 +41,11 @@ def test_redirected_upload_gets_its_whole_timeout_on_the_new_connection(
 def test_download_to_an_unwritable_path_is_not_retried(pool, tmp_path):
     pool.faults["operator/state"].extend([lambda execute: 7] * 100)
 
-    with pytest.raises(SplittuneError, match=r"cannot write .*missing"):
-        download_file(pool.urls, pool.credential, "/state", tmp_path / "missing" / "state", 5)
+    with (
+        OperatorClient(pool.urls, pool.credential, 5) as client,
+        pytest.raises(SplittuneError, match=r"cannot write .*missing"),
+    ):
+        download_file(client, "/state", tmp_path / "missing" / "state")
     assert not pool.requests
 
 

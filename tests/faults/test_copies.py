@@ -62,7 +62,8 @@ def test_all_disks_of_a_tile_are_lost(create_deployment, tmp_path, event) -> Non
         for path in (pool.servers[index].log_path for index in survivors):
             deployment.wait_until(lambda path=path: "wrote it from memory" in path.read_text(), "a snapshot")
         deployment.etcd.start_member(0)
-        backup = create_backup(deployment.job, pool.urls[4:], pool.operator_credential, tmp_path / "backup")
+        with deployment.create_client(range(4, len(pool.urls)), is_from_survivor=True) as client:
+            backup = create_backup(deployment.job, client, tmp_path / "backup")
         assert backup.step_count == deployment.read_record().step_count
         deployment.kill_servers(survivors)
 

@@ -4,6 +4,7 @@ import tempfile
 
 import pytest
 
+from splittune.cli.main import main
 from splittune.operations.downloads import download_file
 from splittune.operations.recovery.backup import create_backup
 from tests.operations.recovery.test_missing_data import erase_second_and_third_steps
@@ -19,8 +20,18 @@ def waiting_deployment(deployment):
 
 
 def back_up_survivor(deployment, output_directory):
-    pool = deployment.pool
-    return create_backup(deployment.job, pool.urls[:1], pool.operator_credential, output_directory)
+    timeout_seconds = 3 * deployment.job.load_settings().pool.get_request_timeout_seconds()
+    with deployment.create_client([0], timeout_seconds, is_from_survivor=True) as client:
+        return create_backup(deployment.job, client, output_directory)
+
+
+def test_survivor_answers_only_a_command_that_asks_for_it(waiting_deployment, tmp_path, capsys):
+    options = f"--job-directory={waiting_deployment.job.path}", f"--url={waiting_deployment.pool.urls[0]}"
+    command = ["backup", *options, f"--output-directory={tmp_path / 'backup'}"]
+
+    assert main([*command, "--timeout-seconds=8"]) == 1
+    assert "--from-survivor" in capsys.readouterr().err
+    assert main([*command, "--from-survivor"]) == 0
 
 
 def test_server_that_cannot_write_a_temporary_file_sends_its_state(waiting_deployment, tmp_path):
@@ -59,10 +70,10 @@ def test_pin_that_is_lost_during_the_backup_is_reported(deployment, tmp_path, mo
         client.pin_checkpoint()
     deployment.kill_servers([1, 2])
 
-    def delete_pin_and_download(urls, credential, request_path, *arguments):
+    def delete_pin_and_download(client, request_path, *arguments):
         if request_path.startswith("/checkpoint"):
             (deployment.get_data_directory(0) / "checkpoints").rename(tempfile.mkdtemp(dir=tmp_path))
-        download_file(urls, credential, request_path, *arguments)
+        download_file(client, request_path, *arguments)
 
     monkeypatch.setattr("splittune.operations.recovery.backup.download_file", delete_pin_and_download)
 

@@ -10,6 +10,7 @@ import pytest
 
 from splittune.common.errors import InvalidInputError
 from splittune.device import Device
+from splittune.operations.client import OperatorClient
 from splittune.operations.downloads import download_file
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection
 from splittune.protocol.proxy import find_proxy
@@ -79,7 +80,8 @@ def test_device_trains_through_the_proxy(proxy, pool, tmp_path):
 def test_operator_downloads_through_the_proxy(proxy, pool, tmp_path):
     pool.faults["operator/state"].append(lambda execute: 7)  # One byte in MessagePack.
 
-    download_file(pool.urls, pool.credential, "/state", tmp_path / "state", 10)
+    with OperatorClient(pool.urls, pool.credential, 10) as client:
+        download_file(client, "/state", tmp_path / "state")
 
     assert (tmp_path / "state").read_bytes() == b"\x07"
     assert len(proxy.targets) == 1

@@ -25,14 +25,15 @@ def test_snapshots_backups_and_a_restart_expel_no_server(tmp_path):
         device = RawDevice(job, pool.urls[0], "device")
         for _ in range(3):
             device.take_step()
-        create_backup(job, pool.urls, pool.operator_credential, tmp_path / "first")
+        create_backup(job, client, tmp_path / "first")
         assert client.get_status().epoch == epoch
 
         pool.kill_server(0)
         pool.kill_server(1)
         pool.start_servers()
         assert client.wait_until_serving(2, TIMEOUT_SECONDS).epoch == epoch + 1
-        create_backup(job, pool.urls[1:], pool.operator_credential, tmp_path / "second")
+        with OperatorClient(pool.urls[1:], pool.operator_credential, TIMEOUT_SECONDS) as other_client:
+            create_backup(job, other_client, tmp_path / "second")
         assert client.get_status().epoch == epoch + 1
 
     first, second = (load_state(tmp_path / name) for name in ("first", "second"))

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from splittune.cli._values import parse_positive_number
 
 if TYPE_CHECKING:
+    from splittune.job.settings import JobDirectory
     from splittune.operations.client import OperatorClient
 
 
@@ -33,11 +34,36 @@ def add_timeout_argument(parser: argparse.ArgumentParser, default_seconds: float
     )
 
 
+def add_survivor_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--from-survivor",
+        action="store_true",
+        help="read from fewer than half of the members, if no restore or recovery has replaced their pool",
+    )
+
+
 def open_client(arguments: argparse.Namespace) -> "OperatorClient":
-    from splittune.common.credentials import read_credential
     from splittune.operations.client import OperatorClient
 
-    return OperatorClient(arguments.url, read_credential(arguments.credential), arguments.timeout_seconds)
+    return OperatorClient.from_credential_file(
+        arguments.url,
+        arguments.credential,
+        arguments.timeout_seconds,
+        is_from_survivor=getattr(arguments, "from_survivor", False),
+    )
+
+
+def open_job_client(arguments: argparse.Namespace, job: "JobDirectory") -> "OperatorClient":
+    """Like open_client, with job's credential and timeout as the defaults."""
+    from splittune.common.secrets import SecretsDirectory
+
+    arguments.credential = (
+        arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
+    )
+    # Writing a checkpoint takes longer on a larger model, as does a round.
+    default_seconds = 3 * job.load_settings().pool.get_request_timeout_seconds()
+    arguments.timeout_seconds = arguments.timeout_seconds or default_seconds
+    return open_client(arguments)
 
 
 def print_result(arguments: argparse.Namespace, result: object, text: str) -> None:

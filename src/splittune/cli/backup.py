@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from splittune.cli._operator import add_timeout_argument, print_result
+from splittune.cli._operator import add_survivor_argument, add_timeout_argument, open_job_client, print_result
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -12,24 +12,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
     add_timeout_argument(parser)
+    add_survivor_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the backup's manifest as JSON")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.common.credentials import read_credential
-    from splittune.common.secrets import SecretsDirectory
     from splittune.job.settings import JobDirectory
     from splittune.operations.recovery.backup import create_backup
 
     job = JobDirectory(arguments.job_directory)
-    credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
-    manifest = create_backup(
-        job,
-        arguments.url,
-        read_credential(credential_path),
-        arguments.output_directory,
-        arguments.timeout_seconds,
-    )
+    with open_job_client(arguments, job) as client:
+        manifest = create_backup(job, client, arguments.output_directory)
     text = (
         f"Saved version {manifest.version} ({manifest.step_count:,} steps) to {arguments.output_directory}. "
         "It contains the job's secrets."

@@ -13,14 +13,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from splittune.common.credentials import read_credential
-    from splittune.operations.client import select_history
     from splittune.operations.removal import list_removal_blockers, list_removal_warnings
 
     with open_client(arguments) as client:
         status, holders = client.get_status(), None
         if status.state is not JobState.UNAVAILABLE:
-            select_history(client, arguments.url, read_credential(arguments.credential))
+            client.select_lineage()
             status, holders = client.get_status(), client.get_history_holders()
     blockers = list_removal_blockers(status, holders, arguments.member_ids)
     names = ", ".join(arguments.member_ids)

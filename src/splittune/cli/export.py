@@ -5,7 +5,7 @@ import logging
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from splittune.cli._operator import add_timeout_argument, print_result
+from splittune.cli._operator import add_survivor_argument, add_timeout_argument, open_job_client, print_result
 from splittune.cli._values import add_weights_argument
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import WeightKind
@@ -27,38 +27,31 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--pinned", action="store_true", help="export the pinned checkpoint, not the latest")
     add_weights_argument(parser, "the weights to export (default: average, or with --pinned the pin's)")
     add_timeout_argument(parser)
+    add_survivor_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
 
-    from splittune.common.credentials import read_credential
-    from splittune.common.secrets import SecretsDirectory
     from splittune.common.staging import check_directory_is_empty
     from splittune.device.replay.front import replay_front
     from splittune.job.checksums import verify_job_files
     from splittune.job.settings import JobDirectory
     from splittune.model.preparation.export import verify_export_files, write_model
     from splittune.model.preparation.export_source import ExportSource
-    from splittune.operations.client import OperatorClient, select_history
     from splittune.operations.job_comparison import compare_job_files
     from splittune.protocol.access import write_access_rules
 
     job = JobDirectory(arguments.job_directory)
-    settings = job.load_settings()
-    # Writing a checkpoint takes longer on a larger model, as does a round.
-    timeout_seconds = arguments.timeout_seconds or 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", arguments.output_directory)
     verify_job_files(job)
     verify_export_files(job)
-    credential_path = arguments.credential or SecretsDirectory(job.secrets_directory).operator_credential_path
-    credential = read_credential(credential_path)
     # The system's temporary directory may be in memory, and the checkpoint is as large as the model.
     output_directory = arguments.output_directory.resolve()
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
-    with OperatorClient(arguments.url, credential, timeout_seconds) as client:
-        current = select_history(client, arguments.url, credential)
+    with open_job_client(arguments, job) as client:
+        current = client.get_version()
         job.check_job_id(current.job_id)
         compare_job_files(client, job, [job.huggingface_directory, job.position_weights_path], job.path)
         access_rules = client.get_access_rules()

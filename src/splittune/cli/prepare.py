@@ -103,19 +103,18 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _download_access_rules(arguments: argparse.Namespace) -> "AccessRules":
-    from splittune.common.credentials import read_credential
     from splittune.common.secrets import SecretsDirectory
     from splittune.job.settings import JobDirectory
-    from splittune.operations.client import OperatorClient, select_history
+    from splittune.operations.client import OperatorClient
     from splittune.operations.job_comparison import compare_job_settings
 
     if arguments.previous_job_directory is None:
         raise InvalidInputError("--previous-url has no effect without --previous-job-directory")
     job = JobDirectory(arguments.previous_job_directory)
     secrets = SecretsDirectory(job.secrets_directory)
-    credential = read_credential(secrets.operator_credential_path)
-    with OperatorClient(arguments.previous_url, credential) as client:
-        select_history(client, arguments.previous_url, credential)
+    with OperatorClient.from_credential_file(
+        arguments.previous_url, secrets.operator_credential_path
+    ) as client:
         compare_job_settings(client, job)
         return client.get_access_rules()
 

@@ -4,7 +4,7 @@ import argparse
 from contextlib import ExitStack
 from pathlib import Path
 
-from splittune.cli._operator import add_timeout_argument
+from splittune.cli._operator import add_survivor_argument, add_timeout_argument
 from splittune.cli._values import parse_positive_number
 
 _EXIT_VIOLATED = 1
@@ -41,6 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="time limit for replaying fronts, beyond which they are sampled",
     )
     add_timeout_argument(parser, 30.0)
+    add_survivor_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the report as one JSON object")
 
 
@@ -62,7 +63,15 @@ def run_command(arguments: argparse.Namespace) -> int:
                 or SecretsDirectory(JobDirectory(job_directory).secrets_directory).operator_credential_path
             )
             credential = read_credential(credential_path)
-            client = stack.enter_context(OperatorClient(arguments.url, credential, arguments.timeout_seconds))
+            # It keeps no positions, because it must also examine a pool that has lost steps.
+            client = stack.enter_context(
+                OperatorClient(
+                    arguments.url,
+                    credential,
+                    arguments.timeout_seconds,
+                    is_from_survivor=arguments.from_survivor,
+                )
+            )
         report = verify_run(
             arguments.run_directory,
             job_directory,

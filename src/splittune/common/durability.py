@@ -1,7 +1,10 @@
 """The file synchronization and checksums that devices, servers and tools share."""
 
+import contextlib
+import fcntl
 import hashlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 
@@ -43,6 +46,17 @@ def commit_file(temporary_path: Path, path: Path) -> None:
     sync_path(temporary_path)
     temporary_path.replace(path)
     sync_path(path.parent)
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Wait until no other block holds the lock of directory. It is not reentrant."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def hash_file(path: Path) -> str:

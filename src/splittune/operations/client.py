@@ -1,18 +1,21 @@
 """A synchronous client of the operator API (see `protocol.operator`)."""
 
+import contextlib
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 import numpy as np
 
-from splittune.common.credentials import Credential
+from splittune.common.credentials import Credential, Role, read_credential
 from splittune.common.errors import SplittuneError
 from splittune.model.checkpoint_files import decode_pool_version
 from splittune.model.tensor_files import decode_header
+from splittune.operations.seen_positions import SeenPositions
 from splittune.protocol.access import AccessRules
 from splittune.protocol.connection import (
     PROGRESS_HEADERS,
@@ -29,8 +32,10 @@ from splittune.protocol.operator import (
     DeviceList,
     DeviceStatus,
     HistoryHolders,
+    LineageQuery,
     PoolSize,
     PoolVersion,
+    Position,
     ShrinkRequest,
 )
 from splittune.protocol.status import JobState, PoolStatus
@@ -39,6 +44,7 @@ from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 _ROLLBACK_POLL_SECONDS = 0.2
 _Reply = TypeVar("_Reply")
 _BodyConsumer = Callable[[Iterator[bytes]], None]
+_LOCAL_VERSION_PATH = "/version?local=true"
 _RETRY_SECONDS = 0.2
 _SURVEY_TIMEOUT_SECONDS = 2.0
 
@@ -55,29 +61,51 @@ class OperatorRejectedError(SplittuneError):
         self.rejection = rejection
 
 
+class _RefusedError(ConnectionFailedError):
+    """A server has answered with an error that another attempt may not get."""
+
+
 def get_checkpoint_path(is_pinned: bool, weights: WeightKind) -> str:
     """Return the path of the smallest download that has those weights."""
     return "/checkpoint/pinned" if is_pinned else f"/checkpoint?weights={weights}"
 
 
-def restrict_to_history(path: str, history_id: str) -> str:
-    """Return the path of a request that only the servers of history_id answer, or any if that is empty."""
-    return (
-        f"{path}{'&' if '?' in path else '?'}{urlencode({'history_id': history_id})}" if history_id else path
-    )
-
-
 class OperatorClient:
     """Retries each request on all of urls for timeout_seconds. Not thread-safe.
 
+    A client belongs to one lineage; see `select_lineage`. After a restore or a recovery, open another one.
     A request may last longer while its server reports progress or sends the body.
-    Methods raise OperatorUnavailableError, OperatorRejectedError or UntrustedServerError.
+    Methods raise OperatorUnavailableError, OperatorRejectedError, UntrustedServerError or SplittuneError.
     """
 
-    def __init__(self, urls: Sequence[str], credential: Credential, timeout_seconds: float = 30.0) -> None:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        credential: Credential,
+        timeout_seconds: float = 30.0,
+        *,
+        is_from_survivor: bool = False,
+        seen_positions: SeenPositions | None = None,
+    ) -> None:
+        """See `LineageQuery` for is_from_survivor. seen_positions excludes the pools that are behind it."""
         self._connection = PoolConnection(urls, credential)
-        self._timeout_seconds = timeout_seconds
-        self.history_id = ""  # If set, only the servers of that history answer.
+        self.credential = credential
+        self.timeout_seconds = timeout_seconds
+        self._seen_positions = seen_positions
+        self._query = LineageQuery(from_survivor=is_from_survivor)
+
+    @classmethod
+    def from_credential_file(
+        cls, urls: Sequence[str], path: Path, timeout_seconds: float = 30.0, *, is_from_survivor: bool = False
+    ) -> Self:
+        """Return the client of a command, which keeps its `SeenPositions` beside the credential at path."""
+        return cls(
+            urls,
+            read_credential(path),
+            timeout_seconds,
+            is_from_survivor=is_from_survivor,
+            seen_positions=SeenPositions(path),
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -88,10 +116,36 @@ class OperatorClient:
     def close(self) -> None:
         self._connection.close()
 
+    def select_lineage(self) -> None:
+        """Restrict all further requests to the one lineage that the URLs serve. Raises SplittuneError.
+
+        Every request does this first, except that for the status, which must also describe a broken pool.
+        A monitor can neither read a version nor change anything, so its client selects none.
+        """
+        if self._query.history_id is not None or self.credential.role is not Role.OPERATOR:
+            return
+        version = _decode_reply(self._retry_request("GET", _LOCAL_VERSION_PATH), PoolVersion)
+        urls = [url for url in self._connection.servers.urls if url != self._connection.request_url]
+        with ThreadPoolExecutor(max(1, len(urls))) as executor:
+            for url, lineage_id in zip(urls, executor.map(self._read_lineage_id, urls), strict=True):
+                if lineage_id not in (None, version.history_id):
+                    raise SplittuneError(
+                        f"{url} runs history_id={lineage_id} and another server history_id="
+                        f"{version.history_id}; stop the servers from before the last restore, recovery or "
+                        "change of job"
+                    )
+        position = self._seen_positions.read_position(version.job_id) if self._seen_positions else Position()
+        self._query = msgspec.structs.replace(
+            self._query,
+            history_id=version.history_id,
+            min_timeline=position.timeline,
+            min_version=position.version,
+        )
+
     def get_status(self) -> PoolStatus:
         """Return the status from a serving member if one of urls is serving, or else from any server."""
         for _ in self._connection.servers.urls:
-            status = self._request_json("GET", "/status", PoolStatus)
+            status = _decode_reply(self._retry_request("GET", "/status"), PoolStatus)
             if status.state is not JobState.UNAVAILABLE:
                 break
             self._connection.fail_over()
@@ -135,10 +189,8 @@ class OperatorClient:
 
     def pin_checkpoint(self, weights: WeightKind = WeightKind.AVERAGE) -> PinnedCheckpoint:
         """Pin the current version. From then on, predictions use its weights of that kind by default."""
-        version = self.get_version()
-        query = urlencode({"after_version": version.version, "weights": weights})
-        path = restrict_to_history(f"/checkpoint/pinned?{query}", version.history_id)
-        return self._request_json("POST", path, PinnedCheckpoint, b"")
+        query = urlencode({"after_version": self.get_version().version, "weights": weights})
+        return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
 
     def read_steps(self, first_step_number: int, count: int) -> StepRecords:
         """Return count consecutive records, or fewer at the end of the history."""
@@ -188,18 +240,16 @@ class OperatorClient:
 
         command.after_version defaults to the current version. Every attempt carries the same one.
         """
-        path = "/commands"
         if command.after_version is None:
             version = self.get_version()
             if isinstance(command, SetAccessConfirmed):
                 version = self._wait_for_pending_rollback(version)
             command = msgspec.structs.replace(command, after_version=version.version)
-            path = restrict_to_history(path, version.history_id)
-        return self._request_json("POST", path, PoolVersion, msgspec.json.encode(command))
+        return self._request_json("POST", "/commands", PoolVersion, msgspec.json.encode(command))
 
     def _wait_for_pending_rollback(self, version: PoolVersion) -> PoolVersion:
         """That command sets the same value as a confirmation, and would conflict with an earlier one."""
-        deadline = time.monotonic() + self._timeout_seconds
+        deadline = time.monotonic() + self.timeout_seconds
         while version.has_pending_rollback and time.monotonic() < deadline:
             time.sleep(_ROLLBACK_POLL_SECONDS)
             version = self.get_version()
@@ -210,6 +260,7 @@ class OperatorClient:
 
     def shrink_pool(self, server_count: int) -> PoolSize:
         """Make the pool count as one that never had more than server_count members."""
+        self.select_lineage()
         if (epoch := self.get_status().epoch) is None:
             raise OperatorUnavailableError(
                 "the server has not read the pool's record from the metadata store"
@@ -220,20 +271,33 @@ class OperatorClient:
     def _request_json(
         self, method: str, path: str, reply_type: type[_Reply], body: bytes | None = None
     ) -> _Reply:
-        content = self._send_request(method, path, body)
-        try:
-            return msgspec.json.decode(content, type=reply_type)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise SplittuneError(f"cannot read the reply to {method} {path}: {error}") from error
+        reply = _decode_reply(self._send_request(method, path, body), reply_type)
+        if self._seen_positions and isinstance(reply, PoolVersion):
+            self._seen_positions.store_position(reply.job_id, Position(reply.timeline, reply.version))
+        return reply
 
     def _send_request(
         self, method: str, path: str, body: bytes | None = None, consume_body: _BodyConsumer | None = None
     ) -> bytes:
-        deadline = time.monotonic() + self._timeout_seconds
+        self.select_lineage()
+        return self._retry_request(method, path, body, consume_body)
+
+    def _read_lineage_id(self, url: str) -> str | None:
+        """Return None if url does not answer the first attempt."""
+        timeout_seconds = min(self.timeout_seconds, _SURVEY_TIMEOUT_SECONDS)
+        with OperatorClient([url], self.credential) as client, contextlib.suppress(SplittuneError):
+            content = client._send_attempt("GET", _LOCAL_VERSION_PATH, None, timeout_seconds, None)
+            return _decode_reply(content, PoolVersion).history_id
+        return None
+
+    def _retry_request(
+        self, method: str, path: str, body: bytes | None = None, consume_body: _BodyConsumer | None = None
+    ) -> bytes:
+        deadline = time.monotonic() + self.timeout_seconds
         url_count = len(self._connection.servers.urls)
         # An unresponsive server must leave time to try another. The timeout doubles for slow requests.
-        attempt_seconds = self._timeout_seconds / (4 if url_count > 1 else 1)
-        failure_count = 0
+        attempt_seconds = self.timeout_seconds / (4 if url_count > 1 else 1)
+        failure_count, refusal = 0, ""
         while True:
             start_time = time.monotonic()
             try:
@@ -241,14 +305,16 @@ class OperatorClient:
                 return self._send_attempt(method, path, body, timeout_seconds, consume_body)
             except ConnectionFailedError as error:
                 failure_count += 1
+                refusal = str(error) if isinstance(error, _RefusedError) else refusal
                 if consume_body:  # A long download that breaks must leave time to try another server.
                     excess_seconds = max(0, time.monotonic() - start_time - timeout_seconds)
                     start_time, deadline = start_time + excess_seconds, deadline + excess_seconds
                 if isinstance(error, UntrustedServerError) and failure_count >= url_count:
                     raise
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= deadline:  # The last attempt may be too short for a refusal.
+                    causes = "; ".join(filter(None, dict.fromkeys([refusal, str(error)])))
                     raise OperatorUnavailableError(
-                        f"no answer within timeout_seconds={self._timeout_seconds:g}: {error}"
+                        f"no answer within timeout_seconds={self.timeout_seconds:g}: {causes}"
                     ) from error
             attempt_seconds = max(attempt_seconds, 2 * (time.monotonic() - start_time))
             if failure_count % url_count == 0:
@@ -263,9 +329,10 @@ class OperatorClient:
         consume_body: _BodyConsumer | None,
     ) -> bytes:
         headers = {"Content-Type": "application/json", **PROGRESS_HEADERS}
+        query = urlencode(msgspec.to_builtins(self._query))
         response = self._connection.send_request(
             method,
-            OPERATOR_PREFIX + restrict_to_history(path, self.history_id),
+            OPERATOR_PREFIX + path + (query and f"{'&' if '?' in path else '?'}{query}"),
             body,
             timeout_seconds=timeout_seconds,
             headers=headers,
@@ -280,31 +347,15 @@ class OperatorClient:
         else:
             if isinstance(reply, Rejection):
                 raise OperatorRejectedError(reply)
-            cause = reply.cause
+            cause = f"{reply.cause} ({reply.message})" if reply.message else reply.cause
         self._connection.fail_over()
-        raise ConnectionFailedError(f"{self._connection.request_url} refused {method} {path}: {cause}")
+        raise _RefusedError(f"{self._connection.request_url} refused {method} {path}: {cause}")
 
 
-def select_history(client: OperatorClient, urls: Sequence[str], credential: Credential) -> PoolVersion:
-    """Restrict client to the one history that urls serve, and return its version. Raises SplittuneError.
-
-    A server whose etcd no restore has reached cannot know that its history is abandoned.
-    """
-
-    def read_history_id(url: str) -> str:
-        with OperatorClient([url], credential, _SURVEY_TIMEOUT_SECONDS) as server_client:
-            try:
-                return server_client.get_version().history_id
-            except SplittuneError:
-                return version.history_id
-
-    version = client.get_version()
-    with ThreadPoolExecutor(len(urls)) as executor:
-        for url, history_id in zip(urls, executor.map(read_history_id, urls), strict=True):
-            if history_id != version.history_id:
-                raise SplittuneError(
-                    f"{url} runs history_id={history_id} and another server history_id={version.history_id}; "
-                    "stop the servers from before the last restore, recovery or change of job"
-                )
-    client.history_id = version.history_id
-    return version
+def _decode_reply(content: bytes, reply_type: type[_Reply]) -> _Reply:
+    try:
+        return msgspec.json.decode(content, type=reply_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise SplittuneError(
+            f"the reply is no {reply_type.__name__} ({error}); use the `splittune` of the pool's release"
+        ) from error

@@ -2,22 +2,19 @@
 
 import contextlib
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from io import FileIO
 from pathlib import Path
 
-from splittune.common.credentials import Credential
 from splittune.common.errors import SplittuneError
 from splittune.operations.client import OperatorClient
 
 
-def download_file(
-    urls: Sequence[str], credential: Credential, request_path: str, output_path: Path, timeout_seconds: float
-) -> None:
-    """Try each of urls until one sends the whole body. timeout_seconds limits retries and each read."""
+def download_file(client: OperatorClient, request_path: str, output_path: Path) -> None:
+    """Try each of client's URLs until one sends the whole body."""
     with _convert_write_error(output_path):
         file = output_path.open("wb", buffering=0)
-    with file, OperatorClient(urls, credential, timeout_seconds) as client:
+    with file:
         _download_body(client, request_path, file, output_path)
 
 

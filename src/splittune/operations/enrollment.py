@@ -1,7 +1,5 @@
 """Issues credential files for devices. Servers take no part, since tokens are stateless."""
 
-import fcntl
-import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -10,6 +8,7 @@ from urllib.parse import quote
 import msgspec
 
 from splittune.common.credentials import read_credential, write_credential, write_private_file
+from splittune.common.durability import lock_directory
 from splittune.common.errors import InvalidInputError
 from splittune.common.names import normalize_name
 from splittune.common.secrets import SecretsDirectory
@@ -72,9 +71,7 @@ def _register_devices(
     are_sites_confirmed: bool,
 ) -> None:
     """Record the device ids and sites, unless two ids would share a device key and so a step history."""
-    lock_descriptor = os.open(secrets.path, os.O_RDONLY)
-    try:
-        fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
+    with lock_directory(secrets.path):
         ids_by_key: dict[int, str] = {}
         previous = _read_enrolled_devices(secrets)
         _check_sites_unchanged(previous, device_sites, file_sites, are_sites_confirmed)
@@ -92,8 +89,6 @@ def _register_devices(
             device_sites={**previous.device_sites, **device_sites},
         )
         write_private_file(secrets.enrolled_devices_path, msgspec.json.encode(enrolled), is_durable=True)
-    finally:
-        os.close(lock_descriptor)
 
 
 def _check_sites_unchanged(

@@ -161,6 +161,7 @@ class Refusal(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag
     cause: RefusalCause
     retry_after_seconds: float
     unavailable_urls: tuple[str, ...] = ()  # Other servers that probably refuse as `unavailable` too.
+    message: str = ""  # Operator API only: the reason, if the server knows one.
 
 
 class RejectionCause(StrEnum):

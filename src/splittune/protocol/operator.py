@@ -27,7 +27,8 @@ A checkpoint has both kinds of weights, unless `weights` selects one. A pin alwa
 
 `/steps` refuses a range with a record that no reachable server holds; `&skip_missing=true` omits it.
 
-With `history_id=ID` in its query, a request is refused by the servers of any other history.
+Every request takes the parameters of `LineageQuery`. `GET /version?local=true` returns the server's own
+version, which may be old, and so selects a history_id even while the pool answers no read.
 
 Errors are a `Refusal` or `Rejection`, as in the device API. `GET /healthz` (the process answers) and
 `GET /readyz` (the member is serving) have no prefix and need no credential.
@@ -36,7 +37,7 @@ A monitor's token allows only `GET /metrics`, `GET /status` and `GET /device`, t
 With `Prefer: processing`, a serving member sends `102 Processing` every second until its response starts.
 """
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -45,6 +46,22 @@ from splittune.protocol.messages import Ack
 
 OPERATOR_PREFIX = "/v1/operator"
 MAX_STEP_RECORDS_PER_REQUEST = 131_072
+
+
+class Position(NamedTuple):
+    """Orders the states of a job across restores and rollbacks; see `JobControl.timeline`."""
+
+    timeline: int = 0
+    version: int = 0
+
+
+class LineageQuery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Names the servers that a request is meant for. The others refuse it as `unavailable`."""
+
+    history_id: str | None = None
+    min_timeline: int = 0  # With min_version, the highest `Position` that the client has read.
+    min_version: int = 0
+    from_survivor: bool = False  # Also a server that reaches fewer than half of the members may answer.
 
 
 class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +75,7 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
     # Changes with each restore and each recovery. Checkpoint files from before release 0.3.1 lack it.
     history_id: str = ""
+    timeline: int = 0  # See `Position`. Checkpoint files from before release 0.4.0 lack it.
     # Only in the reply to `GET /version`, if the pool has yet to commit a `RecordRollback`.
     has_pending_rollback: bool | msgspec.UnsetType = msgspec.UNSET
 

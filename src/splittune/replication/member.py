@@ -37,6 +37,7 @@ from splittune.replication.interface import (
     StepSource,
 )
 from splittune.replication.lineage.lost_commits import has_ancestor_round, may_contain_last_step
+from splittune.replication.lineage.read_quorum import wait_for_read_quorum
 from splittune.replication.lineage.report_checks import wait_until_reports_checked
 from splittune.replication.membership.copies import (
     count_copies,
@@ -314,11 +315,7 @@ class Member:
             await context.signal.wait_until(can_trust_store, context.settings.lag_timeout_seconds)
         if not (self._lifecycle.state.is_caught_up and can_trust_store()):
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
-        if context.peers.is_pool_replaced:
-            raise PoolUnavailableError(
-                f"most members of history_id={self.history_id} now run another history, as after a restore "
-                "or a recovery; stop this server"
-            )
+        await wait_for_read_quorum(context)
         try:
             version = (await context.view.read_record()).version
         except (MetadataUnavailableError, PoolMismatchError) as error:

@@ -40,7 +40,7 @@ class PoolReader:
 
     async def read_version(self) -> PoolVersion:
         await self._member.wait_until_current()
-        return self._get_local_version()
+        return self.get_local_version()
 
     @contextlib.asynccontextmanager
     async def hold_latest(self) -> AsyncIterator[tuple[PoolVersion, HeldVersion]]:
@@ -57,7 +57,7 @@ class PoolReader:
         """Like `hold_latest`, for a caller that has just awaited `Member.wait_until_current`."""
         async with contextlib.AsyncExitStack() as stack:
             async with self._member.hold_version():
-                pool_version = self._get_local_version()
+                pool_version = self.get_local_version()
                 held = await stack.enter_async_context(self._trainer.hold_version())
             held.discard_optimizer_state()
             yield pool_version, held
@@ -93,7 +93,8 @@ class PoolReader:
             chain_hash=session["chain_hash"].tobytes() if cursor is None else None,
         )
 
-    def _get_local_version(self) -> PoolVersion:
+    def get_local_version(self) -> PoolVersion:
+        """Unlike the reads, this may return an old version."""
         ledger = self._member.ledger
         return PoolVersion(
             job_id=self._job_id,
@@ -103,4 +104,5 @@ class PoolReader:
             budget_changes=list(ledger.budget_changes),
             arithmetic_history=ledger.arithmetic_history,
             history_id=self._member.history_id,
+            timeline=ledger.control.timeline,
         )

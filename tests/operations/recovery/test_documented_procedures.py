@@ -50,8 +50,8 @@ run_on_server() {{ ssh root@server-$1 ". /etc/splittune/server.env; {shlex.join(
 
 
 class Machines:
-    def __init__(self, directory, etcd, pool, client):
-        self.directory, self.etcd, self.pool, self.client = directory, etcd, pool, client
+    def __init__(self, directory, etcd, pool):
+        self.directory, self.etcd, self.pool, self._clients = directory, etcd, pool, []
         self.device = RawDevice(pool.job, pool.urls[0], "handheld")
         for number, server in enumerate(pool.servers, 1):
             server.member_id, server.data_directory = f"server-{number}", directory / f"server-{number}/data"
@@ -61,6 +61,16 @@ class Machines:
                 f'MEMBER_OPTIONS="--data-directory {server.data_directory} --member-id {server.member_id}"\n'
                 f'ETCD_OPTIONS="--etcd {etcd.endpoints[0]}"\n'
             )
+
+    @property
+    def client(self):
+        """A new one, since each procedure starts a lineage."""
+        self._clients.append(OperatorClient(self.pool.urls, self.pool.operator_credential, TIMEOUT_SECONDS))
+        return self._clients[-1]
+
+    def close(self):
+        for connection in (self.device.connection, *self._clients):
+            connection.close()
 
     def stop_servers(self):
         self.pool.stop_servers(signal.SIGKILL)
@@ -153,11 +163,10 @@ def machines(tmp_path):
         LocalPool(
             job, tmp_path / "pool", server_count=2, thread_count=1, etcd_endpoints=etcd.endpoints
         ) as pool,
-        OperatorClient(pool.urls, pool.operator_credential, TIMEOUT_SECONDS) as client,
     ):
-        machines = Machines(tmp_path, etcd, pool, client)
+        machines = Machines(tmp_path, etcd, pool)
         pool.start_servers()
-        with contextlib.closing(machines.device.connection):
+        with contextlib.closing(machines):
             yield machines
 
 
@@ -285,7 +294,8 @@ def test_later_disks_end_a_rollback_for_good(machines, capsys, is_etcd_erased):
         other.take_step()
         other_ticket = other.obtain_grant().ticket
     assert retry_refusals(lambda: device.begin_step(last_ticket=first_ticket), "paused").cause == "paused"
-    assert any(any(w.kind == "rollback" for w in machines.client.get_status().warnings) for _ in range(3000))
+    client = machines.client
+    assert any(any(w.kind == "rollback" for w in client.get_status().warnings) for _ in range(3000))
     assert retry_refusals(lambda: device.begin_step(last_ticket=ticket), "paused").cause == "paused"
     operator_options = f"--url={pool.urls[0]}", f"--credential={pool.secrets.operator_credential_path}"
     assert main(["check-removal", "server-3", *operator_options, "--timeout-seconds=120"]) == 1

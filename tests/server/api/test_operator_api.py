@@ -9,13 +9,12 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
-from msgspec.structs import replace
 
 from splittune.cli.main import main
 from splittune.model.definition import run_back
 from splittune.model.preparation.export_source import read_export_source
 from splittune.model.transformer import TorchOperations
-from splittune.operations.client import OperatorClient, OperatorRejectedError, OperatorUnavailableError
+from splittune.operations.client import OperatorClient, OperatorRejectedError
 from splittune.operations.enrollment import enroll_devices
 from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint, SetSiteLimit, SetTokenBudget
 from splittune.protocol.messages import PredictRequest
@@ -48,16 +47,6 @@ def test_reads_from_every_server_include_the_last_acked_step(pool, device):
             assert checkpoint.step_count == client.get_version().step_count == ack.step_number
             assert client.read_steps(ack.step_number, 10)["scalar"].tolist() == [ack.scalar]
             assert client.read_device_acks(device.device_id) == device.acks
-
-
-def test_command_that_was_prepared_in_another_history_has_no_effect(pool, operator, monkeypatch):
-    version = replace(operator.get_version(), history_id="before-the-restore")
-    with OperatorClient(pool.urls, pool.operator_credential, 3) as client:
-        monkeypatch.setattr(client, "get_version", lambda: version)
-        with pytest.raises(OperatorUnavailableError):
-            client.execute_command(SetSiteLimit("delayed", 1.0))
-
-    assert "delayed" not in operator.get_access_rules().site_steps_per_second
 
 
 def test_status_merges_the_figures_of_all_servers(operator, create_device, run_cli):

@@ -497,16 +497,7 @@ def test_pool_without_evidence_of_its_lost_commits_reuses_no_step_number(lose_co
     simulation.run(serve_other_devices)
 
 
-@pytest.mark.parametrize(
-    "unreachable_names",
-    [
-        [],
-        pytest.param(
-            ["s0", "s1"],
-            marks=pytest.mark.xfail(reason="it equals the pool's last survivor (journal/0505)", strict=True),
-        ),
-    ],
-)
+@pytest.mark.parametrize("unreachable_names", [[], ["s0", "s1"]])
 def test_server_whose_store_no_recovery_has_reached_answers_no_read(unreachable_names):
     simulation = Simulation(90)
 

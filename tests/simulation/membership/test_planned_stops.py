@@ -12,6 +12,7 @@ from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.lineage.read_quorum import select_survivor_reads
 from tests.operations.recovery.test_simulated_recovery import TILE_SIZES, build_reports, build_store
 from tests.simulation.harness import Simulation
 from tests.simulation.history.test_history_handover import stop_servers
@@ -219,7 +220,8 @@ def test_new_server_does_not_resume_a_zone_that_a_planned_stop_left_below_the_mi
         add_server(simulation, "t0", "zone0")
         await asyncio.sleep(30)
         member = simulation.processes["t0"].member
-        assert await member.wait_until_current() == simulation.record.version
+        with select_survivor_reads(True):
+            assert await member.wait_until_current() == simulation.record.version
         assert simulation.record.step_count == step_count and "zone='zone0'" in member.stopped_zone_warning
         if remedy == "shrink":
             advised_count = int(re.search(r"--server-count (\d+)", member.stopped_zone_warning)[1])

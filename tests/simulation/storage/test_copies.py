@@ -10,6 +10,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetPaused
 from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
+from splittune.replication.lineage.read_quorum import select_survivor_reads
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import TILE_COUNT, SimulatedTrainer
 from tests.simulation.test_scenarios import get_member_ids, restart_pool, run_after_warm_up
@@ -109,8 +110,9 @@ def test_pool_restores_the_copies_of_tiles_without_a_holder(server_count, lost_n
         version = simulation.record.version
         survivor = simulation.processes[min(set(simulation.names) - set(lost_names))].member
         if server_count == 6:  # The two survivors cannot commit.
-            async with survivor.hold_state() as state:
-                assert state.header.version == version
+            with select_survivor_reads(True):
+                async with survivor.hold_state() as state:
+                    assert state.header.version == version
         for name in lost_names if is_replaced else ():
             simulation.start_server(name)
 

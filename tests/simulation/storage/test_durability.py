@@ -13,6 +13,7 @@ from splittune.replication.formats.placement import place_tiles
 from splittune.replication.formats.pool_record import POOL_KEY, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
+from splittune.replication.lineage.read_quorum import select_survivor_reads
 from splittune.replication.rounds.runner import EpochRunner
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
@@ -160,7 +161,7 @@ def test_round_that_lacks_copies_is_neither_acked_nor_read():
         retry = device_key, sequence, hash_steps(EMPTY_CHAIN_HASH, steps)
         assert isinstance(member.ledger.check_sequence(*retry), Ack)
         assert member.check_sequence(*retry) is None
-        with pytest.raises(PoolUnavailableError, match="restoring the copies"):
+        with select_survivor_reads(True), pytest.raises(PoolUnavailableError, match="restoring the copies"):
             await member.wait_until_current()
         simulation.start_server("s1")
         simulation.start_server("s2")

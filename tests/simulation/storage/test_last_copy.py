@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from splittune.protocol.control import SetPaused
+from splittune.replication.lineage.read_quorum import select_survivor_reads
 from splittune.replication.recovery.rescue import VersionRescue
 from tests.simulation.copy_checks import count_real_copies
 from tests.simulation.harness import Simulation
@@ -109,8 +110,9 @@ def test_server_with_a_failed_disk_saves_the_model_although_it_missed_an_empty_r
             process.member.leave()
         await asyncio.sleep(30)
         assert process.is_alive
-        async with process.member.hold_state() as state:
-            assert state.header.version == simulation.record.version
+        with select_survivor_reads(True):
+            async with process.member.hold_state() as state:
+                assert state.header.version == simulation.record.version
         simulation.disks["s0"].is_failed = False
         await simulation.wait_until(lambda: count_real_copies(simulation))
         await stop_servers(simulation, ["s0"])

@@ -116,10 +116,10 @@ class Deployment:
         self.wait_for_members(range(len(self.pool.servers)))
 
     def create_client(
-        self, indexes: Iterable[int] | None = None, timeout_seconds: float = TIMEOUT_SECONDS
+        self, indexes: Iterable[int] | None = None, timeout_seconds: float = TIMEOUT_SECONDS, **options: bool
     ) -> OperatorClient:
         urls = self.pool.urls if indexes is None else [self.pool.urls[index] for index in indexes]
-        return OperatorClient(urls, self.pool.operator_credential, timeout_seconds)
+        return OperatorClient(urls, self.pool.operator_credential, timeout_seconds, **options)
 
     def get_data_directory(self, index: int) -> Path:
         return self.pool.servers[index].data_directory

@@ -12,7 +12,7 @@
 import contextlib
 import shutil
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
@@ -29,8 +29,6 @@ from splittune.job.settings import JobDirectory
 from splittune.operations.client import (
     OperatorClient,
     OperatorUnavailableError,
-    restrict_to_history,
-    select_history,
 )
 from splittune.operations.downloads import download_file
 from splittune.operations.enrollment import read_enrolled_device_ids
@@ -73,57 +71,46 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
         return text
 
 
-def create_backup(
-    job: JobDirectory,
-    urls: Sequence[str],
-    credential: Credential,
-    output_directory: Path,
-    timeout_seconds: float | None = None,
-) -> BackupManifest:
+def create_backup(job: JobDirectory, client: OperatorClient, output_directory: Path) -> BackupManifest:
     """Save one version that contains every step acked before the call. A failure leaves no backup."""
-    settings = job.load_settings()
-    timeout_seconds = timeout_seconds or 3 * settings.pool.get_request_timeout_seconds()
     check_directory_is_empty("output_directory", output_directory)
     if output_directory.resolve().is_relative_to(job.path.resolve()):
         raise InvalidInputError(f"output_directory={output_directory} must be outside {job.path}")
-    with OperatorClient(urls, credential, timeout_seconds) as client:
-        job.check_job_id(select_history(client, urls, credential).job_id)
-        compare_job_settings(client, job)
-        with stage_directory(output_directory, MANIFEST_NAME) as directory:
-            output_directory.chmod(0o700)
-            created_at = datetime.now(UTC)
-            request_path = restrict_to_history("/state", client.history_id)
-            download_file(urls, credential, request_path, directory / STATE_NAME, timeout_seconds)
-            with (directory / STATE_NAME).open("rb") as file:
-                header = verify_state(file)
-            pinned = None
-            if header.pinned_checkpoint and not _has_warning(client, WarningKind.MISSING_CHECKPOINT):
-                path = directory / PINNED_NAME
-                request_path = restrict_to_history("/checkpoint/pinned", client.history_id)
-                with _accept_reported_loss(client, WarningKind.MISSING_CHECKPOINT):
-                    download_file(urls, credential, request_path, path, timeout_seconds)
-                    pinned = header.pinned_checkpoint
-                if not pinned:
-                    path.unlink()
-            missing_step_ranges = _download_history(
-                client, header.step_count, directory / HISTORY_NAME, timeout_seconds
-            )
-            heldout_curve = client.get_status().health.heldout_curve
-            shutil.copytree(job.path, directory / JOB_NAME)
-            _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client, credential)
-            manifest = BackupManifest(
-                job_id=header.job_id,
-                version=header.version,
-                step_count=header.step_count,
-                missing_step_ranges=missing_step_ranges,
-                is_pinned_checkpoint_missing=pinned != header.pinned_checkpoint,
-                created_at=created_at,
-                sha256_by_path=_hash_files(directory),
-                heldout_curve=[point for point in heldout_curve if point.version <= header.version],
-            )
-            if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:
-                raise SplittuneError(f"version={pinned.version} was unpinned during the backup; run it again")
-            (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
+    job.check_job_id(client.get_version().job_id)
+    compare_job_settings(client, job)
+    with stage_directory(output_directory, MANIFEST_NAME) as directory:
+        output_directory.chmod(0o700)
+        created_at = datetime.now(UTC)
+        download_file(client, "/state", directory / STATE_NAME)
+        with (directory / STATE_NAME).open("rb") as file:
+            header = verify_state(file)
+        pinned = None
+        if header.pinned_checkpoint and not _has_warning(client, WarningKind.MISSING_CHECKPOINT):
+            path = directory / PINNED_NAME
+            with _accept_reported_loss(client, WarningKind.MISSING_CHECKPOINT):
+                download_file(client, "/checkpoint/pinned", path)
+                pinned = header.pinned_checkpoint
+            if not pinned:
+                path.unlink()
+        missing_step_ranges = _download_history(
+            client, header.step_count, directory / HISTORY_NAME, client.timeout_seconds
+        )
+        heldout_curve = client.get_status().health.heldout_curve
+        shutil.copytree(job.path, directory / JOB_NAME)
+        _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client, client.credential)
+        manifest = BackupManifest(
+            job_id=header.job_id,
+            version=header.version,
+            step_count=header.step_count,
+            missing_step_ranges=missing_step_ranges,
+            is_pinned_checkpoint_missing=pinned != header.pinned_checkpoint,
+            created_at=created_at,
+            sha256_by_path=_hash_files(directory),
+            heldout_curve=[point for point in heldout_curve if point.version <= header.version],
+        )
+        if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:
+            raise SplittuneError(f"version={pinned.version} was unpinned during the backup; run it again")
+        (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
     return manifest
 
 

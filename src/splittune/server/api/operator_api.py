@@ -32,11 +32,15 @@ from splittune.protocol.operator import (
     DeviceList,
     DeviceStatus,
     HistoryHolders,
+    LineageQuery,
+    Position,
     ShrinkRequest,
 )
 from splittune.protocol.status import PoolStatus
 from splittune.protocol.step_records import build_ack
 from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.lineage.read_quorum import select_survivor_reads
+from splittune.replication.member import Member
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.api.downloads import ExportQueue, stream_bytes, stream_file
 from splittune.server.api.progress import report_progress, send_heartbeat
@@ -77,6 +81,10 @@ class _StepsQuery(msgspec.Struct):
     skip_missing: bool = False
 
 
+class _VersionQuery(msgspec.Struct):
+    local: bool = False
+
+
 class _CheckpointQuery(msgspec.Struct):
     weights: WeightKind | None = None
 
@@ -101,14 +109,39 @@ def require_operator(handler: Handler, services: Services, *, allows_monitor: bo
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
             authenticate_request(request, services.secrets.signer, *roles)
-            if request.query.get("history_id") not in (None, services.member.history_id):
-                raise PoolUnavailableError(f"this server runs history_id={services.member.history_id}")
-            async with report_progress(services, lambda: send_heartbeat(request)):
-                return await handler(request)
+            query = _parse_query(request, LineageQuery)
+            with select_survivor_reads(query.from_survivor):
+                await _check_lineage(query, services.member)
+                async with report_progress(services, lambda: send_heartbeat(request)):
+                    return await handler(request)
         except REQUEST_ERRORS as error:
-            return encode_response(convert_error(error), is_json=True)
+            reply = convert_error(error)
+            if isinstance(error, PoolUnavailableError):
+                reply = msgspec.structs.replace(reply, message=str(error))
+            return encode_response(reply, is_json=True)
 
     return handle_request
+
+
+async def _check_lineage(query: LineageQuery, member: Member) -> None:
+    """Raise PoolUnavailableError unless the request is meant for member."""
+
+    def get_position() -> Position:
+        pending = member.get_pending_rollback()
+        return Position((pending or member.ledger.control).timeline, member.ledger.version)
+
+    if query.history_id not in (None, member.history_id):
+        raise PoolUnavailableError(
+            f"this server runs history_id={member.history_id!r}, not history_id={query.history_id!r:.100}"
+        )
+    if get_position() < (min_position := Position(query.min_timeline, query.min_version)):
+        await member.wait_until_current()
+        if get_position() < min_position:
+            raise PoolUnavailableError(
+                f"this pool is at {get_position()}, but the client has read {min_position}, so the pool was "
+                "replaced or rolled back. To use it anyway, as after the test of a restore, delete the "
+                "`.positions` file beside the credential"
+            )
 
 
 def decode_command(body: bytes) -> Command:
@@ -204,6 +237,13 @@ class OperatorApi:
         return encode_response(self._services.status.reporter.build_report())
 
     async def _get_version(self, request: web.Request) -> web.Response:
+        if not _parse_query(request, _VersionQuery).local:
+            return await self._send_current_version()
+        if not self._services.member.history_id:
+            raise PoolUnavailableError("this server has not read the pool's record from the metadata store")
+        return encode_response(self._services.reader.get_local_version(), is_json=True)
+
+    async def _send_current_version(self) -> web.Response:
         version = await self._services.reader.read_version()
         if self._services.member.get_pending_rollback():
             version = msgspec.structs.replace(version, has_pending_rollback=True)
@@ -333,7 +373,7 @@ class OperatorApi:
             is_in_effect &= is_command_in_effect(member.ledger.control, batch)
         if not is_in_effect:
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(command.after_version))
-        return await self._get_version(request)
+        return await self._send_current_version()
 
     async def _split_revocation(self, command: SetRevoked) -> list[Command]:
         """Return a command for each batch. Raises InvalidInputError if the ledger cannot hold the ids."""
