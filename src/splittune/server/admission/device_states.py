@@ -1,12 +1,15 @@
 """The volatile admission state that this server keeps for each recently seen device."""
 
 import math
+from itertools import islice
 
 import msgspec
 
 from splittune.server.interface import Caller
 
 _MAX_DEVICE_COUNT = 100_000
+# Finding a dict's first key rescans its deleted entries, which takes up to 0.2 ms (journal/1409).
+_EVICTED_DEVICE_COUNT = 1024
 
 
 class DeviceAdmission(msgspec.Struct, kw_only=True, gc=False):
@@ -36,5 +39,6 @@ class DeviceAdmissions:
             )
         self._states[caller] = state
         if len(self._states) > _MAX_DEVICE_COUNT:
-            del self._states[next(iter(self._states))]
+            for oldest in list(islice(self._states, _EVICTED_DEVICE_COUNT)):
+                del self._states[oldest]
         return state

@@ -81,7 +81,7 @@ class _MemoryLimit:
         self._free_bytes = max_bytes
         self._exempt_bytes = max_bytes // (2 * max_count)
         self._abort_connection = abort_connection
-        self._charges: dict[web.RequestHandler, int] = {}
+        self._charges = OrderedDict[web.RequestHandler, int]()
 
     def set_charge(self, connection: web.RequestHandler, size_bytes: int) -> None:
         self._free_bytes += self._charges.get(connection, 0) - size_bytes
@@ -122,7 +122,7 @@ class HttpsListener:
         self.context = context  # Of new connections.
         self._socket = bound_socket
         # Oldest first. Each connection has the task of its handshake, whose result is its transport.
-        self._anonymous: dict[web.RequestHandler, asyncio.Task[asyncio.Transport | None]] = {}
+        self._anonymous = OrderedDict[web.RequestHandler, asyncio.Task[asyncio.Transport | None]]()
         self._authenticated = OrderedDict(self._anonymous)  # Least recently used first.
         self._anonymous_limit = _MemoryLimit(
             _MAX_ANONYMOUS_BYTES, _MAX_ANONYMOUS_COUNT, self._abort_connection

@@ -1,6 +1,7 @@
 """Bounds the memory and the time that request bodies in flight can take."""
 
 import asyncio
+from collections import OrderedDict
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -28,7 +29,7 @@ class UploadReader:
         self.reserved_bytes = 0
         self._max_total_bytes = max_total_bytes
         self._timeout_seconds = timeout_seconds
-        self._uploads: dict[_Upload, None] = {}  # Oldest first.
+        self._uploads = OrderedDict[_Upload, None]()  # Oldest first.
         self._device_uploads: dict[int, list[_Upload]] = {}
 
     async def read_upload(self, request: web.BaseRequest, device_key: int, max_size_bytes: int) -> bytes:

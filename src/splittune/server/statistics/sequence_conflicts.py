@@ -9,7 +9,7 @@ ack. Processes that alternate single steps have one for every sequence, so only 
 
 import heapq
 import time
-from collections import Counter, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
@@ -31,7 +31,7 @@ class _DeviceTable(Generic[_Value]):
     def __init__(self, get_time: Callable[[], float], default: _Value) -> None:
         self._get_time = get_time
         self._default = default
-        self._entries: dict[str, tuple[float, _Value]] = {}  # With their expiry times, earliest first.
+        self._entries = OrderedDict[str, tuple[float, _Value]]()  # With their expiry times, earliest first.
 
     def get_value(self, device_id: str) -> _Value:
         entry = self._entries.get(device_id)
@@ -41,7 +41,7 @@ class _DeviceTable(Generic[_Value]):
         self._entries.pop(device_id, None)
         self._entries[device_id] = self._get_time() + _EXPIRY_SECONDS, value
         if len(self._entries) > _MAX_DEVICE_COUNT:
-            del self._entries[next(iter(self._entries))]
+            self._entries.popitem(last=False)
 
     def select_largest(self, get_size: Callable[[_Value], int]) -> dict[str, _Value]:
         now = self._get_time()

@@ -6,6 +6,7 @@ import logging
 import socket
 import ssl
 import time
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -51,7 +52,7 @@ class Listener:
         self._deliver_message = deliver_message
         self._is_closed = False
         self._next_warning_at_seconds = 0.0
-        self._pending_handshakes: dict[socket.socket, None] = {}  # Oldest first.
+        self._pending_handshakes = OrderedDict[socket.socket, None]()  # Oldest first.
         self._connections: dict[socket.socket, asyncio.Task[None]] = {}
         self._accept_task = asyncio.create_task(self._accept_connections())
 
