@@ -146,6 +146,8 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
         finally:
             services.scheduler.is_draining = True
             services.steps.refuse_pending_steps()
+        if stop.is_set():
+            await services.status.record_planned_stop()
 
 
 @contextlib.asynccontextmanager

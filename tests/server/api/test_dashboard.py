@@ -1,5 +1,6 @@
 """Drives the dashboard of a real pool in headless Chromium."""
 
+import contextlib
 import urllib.request
 
 import msgspec
@@ -10,7 +11,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from splittune.common.credentials import create_client_context, read_credential, write_credential
 from splittune.emulation.pool.local_pool import LocalPool
-from splittune.protocol.control import SetRevoked, SetSiteLimit
+from splittune.protocol.control import SetRevoked, SetSiteLimit, SetTokenBudget
 from tests.support.browser import start_browser
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
@@ -203,3 +204,26 @@ def test_new_pool_and_server_outage_are_shown(browser, tmp_path):
         pool.start_servers()
         wait_for_text(browser, "job", "training")
         assert get_text(browser, "error") == ""
+
+
+def test_header_of_a_finished_job_is_amber_while_there_are_warnings(browser, tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    with (
+        LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool,
+        pool.create_client() as client,
+    ):
+        pool.start_servers()
+        device = RawDevice(job, pool.urls[0], "device")
+        with contextlib.closing(device.connection):
+            device.take_step()
+        client.execute_command(SetTokenBudget(1))
+        browser.get(pool.urls[0])
+        sign_in(browser, pool.secrets.operator_credential_path)
+        wait_for_text(browser, "job", "finished")
+        assert count_elements(browser, "#job .warning") == 0
+
+        client.execute_command(SetSiteLimit("dock", 0))
+
+        wait_for_text(browser, "warnings", "dock")
+        assert get_text(browser, "job").endswith("finished, 1 warning")
+        assert count_elements(browser, "#job .warning") == 1

@@ -1,6 +1,7 @@
 import asyncio
 from collections import Counter
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -8,7 +9,8 @@ from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.replication.formats.pool_record import MEMBER_KEY_PREFIXES, REGISTRY_PREFIX
 from splittune.replication.interface import MemberInfo
 from splittune.server.monitoring import server_registry
-from splittune.server.monitoring.server_registry import ServerRegistry
+from splittune.server.monitoring.server_registry import RecordPublisher, ServerRegistry
+from splittune.server.statistics.site_refusals import SiteRefusals
 
 
 @pytest.mark.parametrize(
@@ -18,7 +20,6 @@ def test_keys_of_crashed_servers_stay_bounded_and_their_refusals_are_kept(
     tmp_path, monkeypatch, interval_hours, expected_indexes
 ):
     clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(server_registry, "_POLL_SECONDS", 0.001)
     monkeypatch.setattr(server_registry, "time", SimpleNamespace(time=lambda: clock.now, monotonic=float))
     infos = [
         MemberInfo(member_id=f"server-{index}", incarnation="", peer_address="", url="", zone="")
@@ -42,11 +43,10 @@ def test_keys_of_crashed_servers_stay_bounded_and_their_refusals_are_kept(
                 )
                 registry = ServerRegistry(store)
                 registry.expected_server_count = 2
-                task = asyncio.create_task(registry.publish_forever(member, info, Counter(dock=5)))
-                while info.member_id not in reader.entries:
-                    assert not task.done(), task.exception()
-                    await reader.refresh_entries()
-                task.cancel()
+                refusals = SiteRefusals()
+                refusals.counts["dock"] = 5
+                await RecordPublisher(registry, member, info, refusals, mock.AsyncMock()).store_entry()
+            await reader.refresh_entries()
             for prefix in MEMBER_KEY_PREFIXES:
                 assert {key.removeprefix(prefix) for key in await store.get_prefix(prefix)} == expected_ids
             return reader.entries
@@ -67,7 +67,7 @@ def test_registration_of_a_server_that_never_stored_its_record_is_deleted(tmp_pa
             for hours, expected_count in [(0, 1), (23, 1), (25, 0)]:
                 clock.now, registry = hours * 3600.0, ServerRegistry(store)
                 await registry.refresh_entries()
-                await registry._remove_old_entries({"starting"}, Counter())
+                await registry.remove_old_entries({"starting"}, Counter())
                 assert len(await store.get_prefix(REGISTRY_PREFIX)) == expected_count
             await registry.refresh_entries()
             assert not registry.entries

@@ -226,3 +226,74 @@ def test_servers_that_restart_with_a_full_etcd_are_listed_with_its_alarm(tmp_pat
         set_space_alarm(etcd, "DEACTIVATE")
         pool.start_server(2)
         wait_until(lambda: set(get_states(client).values()) == {"serving"})
+
+
+def take_step(pool, url, site):
+    device = RawDevice(pool.job, url, f"{site}-device", site)
+    with contextlib.closing(device.connection):
+        device.take_step()
+
+
+def test_first_server_after_a_stop_of_all_shows_the_site_totals_and_who_was_stopped(tmp_path):
+    with (
+        LocalPool(copy_tiny_job(tmp_path / "job"), tmp_path / "pool", thread_count=1) as pool,
+        OperatorClient(pool.urls[:1], pool.operator_credential) as client,
+    ):
+        pool.start_servers()
+        for site in ("north", "south"):
+            take_step(pool, pool.urls[0], site)
+        assert pool.stop_servers() == [0, 0, 0]
+
+        pool.start_server(0)
+
+        wait_until(lambda: client.get_status().token_count)
+        status = client.get_status()
+        assert [(site.site, site.acked_step_count) for site in status.sites] == [("north", 1), ("south", 1)]
+        assert sum(site.acked_step_count for site in status.sites) == status.step_count
+        assert [server.state for server in status.servers[1:]] == ["stopped", "stopped"]
+
+        pool.start_servers()
+        pool.kill_server(2)
+        assert get_states(client)["server-2"] == "unreachable"
+
+
+def test_refusals_of_a_site_survive_a_kill_while_etcd_is_down(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    with (
+        EtcdCluster(tmp_path / "etcd", member_count=1) as etcd,
+        LocalPool(job, tmp_path / "pool", thread_count=1, etcd_endpoints=etcd.endpoints) as pool,
+    ):
+
+        def get_status(index):
+            with OperatorClient([pool.urls[index]], pool.operator_credential) as client:
+                return client.get_status()
+
+        def count_refusals(*indexes):
+            return {sum(site.refusal_count for site in get_status(index).sites) for index in indexes}
+
+        def request_steps(count):
+            device = RawDevice(job, pool.urls[2], "device", "dock")
+            with contextlib.closing(device.connection):
+                assert {device.begin_step().cause for _ in range(count)} == {"unavailable"}
+
+        pool.start_servers()
+        take_step(pool, pool.urls[2], "dock")
+        [initial_count] = count_refusals(2)
+        etcd.kill_member(0)
+        wait_until(lambda: get_status(2).state == "unavailable")
+        request_steps(10)
+        time.sleep(5)  # The others read its counts every 3 s, although nobody asks for their status.
+
+        pool.kill_server(2)
+        assert count_refusals(0, 1) == {initial_count + 10}
+        pool.start_server(2)
+        wait_until(lambda: get_status(2).state == "unavailable")
+        request_steps(3)
+        assert count_refusals(0, 1) == {initial_count + 13}
+
+        etcd.start_member(0)
+        wait_until(lambda: get_status(2).serving_server_count == 3)
+        assert count_refusals(0, 1, 2) == {initial_count + 13}
+        assert pool.stop_servers() == [0, 0, 0]
+        pool.start_servers()
+        assert count_refusals(0, 1, 2) == {initial_count + 13}

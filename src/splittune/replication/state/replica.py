@@ -148,6 +148,7 @@ class Replica:
                 self.ledger.import_state(ledger_delta.state)
             for update in ledger_delta.updates:
                 self.ledger.apply_update(update)
+            self.ledger.update_statistics()
         if tile_deltas := {
             part: TileDelta(delta.state, delta.updates)
             for part, delta in deltas.items()

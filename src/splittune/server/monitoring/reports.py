@@ -15,9 +15,10 @@ from splittune.replication.interface import MemberState
 from splittune.replication.member import Member
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.statistics.counters import ServerStatistics, Window
+from splittune.server.statistics.site_refusals import RefusalReport
 
 
-class ServerReport(msgspec.Struct, kw_only=True, tag=4):
+class ServerReport(msgspec.Struct, kw_only=True, tag=5):
     """The tag is the format version."""
 
     member_id: str
@@ -30,7 +31,7 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=4):
     request_periods: list[tuple[float, float]]  # See `ServerStatistics.list_request_periods`.
     pinned_checkpoint: PinnedCheckpoint | None  # To which `figures.has_pinned_checkpoint` refers.
     checkpoint_sha256s: list[str] = []  # Of its durable files, whichever its ledger pins.
-    site_refusal_counts: dict[str, int]
+    site_refusals: RefusalReport
     conflict_counts: dict[str, int] = {}  # By device id; see `server.statistics.sequence_conflicts`.
     repeated_sequences: dict[str, frozenset[int]] = {}  # Likewise.
 
@@ -112,7 +113,7 @@ class ServerReporter:
             request_periods=statistics.list_request_periods(),
             pinned_checkpoint=self.member.ledger.control.pinned_checkpoint,
             checkpoint_sha256s=self.list_checkpoint_sha256s(),
-            site_refusal_counts=dict(statistics.site_refusal_counts),
+            site_refusals=statistics.site_refusals.build_report(),
             conflict_counts=statistics.conflicts.get_counts(),
             repeated_sequences=statistics.conflicts.get_repeated_sequences(),
         )

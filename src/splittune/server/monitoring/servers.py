@@ -37,7 +37,12 @@ class ServerPoller:
             for member_id, info in sorted(infos.items())
             if member_id in listed_ids or not self._is_long_absent(info)
         ]
-        return [report for report in await asyncio.gather(*fetches) if report]
+        reports = [report for report in await asyncio.gather(*fetches) if report]
+        self._reporter.statistics.site_refusals.observe_reports(
+            {report.member_id: report.site_refusals for report in reports},
+            self._registry.get_refusal_counts(),
+        )
+        return reports
 
     def build_statuses(self, reports: Collection[ServerReport]) -> list[ServerStatus]:
         infos, member_ids = self._get_servers()
@@ -48,15 +53,17 @@ class ServerPoller:
             report, entry = reports_by_id.get(member_id), self._registry.entries.get(member_id)
             if (source := infos.get(member_id) or entry) is None:
                 continue  # It left during this collection.
-            # Only a planned stop removes a registration.
-            absent_state = "unreachable" if member_id in infos else "stopped"
+            # A planned stop removes the registration, unless the pool still needs the server's disk.
+            is_stopped = member_id not in infos or (
+                entry is not None and entry.is_stopped and entry.incarnation == source.incarnation
+            )
             statuses.append(
                 ServerStatus(
                     member_id=member_id,
                     url=source.url,
                     zone=source.zone,
                     release=report.release if report else entry.release if entry else "",
-                    state=report.state if report else absent_state,
+                    state=report.state if report else "stopped" if is_stopped else "unreachable",
                     detail=report.detail if report else "",
                     is_coordinator=member_id in member_ids[coordinator_rank : coordinator_rank + 1],
                     figures=report.figures if report else None,

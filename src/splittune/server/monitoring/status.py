@@ -27,12 +27,13 @@ from splittune.server.monitoring.curves import HeldoutCurve, LossCurve
 from splittune.server.monitoring.health import find_warnings, replace_server_warnings
 from splittune.server.monitoring.quality import build_health, build_site_fields
 from splittune.server.monitoring.reports import ServerReport, ServerReporter
-from splittune.server.monitoring.server_registry import ServerRegistry
+from splittune.server.monitoring.server_registry import RecordPublisher, ServerRegistry
 from splittune.server.monitoring.servers import SOURCE_TIMEOUT_SECONDS, ServerPoller
 from splittune.server.monitoring.site_shares import SiteShares
 from splittune.server.peers import PeerClient
 from splittune.server.statistics.counters import Window, compute_stalled_seconds, merge_windows
 from splittune.server.statistics.sequence_conflicts import count_consecutive_repeats
+from splittune.server.statistics.site_refusals import sum_refusals
 from splittune.server.statistics.step_histograms import METRIC_NAMES, StepHistograms, merge_histograms
 
 _NO_STEPS = dict.fromkeys(METRIC_NAMES, Distribution())
@@ -58,6 +59,9 @@ class StatusCollector:
         self._member: Member = reporter.member
         self._registry = registry
         self._servers = ServerPoller(info, reporter, peers, registry)
+        self._publisher = RecordPublisher(
+            registry, self._member, info, reporter.statistics.site_refusals, self._servers.fetch_reports
+        )
         self._heldout_curve = heldout_curve
         self._loss_curve = LossCurve(reporter.member)
         self._site_shares = SiteShares(reporter.statistics.window_seconds)
@@ -66,10 +70,11 @@ class StatusCollector:
 
     async def publish_server_record(self) -> None:
         """Forever: keep this server's entry current, and follow the pool's progress."""
-        refusal_counts = self.reporter.statistics.site_refusal_counts
-        await run_until_first(
-            self._registry.publish_forever(self._member, self._info, refusal_counts), self._follow_progress()
-        )
+        await run_until_first(self._publisher.publish_forever(), self._follow_progress())
+
+    async def record_planned_stop(self) -> None:
+        """Call it after `publish_server_record` has ended."""
+        await _refresh_source(self._publisher.store_entry(is_stopped=True))
 
     async def collect_status(self) -> PoolStatus:
         """Return a status that is no older than the call, with the totals of the most current server."""
@@ -238,18 +243,13 @@ class StatusCollector:
         rate_per_weight = steps_per_second / (sum(weights.values()) or 1)
         # The thread gets copies, because rounds change the ledger meanwhile.
         rows = dict(zip(ledger.statistics.site_indexes, ledger.statistics.sites[1:].copy(), strict=True))
-        version, limits, entries = (
-            ledger.version,
-            ledger.control.site_steps_per_second,
-            self._registry.entries,
-        )
+        version, limits = ledger.version, ledger.control.site_steps_per_second
+        stored_counts = self._registry.get_refusal_counts()
+        unstored_counts = dict(self.reporter.statistics.site_refusals.unstored_counts)
 
         def build_sites() -> list[SiteStatus]:
-            server_refusals = {key: Counter(entry.site_refusal_counts) for key, entry in entries.items()}
-            for report in reports:
-                stored_counts = server_refusals.get(report.member_id, Counter())
-                server_refusals[report.member_id] = stored_counts | Counter(report.site_refusal_counts)
-            refusal_counts = sum(server_refusals.values(), Counter[str]())
+            refusal_reports = {report.member_id: report.site_refusals for report in reports}
+            refusal_counts = sum_refusals(refusal_reports, stored_counts, unstored_counts)
             distributions, unix_time = steps.build_distributions(), time.time()
             return [
                 SiteStatus(

@@ -14,6 +14,7 @@ from splittune.protocol.status import RequestCounters
 from splittune.replication.interface import RoundReport
 from splittune.replication.state.statistics import OTHER_SITES
 from splittune.server.statistics.sequence_conflicts import SequenceConflicts
+from splittune.server.statistics.site_refusals import SiteRefusals
 from splittune.server.statistics.step_histograms import (
     METRIC_NAMES,
     StepHistograms,
@@ -78,7 +79,7 @@ def compute_stalled_seconds(request_periods: Iterable[tuple[float, float]], time
 class ServerStatistics:
     def __init__(self, settings: PoolSettings, get_time: Callable[[], float] = time.monotonic) -> None:
         self.counters = RequestCounters()
-        self.site_refusal_counts: Counter[str] = Counter()
+        self.site_refusals = SiteRefusals()
         self.conflicts = SequenceConflicts(get_time)
         self._get_time = get_time
         self._start_time = get_time()
@@ -164,7 +165,7 @@ class ServerStatistics:
             counts = self._get_slice().refusal_counts
             counts[reply.cause.value] = counts.get(reply.cause.value, 0) + 1
             if site is not None:
-                self.site_refusal_counts[self._get_site_label(site)] += 1
+                self.site_refusals.counts[self._get_site_label(site)] += 1
 
     def record_event_loop_lag(self, lag_seconds: float) -> None:
         window = self._get_slice()

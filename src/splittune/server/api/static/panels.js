@@ -77,7 +77,7 @@ function buildJob({ job_id, pool_state: state, warnings, health, servers, step_c
   const isIdle = state === "training" && (health.loss_age_seconds ?? uptimeSeconds) >= IDLE_SECONDS;
   const lastStep = stepCount ? `last step ${formatAge(health.loss_age_seconds)}` : "no step yet";
   const badge = createBadge(isIdle ? `idle, ${lastStep}` : state);
-  if (state === "training" && warnings.length) {
+  if (state !== "unavailable" && warnings.length) {
     badge.className = "badge warning";
     badge.append(`, ${warnings.length} ${warnings.length === 1 ? "warning" : "warnings"}`);
   }
