@@ -15,6 +15,7 @@ from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND
 from splittune.job.settings import JobDirectory
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.state.ledger import Ledger
+from tests.server.test_process import wait_until
 from tests.support.backups import ExportedState, load_state, load_tiles
 from tests.support.release import Launcher, ReleasedPool, get_released_launcher, run_command
 
@@ -96,6 +97,9 @@ class Deployment:
         while text not in server.log_path.read_text():
             assert time.monotonic() < deadline, server.describe_log()
             time.sleep(0.1)
+
+    def wait_for_any_log(self, text: str) -> None:
+        wait_until(lambda: any(text in server.log_path.read_text() for server in self.pool.servers))
 
     def create_backup(self, launcher: Launcher, name: str) -> Path:
         run_command(launcher, "backup", *self.job_options, f"--output-directory={self.directory / name}")

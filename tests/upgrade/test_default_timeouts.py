@@ -4,7 +4,6 @@ import signal
 
 import pytest
 
-from tests.server.test_process import wait_until
 from tests.support.backups import load_tiles
 from tests.upgrade.deployment import CURRENT, assert_same_state
 
@@ -33,7 +32,8 @@ def test_documented_upgrade_loses_no_optimizer_state(deployment, is_state_delete
         assert not is_state_deleted
         check_state()
         return
-    wait_until(lambda: "no optimizer state" in str(deployment.run_operator_command(CURRENT, "status")))
+    deployment.wait_for_any_log("stored no optimizer state")
+    assert deployment.run_operator_command(CURRENT, "status")["state"] == "paused"
     pool.stop_servers(signal.SIGKILL)
     with deployment.restore_backup(backup):
         check_state()

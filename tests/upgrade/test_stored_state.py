@@ -6,7 +6,7 @@ import json
 import shutil
 import signal
 import subprocess
-import time
+import sys
 from functools import partial
 
 import numpy as np
@@ -20,13 +20,13 @@ from splittune.device.state import SNAPSHOT_FORMAT_VERSION
 from splittune.job.bundle import MANIFEST_FILE_NAME
 from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import Grant
+from tests.server.test_process import wait_until
 from tests.support.backups import load_state
 from tests.support.raw_devices import RawDevice, retry_refusals
 from tests.support.release import ReleasedPool, run_command
 from tests.upgrade.deployment import (
     CURRENT,
     EXTENDED_TOKEN_BUDGET,
-    TIMEOUT_SECONDS,
     assert_same_state,
     load_weights,
 )
@@ -70,16 +70,12 @@ def test_stopped_pool_and_its_devices_continue(deployment, release, signal_numbe
 
     deployment.pool.upgrade_servers(signal_number, damage_saved_optimizer_states)
 
-    deadline = time.monotonic() + TIMEOUT_SECONDS
     has_state = (release, signal_number) != ("0.2.0", signal.SIGKILL)
     assert_same_state(
         expected_backup, deployment.create_backup(CURRENT, "after"), has_optimizer_state=has_state
     )
     if not has_state:
-        while not (warnings := deployment.run_operator_command(CURRENT, "status")["warnings"]):
-            assert time.monotonic() < deadline
-        assert "no optimizer state" in warnings[0]["message"]
-        deployment.run_operator_command(CURRENT, "confirm-access")
+        deployment.wait_for_any_log("stored no optimizer state")
     status = deployment.run_operator_command(CURRENT, "status")
     assert (status["state"], status["step_count"]) == ("paused", 5 * STEP_COUNT)
     assert (status["token_budget"], status["revoked_device_count"]) == (EXTENDED_TOKEN_BUDGET, 1)
@@ -182,6 +178,24 @@ def test_upgrade_waits_for_the_only_server_that_saved_the_optimizer_state(deploy
     pool.start_servers()
 
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
+
+
+@pytest.mark.parametrize("release", ["0.2.0"])
+def test_upgrade_stops_if_an_absent_server_may_have_the_optimizer_state(deployment):
+    pool = deployment.pool
+    deployment.run_device(deployment.released, "kept", 2)
+    pool.stop_servers(signal.SIGKILL)
+    script = (
+        "import runpy; from splittune.replication.recovery import catch_up; "
+        "catch_up._HOLDER_TIMEOUT_SECONDS = 1; runpy.run_module('splittune', run_name='__main__')"
+    )
+
+    pool.use_launcher([sys.executable, "-c", script])
+    for index in (0, 1):
+        pool.start_server(index)
+
+    deployment.wait_for_log(1, "starts at version")
+    wait_until(lambda: "no optimizer state" in str(deployment.run_operator_command(CURRENT, "status")))
 
 
 @pytest.mark.parametrize(("release", "server_count"), [("0.2.0", 1)])

@@ -29,9 +29,10 @@ from splittune.operations.verification.pool_evidence import save_pool_evidence
 from splittune.operations.verification.read_recorder import ReadRecorder
 from splittune.operations.verification.report import Report
 from splittune.operations.verification.verifier import verify_run
-from splittune.protocol.control import SetTokenBudget
+from splittune.protocol.control import LOST_OPTIMIZER_STATE, SetAccessConfirmed, SetTokenBudget
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
+from splittune.protocol.status import JobState, WarningKind
 
 _LOSS_WINDOW_STEPS = 200
 
@@ -78,6 +79,7 @@ def run_demo(options: DemoOptions) -> DemoResult:
                     f"{directory.path} already has {step_count} acked steps, "
                     f"more than --steps {options.step_count}"
                 )
+            _check_pool_accepts_steps(client, directory)
             with pool.create_client() as read_client, ReadRecorder(read_client, directory.path):
                 _train_devices(options, directory, BudgetPlanner(directory.job, devices), pool, client)
             for warning in client.get_status().warnings:
@@ -109,6 +111,21 @@ def _load_devices(options: DemoOptions, directory: DemoDirectory) -> list[Device
     if len(devices) < options.device_count:
         _logger.warning("%s has notes for only %d devices", directory.train_path, len(devices))
     return devices
+
+
+def _check_pool_accepts_steps(client: OperatorClient, directory: DemoDirectory) -> None:
+    """Raise SplittuneError if only an operator could make the pool continue."""
+    status = client.get_status()
+    evidence = next((item.message for item in status.warnings if item.kind == WarningKind.ROLLBACK), "")
+    if LOST_OPTIMIZER_STATE in evidence:  # Release 0.3.1 stopped such a pool, and a demo has no backup.
+        _logger.warning("Continuing although %s", LOST_OPTIMIZER_STATE)
+        client.execute_command(SetAccessConfirmed())
+    elif status.pool_state is JobState.PAUSED:
+        raise SplittuneError(
+            f"{evidence or 'an operator has paused the job, so run `splittune resume`'}. To reach the pool, "
+            f"start it with `splittune up --job-directory {directory.job.path} "
+            f"--data-directory {directory.servers_path}`. Or choose another --output-directory"
+        )
 
 
 def _train_devices(

@@ -100,7 +100,8 @@ class StateTransfer:
     async def unify_optimizer_state(self, record: PoolRecord) -> None:
         """If an earlier release committed record, return once its members have the same optimizer state.
 
-        If no holder has some tile's state, the pool stops until an operator decides.
+        A state that no holder has was never stored, and starts empty as after a restart of that release.
+        If an absent holder may have it, the pool stops until an operator decides.
         """
         if not record.has_separate_optimizer_state:
             return
@@ -114,11 +115,18 @@ class StateTransfer:
                     break
                 self.missing_data = f"waiting for the optimizer state of {sorted(absent_ids)}"
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        is_state_unreachable = not (states.is_complete or has_all_answers)
+        if has_all_answers and not states.is_complete:
+            _logger.warning(
+                "release 0.2.0 stored no optimizer state for some tiles at version=%d, so it starts empty; "
+                "a backup of that version has it",
+                record.version,
+            )
         # A restore with release 0.2.0 started no timeline, so earlier tickets would stop the pool.
         # The version of its confirmation is equal in a repeated upgrade, and greater after a further restore.
         timeline = get_access_version(context.replica.ledger.control)
-        if not record.pending_rollback and (timeline or not states.is_complete):
-            evidence = "" if states.is_complete else LOST_OPTIMIZER_STATE
+        if not record.pending_rollback and (timeline or is_state_unreachable):
+            evidence = LOST_OPTIMIZER_STATE if is_state_unreachable else ""
             await context.view.swap_record(record, record.request_rollback(evidence, timeline))
 
     async def release_optimizer_state(self, record: PoolRecord) -> None:
