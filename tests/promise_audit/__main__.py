@@ -113,7 +113,7 @@ _ADDITIONAL_COVERAGE = {
     ],
     "float32": ["recomputed rounds with steps of the previous version"],
     "history": ["replays of a weight decay past the horizon"],
-    "large-rounds": ["recomputed batches with sampled tokens", "controls with sampled tokens"],
+    "large-rounds": ["recomputed large batches", "controls with large batches"],
 }
 
 

@@ -132,9 +132,6 @@ class RecordChecker:
 
     def check_device_uploads(self, directory: Path, payloads: dict, findings: Findings) -> None:
         bundle = Bundle(directory / "job/bundle")
-        findings.add_result(
-            "Devices have the int8 graph", (directory / "job/bundle/front-int8.onnx").exists()
-        )
         for path in directory.glob("history/*.jsonl"):
             steps = self._steps_by_device[derive_device_key(path.stem)]
             uploads = [payloads[step["payload_hash"]] for step in steps]

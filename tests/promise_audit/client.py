@@ -7,7 +7,7 @@ from contextlib import AbstractAsyncContextManager
 from tests.promise_audit.front import Bundle, Front, generate_note, hash_payload
 from tests.promise_audit.recorder import Recorder
 
-_NAN = b"\x00\x7e\xc0\x7f"  # As two float16 values, and as an int8 row's float32 scale.
+_NAN = b"\x00\x7e" * 2  # Two float16 values.
 
 
 class AuditDevice:
@@ -21,7 +21,7 @@ class AuditDevice:
         self._urls = urls
         self._rng = random.Random(seed)
         self._url = self._rng.choice(urls)
-        self._is_released_client = self._rng.random() < 0.15  # Uploads float16, and always calls `begin`.
+        self._is_released_client = self._rng.random() < 0.15  # Always calls `begin`.
         self._last_ticket = b""
         self._submits: list[tuple[dict, dict]] = []
 
@@ -107,9 +107,8 @@ class AuditDevice:
 
     async def _build_submit(self, grant: dict, fault: str) -> tuple[dict, dict]:
         notes = [generate_note(self._rng) for _ in range(self._rng.randint(1, self.max_note_count))]
-        encoding = "float16" if self._is_released_client else "int8"
         payload = await asyncio.to_thread(
-            self._bundle.build_payload, self.front.weights, grant["seed"], notes, encoding
+            self._bundle.build_payload, self.front.weights, grant["seed"], notes
         )
         return self._record_submit(grant, payload, fault)
 

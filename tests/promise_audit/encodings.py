@@ -37,11 +37,14 @@ def decompress_matrix(buffer: bytes, shape: tuple[int, int]) -> tuple[Tensor, Te
     return levels, torch.outer(left[0], right[0]), left[1:].T @ right[1:]
 
 
-def measure_compression_errors(buffer: bytes, expected: Tensor) -> dict[str, float]:
-    """Return how far buffer is from an encoding of expected. The rounding to levels counts in neither error.
+def measure_compression_errors(
+    buffer: bytes, expected: Tensor, min_fraction: float = 0.0
+) -> dict[str, float]:
+    """Return how far buffer is from an encoding of expected, in distances between two levels.
 
-    "levels" is the root mean square distance from the expected values to their levels' intervals, in
-    distances between two levels. "scales" is the relative error of those distances.
+    Each error is a root mean square: "values" of the decoded values, "levels" from the expected values to
+    their levels' intervals, and "scales" of the distances themselves. Only the first includes the rounding.
+    For the first and the last, the distances count as at least min_fraction of the norm of expected.
     """
     levels, step_sizes, product = decompress_matrix(buffer, expected.shape)
     level_count, residual = _COMPRESSED_FORMATS[buffer[2]][1], expected - product
@@ -50,8 +53,13 @@ def measure_compression_errors(buffer: bytes, expected: Tensor) -> dict[str, flo
     column_scales = residual.square().mean(0).sqrt()
     row_scales = (residual / column_scales).nan_to_num().square().mean(1).sqrt()
     expected_sizes = torch.outer(row_scales * _LEVEL_DISTANCES[level_count], column_scales)
-    errors = {"levels": excess, "scales": step_sizes - expected_sizes}
-    return {name: float(error.norm() / expected_sizes.norm()) for name, error in errors.items()}
+    size_norm, min_size_norm = float(expected_sizes.norm()), min_fraction * float(expected.norm())
+    return {
+        "values": float((levels * step_sizes - residual).norm())
+        / max(float(step_sizes.norm()), min_size_norm),
+        "levels": float(excess.norm()) / size_norm,
+        "scales": float((step_sizes - expected_sizes).norm()) / max(size_norm, min_size_norm),
+    }
 
 
 def decode_matrices(buffer: bytes, shape: tuple[int, int]) -> list[Tensor]:

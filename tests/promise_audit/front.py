@@ -26,7 +26,6 @@ STEP_DTYPE = np.dtype(
         ("payload_hash", "V16"),
     ]
 )
-_GROUP_SIZE = 64  # The audited models' hidden sizes are multiples of it.
 
 
 def derive_device_key(device_id: str) -> bytes:
@@ -45,7 +44,6 @@ def is_generated(steps: np.ndarray) -> np.ndarray:
 
 def hash_payload(payload: dict) -> bytes:
     parts = [payload[name] for name in ("note_lengths", "labels", "plus", "minus")]
-    parts += [b"int8"] if payload.get("encoding") == "int8" else []
     digest = hashlib.sha256(b"".join(struct.pack("<I", len(part)) + part for part in parts)).digest()
     marker = payload.get("pass_marker") or b""
     return digest[: 16 - len(marker)] + marker
@@ -55,24 +53,13 @@ def digest_tensors(tensors: dict[str, np.ndarray]) -> str:
     return hashlib.sha256(b"".join(tensors[name].tobytes() for name in sorted(tensors))).hexdigest()
 
 
-def quantize_rows(rows: np.ndarray) -> bytes:
-    groups = rows.reshape(len(rows), -1, _GROUP_SIZE)
-    scales = np.maximum(np.abs(groups).max(2) / np.float32(127), np.float32(2**-40))
-    values = np.rint(groups / scales[..., None]).astype("i1").reshape(len(rows), -1)
-    return np.hstack([scales.view("i1"), values]).tobytes()
-
-
 def decode_passes(payload: dict) -> list[np.ndarray]:
     """Return the float32 inputs of the plus pass and of the minus pass."""
-    token_count, passes = len(payload["labels"]) // 4, []
-    for name in ("plus", "minus"):
-        if payload.get("encoding") != "int8":
-            passes.append(np.frombuffer(payload[name], "<f2").astype("<f4").reshape(token_count, -1))
-            continue
-        rows = np.frombuffer(payload[name], "i1").reshape(token_count, -1)
-        scales, values = np.hsplit(rows, [4 * rows.shape[1] // (4 + _GROUP_SIZE)])
-        passes.append(scales.copy().view("<f4").repeat(_GROUP_SIZE, 1) * values + sum(passes))
-    return passes
+    token_count = len(payload["labels"]) // 4
+    return [
+        np.frombuffer(payload[name], "<f2").astype("<f4").reshape(token_count, -1)
+        for name in ("plus", "minus")
+    ]
 
 
 def generate_note(rng: random.Random) -> str:
@@ -111,7 +98,7 @@ class Bundle:
         }
         return self._graph.run(["activations"], inputs | weights)[0]
 
-    def build_payload(self, weights: dict, seed: int, notes: list[str], encoding: str) -> dict:
+    def build_payload(self, weights: dict, seed: int, notes: list[str]) -> dict:
         end_id = self.manifest["end_of_text_id"]
         token_lists = list(map(self.encode_text, notes))
         lengths = [len(tokens) + 1 for tokens in token_lists]
@@ -123,9 +110,8 @@ class Bundle:
         return {
             "note_lengths": np.array(lengths, "<u2").tobytes(),
             "labels": np.array(labels, "<i4").tobytes(),
-            "plus": quantize_rows(plus) if encoding == "int8" else plus.astype("<f2").tobytes(),
-            "minus": quantize_rows(minus - plus) if encoding == "int8" else minus.astype("<f2").tobytes(),
-            "encoding": encoding,
+            "plus": plus.astype("<f2").tobytes(),
+            "minus": minus.astype("<f2").tobytes(),
         }
 
 

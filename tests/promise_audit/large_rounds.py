@@ -1,4 +1,4 @@
-"""Rounds in which a server samples the tokens of its backward pass, and their deep verification."""
+"""Rounds in which a server computes thousands of tokens, and their deep verification."""
 
 import asyncio
 from collections import Counter
@@ -20,7 +20,7 @@ def _build_burst(workload: Workload) -> list[dict]:
     bundle, payloads = workload.bundle, []
     while sum(len(payload["labels"]) // 4 for payload in payloads) < _BURST_TOKEN_COUNT:
         notes = [generate_note(workload.rng) for _ in range(_NOTES_PER_STEP)]
-        payloads.append(bundle.build_payload(bundle.base_weights, len(payloads), notes, "int8"))
+        payloads.append(bundle.build_payload(bundle.base_weights, len(payloads), notes))
     return payloads
 
 

@@ -107,9 +107,7 @@ async def overload_pool(workload: Workload) -> None:
     deployment, bundle, payloads = workload.deployment, workload.bundle, []
     for seed in range(32):
         notes = [generate_note(workload.rng) for _ in range(6)]
-        payloads.append(
-            await asyncio.to_thread(bundle.build_payload, bundle.base_weights, seed, notes, "int8")
-        )
+        payloads.append(await asyncio.to_thread(bundle.build_payload, bundle.base_weights, seed, notes))
     devices, cores = list(map(workload.build_device, range(100, 1000))), os.sched_getaffinity(0)
     for index in deployment.indexes:
         deployment.set_process_cores(f"server-{index}", set(sorted(cores)[-2:]))

@@ -3,7 +3,7 @@
 Upload -> scalar and gradient -> optimizer state and update -> live weights -> average -> checkpoint, export.
 The first two links are recomputed for each sampled round, and the others bit for bit for every version.
 splittune supplies the tiles' coordinates and the text of rehearsal steps. Its engine also scores each step
-again, because int8's rounding hides a scalar's version from any other implementation.
+again, because rounding can hide a scalar's version from any other implementation.
 """
 
 import math
@@ -28,7 +28,6 @@ from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import StepPayload
 from tests.promise_audit.encodings import (
     decode_matrices,
-    decompress_matrix,
     is_compressed,
     measure_compression_errors,
     split_update,
@@ -44,15 +43,18 @@ _MULTIPLICITY_TOLERANCE = 0.5
 _UPDATE_TOLERANCE = 0.25  # Relative. Rounding to int4 alone gives about 0.11.
 _STATE_TOLERANCE = 1 / 126  # Relative to the row's largest value: one int8 step.
 _COMPRESSED_UPDATE_TOLERANCE = 0.5  # Relative. Four levels alone give about 0.35, and no update gives 1.
-_COMPRESSED_STATE_TOLERANCE = 0.5  # Root mean square, in distances between levels. Rounding alone gives 0.29.
-# Of `measure_compression_errors`, which excludes the rounding (journal/0373).
-_ENCODING_TOLERANCES = {"update": 0.05, "optimizer state": 0.01}
+COMPRESSED_STATE_TOLERANCE = 0.5  # Root mean square, in distances between levels. Rounding alone gives 0.29.
+# Of the momentum's norm. If the low-rank part holds nearly all of a momentum, the levels are so close that
+# clipping and rounding dominate the state's errors, so those count in at least this distance (journal/1408).
+MIN_STATE_DISTANCE_FRACTION = 0.005
+# Of `measure_compression_errors`, whose levels and scales exclude the rounding (journal/0373).
+ENCODING_TOLERANCES = {"update": 0.05, "optimizer state": 0.01}
 _FLOAT32_TOLERANCES = {"loss": 1e-5, "scalar": 2e-3}
-_INT8_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead.
+_DEFAULT_TOLERANCES = {"loss": 0.05}  # The scalars' correlation is checked instead.
 _MIN_SCALAR_CORRELATION = 0.98  # See "Precision" in docs/guarantees.md.
 _CONTROL_INTERVAL_VERSIONS = 12
 _DECAYS_PER_HORIZON = 1024
-_MIN_GRADIENT_NORM = 1e-12  # As in the optimizer. Only sampled gradients can miss a tile.
+_MIN_GRADIENT_NORM = 1e-12  # As in the optimizer.
 
 
 def estimate_multiplicities(terms: Tensor, total: Tensor) -> list[float]:
@@ -71,7 +73,6 @@ class RoundChecker:
         self._job, self._directory, self._record, self._findings = job, directory, record, findings
         self._settings = job["training"]
         self._is_float32 = job["pool"]["precision"] == "float32"
-        self._uses_sampling = job["pool"].get("uses_sampled_gradients", False) and not self._is_float32
         has_bfloat16 = "avx512_bf16" in Path("/proc/cpuinfo").read_text()
         self._muon_dtype = torch.bfloat16 if has_bfloat16 and not self._is_float32 else torch.float32
         self._job_directory = JobDirectory(directory / "job")
@@ -298,10 +299,10 @@ class RoundChecker:
         # The regression has no term for a step that a late member dropped, so it could miss that gradient.
         is_equal = all(map(torch.equal, observed, self._compute_engine_gradients(payloads, stale_count)))
         self._findings.add_result("P1 the engine gives the same gradient for those steps", is_equal, version)
-        is_sampled = self._uses_sampling and steps["token_count"].sum() >= LARGE_ROUND_TOKEN_COUNT
-        self._findings.counts["Coverage: recomputed batches with sampled tokens"] += int(is_sampled)
-        if (is_sampled or (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0) and not stale_count:
-            self._findings.counts["Coverage: controls with sampled tokens"] += int(is_sampled)
+        is_large = steps["token_count"].sum() >= LARGE_ROUND_TOKEN_COUNT
+        self._findings.counts["Coverage: recomputed large batches"] += int(is_large)
+        if (is_large or (version + 1) % _CONTROL_INTERVAL_VERSIONS == 0) and not stale_count:
+            self._findings.counts["Coverage: controls with large batches"] += int(is_large)
             shortest, *others = sorted(payloads, key=lambda payload: len(payload["labels"]))
             for altered in filter(None, (others, [shortest, shortest, *others])):
                 error = max(estimate_step_errors(self._compute_engine_gradients(altered)))
@@ -358,22 +359,21 @@ class RoundChecker:
         )
         is_equal = (score.scalar, score.loss) == (step["scalar"], step["loss"])
         self._findings.add_result("P2 the engine gives the same bits at that version", is_equal, step)
-        for name, tolerance in (_FLOAT32_TOLERANCES if self._is_float32 else _INT8_TOLERANCES).items():
+        for name, tolerance in (_FLOAT32_TOLERANCES if self._is_float32 else _DEFAULT_TOLERANCES).items():
             error = abs(expected[name] - float(step[name]))
             self._findings.add_error(f"P2 {name} equals its recomputation", error, tolerance, step)
 
-    def _check_encoding(self, kind: str, buffer: bytes, expected: Tensor, evidence: object) -> None:
-        for part, error in measure_compression_errors(buffer, expected).items():
+    def _check_encoding(self, kind: str, errors: dict[str, float], evidence: object) -> None:
+        for part in ("levels", "scales"):
             name = f"P1 a compressed {kind} has the expected {part}"
-            self._findings.add_error(name, error, _ENCODING_TOLERANCES[kind], evidence)
+            self._findings.add_error(name, errors[part], ENCODING_TOLERANCES[kind], evidence)
 
     def _check_update(self, index: int, gradient: Tensor, observed: dict, steps: np.ndarray) -> None:
         """It must continue from the previous round's optimizer state, whatever failed in between."""
         _, state = split_update(self._last_updates[index])
         observed_matrix, observed_state = split_update(observed["update"])
         tile, settings, token_count = self._tiles[index], self._settings, int(steps["token_count"].sum())
-        if not self._uses_sampling:
-            self._findings.add_result("P1 every tile has a gradient", bool(gradient.any()), index)
+        self._findings.add_result("P1 every tile has a gradient", bool(gradient.any()), index)
         gradient = gradient * (math.sqrt(token_count) / (gradient.norm() + _MIN_GRADIENT_NORM))
         moments = decode_matrices(state, tile.shape) or [torch.zeros(1)] * 2
         if tile.matrix_name == VECTORS_NAME:
@@ -394,15 +394,14 @@ class RoundChecker:
         if is_compressed(observed_matrix):
             name = "P1 a compressed update is one optimizer step"
             self._findings.add_error(name, error, _COMPRESSED_UPDATE_TOLERANCE, evidence)
-            self._check_encoding("update", observed_matrix, update, evidence)
+            self._check_encoding("update", measure_compression_errors(observed_matrix, update), evidence)
         else:
             self._findings.add_error("P1 update is one optimizer step", error, _UPDATE_TOLERANCE, evidence)
         if is_compressed(observed_state):
-            levels, step_sizes, product = decompress_matrix(observed_state, tile.shape)
-            error = float((levels * step_sizes + product - moments[0]).norm() / step_sizes.norm())
+            errors = measure_compression_errors(observed_state, moments[0], MIN_STATE_DISTANCE_FRACTION)
             name = "P1 a compressed optimizer state continues"
-            self._findings.add_error(name, error, _COMPRESSED_STATE_TOLERANCE, evidence)
-            self._check_encoding("optimizer state", observed_state, moments[0], evidence)
+            self._findings.add_error(name, errors["values"], COMPRESSED_STATE_TOLERANCE, evidence)
+            self._check_encoding("optimizer state", errors, evidence)
             return
         for expected, actual in zip(moments, decode_matrices(observed_state, tile.shape), strict=True):
             error = float(((actual - expected).abs().amax(1) / (expected.abs().amax(1) + 1e-20)).max())

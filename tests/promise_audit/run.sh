@@ -17,7 +17,7 @@ from splittune.model.preparation.settings_files import write_settings
 from tests.support.jobs import copy_tiny_job
 
 copy_tiny_job(Path(sys.argv[1], "tiny-job"))
-# Float32 identifies each scalar's version, which int8's rounding cannot.
+# Float32 gradients separate the steps in every matrix, and int8 ones only in the head.
 copy_tiny_job(Path(sys.argv[1], "float32-job"), pool={"precision": "float32"})
 # A pause of 0.3 s must make a server late.
 copy_tiny_job(Path(sys.argv[1], "slow-job"), pool={"target_round_seconds": 0.3})
@@ -26,7 +26,6 @@ copy_tiny_job(Path(sys.argv[1], "history-job"), training={"horizon_tokens": 100_
 if sys.argv[2]:  # A whole burst must arrive between two rounds, and fit in one, even on a busy machine.
     job = JobDirectory(shutil.copytree(sys.argv[2], Path(sys.argv[1], "large-rounds-job")))
     overrides = {"pool": {"target_round_seconds": 4.0, "min_round_seconds": 1.5}}
-    overrides["pool"]["uses_sampled_gradients"] = True  # The other suites cover the default.
     write_settings(job, apply_overrides(job.load_settings(), overrides))
 PYTHON
 

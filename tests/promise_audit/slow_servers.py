@@ -22,7 +22,7 @@ async def _submit_burst(workload: Workload, devices: list[AuditDevice]) -> None:
     bundle = workload.bundle
     note_lists = [[generate_note(workload.rng) for _ in range(6)] for _ in devices]
     payloads = await asyncio.to_thread(
-        lambda: [bundle.build_payload(bundle.base_weights, 0, notes, "int8") for notes in note_lists]
+        lambda: [bundle.build_payload(bundle.base_weights, 0, notes) for notes in note_lists]
     )
     await asyncio.gather(*map(AuditDevice.submit_payload, devices, payloads))
 

@@ -1,4 +1,4 @@
-"""Compares the uploads of `splittune device`, which come from an int8 front, with float32 passes."""
+"""Compares the uploads of `splittune device` with the passes of its replayed front."""
 
 import numpy as np
 
