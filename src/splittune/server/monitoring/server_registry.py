@@ -61,6 +61,16 @@ class ServerRegistry:
             self.expected_server_count = decode_record(record).get_peak_member_count()
         values = (await self._metadata.get_prefix(_PREFIX)).values()
         self.entries = {entry.member_id: entry for entry in map(_decode_entry, values) if entry}
+        if any(entry.is_stopped for entry in self.entries.values()):
+            await self.refresh_registrations()  # A member's copy may lack a restart.
+
+    def has_planned_stop(self, info: MemberInfo) -> bool:
+        """Return whether that process recorded a planned stop, and no other has registered in its place."""
+        entry = self.entries.get(info.member_id)
+        infos = [info, *(other for other in self.registered_members if other.member_id == info.member_id)]
+        return (
+            entry is not None and entry.is_stopped and {i.incarnation for i in infos} == {entry.incarnation}
+        )
 
     async def refresh_registrations(self) -> None:
         """Raises MetadataUnavailableError."""

@@ -54,9 +54,7 @@ class ServerPoller:
             if (source := infos.get(member_id) or entry) is None:
                 continue  # It left during this collection.
             # A planned stop removes the registration, unless the pool still needs the server's disk.
-            is_stopped = member_id not in infos or (
-                entry is not None and entry.is_stopped and entry.incarnation == source.incarnation
-            )
+            is_stopped = member_id not in infos or self._registry.has_planned_stop(infos[member_id])
             statuses.append(
                 ServerStatus(
                     member_id=member_id,
