@@ -16,6 +16,6 @@ read that themselves. Only `backup`, `export`, `prepare` and `check-removal` com
 | Make the server require `history_id` | Not built: documented raw requests omit it. |
 
 **Cost.** One request to each URL for a client's first call. A URL that hangs delays a command by 2 s. A client no longer follows its pool
-through a restore or a recovery, so a program must open a new one.
+through a restore or a recovery, so a program must call `reset_lineage`.
 
 **Test.** `tests/operations/recovery/test_replaced_pool.py`.

@@ -73,7 +73,7 @@ def get_checkpoint_path(is_pinned: bool, weights: WeightKind) -> str:
 class OperatorClient:
     """Retries each request on all of urls for timeout_seconds. Not thread-safe.
 
-    A client belongs to one lineage; see `select_lineage`. After a restore or a recovery, open another one.
+    A client belongs to one lineage; see `select_lineage`.
     A request may last longer while its server reports progress or sends the body.
     Methods raise OperatorUnavailableError, OperatorRejectedError, UntrustedServerError or SplittuneError.
     """
@@ -141,6 +141,10 @@ class OperatorClient:
             min_timeline=position.timeline,
             min_version=position.version,
         )
+
+    def reset_lineage(self) -> None:
+        """Make the next request select a lineage again, as it must after a restore or a recovery."""
+        self._query = LineageQuery(from_survivor=self._query.from_survivor)
 
     def get_status(self) -> PoolStatus:
         """Return the status from a serving member if one of urls is serving, or else from any server."""

@@ -15,9 +15,9 @@ from tests.support.backups import load_state, load_tiles
 from tests.support.models import SAMPLE_NOTES
 
 
-def run_backup(deployment, directory):
+def run_backup(deployment, directory, *options):
     command = ["backup", f"--job-directory={deployment.job.path}", f"--output-directory={directory}"]
-    assert main([*command, *(f"--url={url}" for url in deployment.pool.urls)]) == 0
+    assert main([*command, *options, *(f"--url={url}" for url in deployment.pool.urls)]) == 0
     return verify_backup(directory)
 
 
@@ -136,7 +136,7 @@ def test_backup_of_a_pool_that_cannot_commit_is_restored(create_deployment, tmp_
     deployment.start_training()
     deployment.wait_for_members(range(5))
     deployment.kill_servers(range(3))
-    backup = run_backup(deployment, tmp_path / "backup")
+    backup = run_backup(deployment, tmp_path / "backup", "--from-survivor")
 
     destroy_pool(deployment)
     assert run_restore(deployment, tmp_path / "backup") == 0

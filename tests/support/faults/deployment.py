@@ -56,6 +56,7 @@ class Deployment:
             device={"max_passes_per_note": 1_000_000, **(device_settings or {})},
             pool={"snapshot_interval_versions": SNAPSHOT_INTERVAL_VERSIONS, **(pool_settings or {})},
         )
+        self._clients: list[OperatorClient] = []
         self.server_faults: list[FaultFile] = []
         self.devices: list[DeviceProcess] = []
         with ExitStack() as stack:
@@ -109,7 +110,9 @@ class Deployment:
         self.wait_for_snapshot()
 
     def start_servers(self) -> None:
-        """Start every stopped server, and wait until all are members."""
+        """Start every stopped server, and wait until all are members. Clients follow their lineage."""
+        for client in self._clients:
+            client.reset_lineage()
         for index, server in enumerate(self.pool.servers):
             if server.process is None:
                 self.pool.start_server(index)
@@ -119,7 +122,8 @@ class Deployment:
         self, indexes: Iterable[int] | None = None, timeout_seconds: float = TIMEOUT_SECONDS, **options: bool
     ) -> OperatorClient:
         urls = self.pool.urls if indexes is None else [self.pool.urls[index] for index in indexes]
-        return OperatorClient(urls, self.pool.operator_credential, timeout_seconds, **options)
+        self._clients.append(OperatorClient(urls, self.pool.operator_credential, timeout_seconds, **options))
+        return self._clients[-1]
 
     def get_data_directory(self, index: int) -> Path:
         return self.pool.servers[index].data_directory

@@ -109,6 +109,7 @@ class ReadRecorder:
         checkpoint_interval_seconds: float = 20.0,
         first_checkpoint_seconds: float = 0.0,
     ) -> None:
+        self._client = client
         self._reader = RecordingReader(client, run_directory)
         self._run_directory = run_directory
         self._interval_seconds = interval_seconds
@@ -135,6 +136,7 @@ class ReadRecorder:
                 read = self._reader.read_pool(is_checkpoint=time.monotonic() >= next_checkpoint_time)
             except SplittuneError as error:  # P4 constrains answers; it does not promise one.
                 _logger.debug("read failed: %s", error)
+                self._client.reset_lineage()  # P4 also holds across a recovery.
                 continue
             append_read(path, read)
             if read.checkpoint_digest:
