@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,11 +11,12 @@ from splittune.protocol.control import JobControl, get_access_version
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
 from splittune.replication.adapters.metadata.previous_pools import (
     CONFIRMED_KEY,
-    PREDECESSOR_KEY,
     PreviousPool,
     check_pools_stopped,
     open_previous_pools,
+    read_predecessor_ids,
     retire_pools,
+    store_predecessor_ids,
 )
 from splittune.replication.adapters.metadata.stores import open_metadata_store
 from splittune.replication.formats.pool_record import POOL_KEY, decode_intact_record
@@ -43,17 +45,20 @@ async def mark_upgraded_pool(metadata: MetadataStore) -> None:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
-async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdSettings | Path) -> None:
-    """Run until cancelled. Until the operator confirms access, the servers can still return to job_id."""
+async def retire_predecessor(job_ids: Sequence[str], member: Member, settings: EtcdSettings | Path) -> None:
+    """Run until cancelled. job_ids are the predecessors, oldest first.
+
+    Until the operator confirms access, the servers can still return to the last one.
+    """
     upgrade_version: int | None = None
     is_job_stored = False
-    while job_id and isinstance(settings, EtcdSettings):
+    while job_ids and isinstance(settings, EtcdSettings):
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         if member.is_serving and not is_job_stored:
             with suppress(MetadataUnavailableError):
                 async with open_metadata_store(settings) as metadata:
                     if await metadata.get(_UPGRADE_KEY) is None:
-                        await metadata.put(PREDECESSOR_KEY, job_id.encode())
+                        await store_predecessor_ids(metadata, job_ids)
                 is_job_stored = True
         if member.is_serving and _is_confirmed_after(member.ledger.control, upgrade_version):
             try:
@@ -65,34 +70,46 @@ async def retire_predecessor(job_id: str | None, member: Member, settings: EtcdS
                             upgrade_version = int(value) if value.isdigit() else fallback_version
                         if not _is_confirmed_after(member.ledger.control, upgrade_version):
                             continue
-                        chain_ids = {member.ledger.job_id, job_id}
-                        async with open_previous_pools(settings, job_id) as pools:
-                            if upgrade_version is None or await _are_pools_stopped(pools):
-                                await _retire_with_predecessors(pools, chain_ids, settings, member)
-                        await _retire_other_successors(job_id, chain_ids, settings, member)
-                        await metadata.put(CONFIRMED_KEY, job_id.encode())
+                        await _retire_chain(
+                            job_ids,
+                            {member.ledger.job_id},
+                            settings,
+                            member,
+                            spares_running=upgrade_version is not None,
+                        )
+                        await metadata.put(CONFIRMED_KEY, job_ids[-1].encode())
                 break
             except (InvalidInputError, MetadataUnavailableError) as error:
-                _logger.info("cannot retire job_id=%s yet: %s", job_id, error)
+                _logger.info("cannot retire job_id=%s yet: %s", job_ids[-1], error)
     await asyncio.Future()
 
 
-async def _retire_with_predecessors(
-    pools: list[PreviousPool], chain_ids: set[str], settings: EtcdSettings, member: Member
+async def _retire_chain(
+    job_ids: Sequence[str],
+    later_ids: set[str],
+    settings: EtcdSettings,
+    member: Member,
+    *,
+    spares_running: bool = False,
 ) -> None:
-    """The predecessors are first, because a repetition cannot find them through a retired pool.
+    """Retire the last of job_ids, and its predecessors unless its own confirmation has retired them.
 
-    chain_ids are the jobs from that of pools to that of member.
+    The predecessors are first, because a repetition cannot find them through a retired pool.
+    later_ids are the jobs from its successor to that of member.
     """
-    for pool in pools:
-        if await pool.metadata.get(CONFIRMED_KEY) is None and (
-            value := await pool.metadata.get(PREDECESSOR_KEY)
-        ):
-            job_id = value.decode(errors="replace")
-            async with open_previous_pools(settings, job_id) as earlier_pools:
-                await _retire_with_predecessors(earlier_pools, chain_ids | {job_id}, settings, member)
-            await _retire_other_successors(job_id, chain_ids | {job_id}, settings, member)
-    await retire_pools(pools, member.history_id)
+    *earlier_ids, job_id = job_ids
+    chain_ids = later_ids | {job_id}
+    async with open_previous_pools(settings, job_id, includes_retired=True) as pools:
+        if earlier_ids and not pools:  # Its record is lost, and an operator may have returned to one of them.
+            await _retire_chain(earlier_ids, chain_ids, settings, member, spares_running=True)
+        pools = [pool for pool in pools if not pool.is_retired]
+        if not spares_running or await _are_pools_stopped(pools):
+            for pool in pools:
+                stored_ids = await read_predecessor_ids(pool.metadata)
+                if stored_ids and await pool.metadata.get(CONFIRMED_KEY) is None:
+                    await _retire_chain(stored_ids, chain_ids, settings, member)
+            await retire_pools(pools, member.history_id)
+    await _retire_other_successors(job_id, chain_ids, settings, member)
 
 
 async def _retire_other_successors(

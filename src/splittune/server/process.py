@@ -112,7 +112,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
             services.steps.rollback_detector.commit_evidence_forever(services.metadata),
             services.checkpoints.maintain_files(),
             retire_predecessor(
-                read_access_rules(config.job.path).source_job_id, services.member, config.metadata
+                read_access_rules(config.job.path).predecessor_ids, services.member, config.metadata
             ),
             run_isolated("the automatic pin", AutomaticPin(services).maintain_pin),
             RehearsalService(

@@ -12,6 +12,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -126,9 +127,10 @@ class Machines:
         prefix = build_default_prefix(self.pool.job.load_settings().job_id)
         damage_record(self.etcd.build_settings(prefix=prefix, timeout_seconds=TIMEOUT_SECONDS), bit_mask)
 
-    def create_successor(self, job_id, source_job_id):
+    def create_successor(self, job_id, source_job_id, earlier_job_ids=()):
         job = copy_tiny_job(self.directory / f"{job_id}-job", job_id=job_id)
-        write_access_rules(job.path, AccessRules(source_job_id=source_job_id, is_confirmed=False))
+        rules = AccessRules(source_job_id=source_job_id, earlier_job_ids=earlier_job_ids, is_confirmed=False)
+        write_access_rules(job.path, rules)
         write_checksums(job)
         options = {"server_count": 1, "thread_count": 1, "etcd_endpoints": self.etcd.endpoints}
         return LocalPool(job, self.directory / f"{job_id}-pool", **options)
@@ -471,6 +473,23 @@ def test_only_a_restore_retires_unconfirmed_successors(machines, procedure):
         assert bool(record.replaced_by) == (procedure == "Restore a backup")
 
 
+def test_job_without_a_record_hides_neither_its_predecessor_nor_its_successor(machines):
+    assert machines.create_backup() == 0
+    machines.stop_servers()
+    first_id = machines.pool.job.load_settings().job_id
+    with machines.create_successor("third", "lost", (first_id,)) as pool:
+        pool.start_servers()
+        machines.wait_for_key("third", "predecessor/job-id")
+
+    machines.run_procedure("Restore a backup")
+
+    assert decode_record(asyncio.run(machines.read_key("third", POOL_KEY))).replaced_by
+    with machines.create_successor("fourth", "lost", (first_id,)) as pool, pool.create_client() as client:
+        pool.start_servers()
+        client.execute_command(SetAccessConfirmed())
+        asyncio.run(machines.wait_until_retired())
+
+
 @pytest.mark.parametrize("is_etcd_erased", [False, True])
 def test_confirmed_successors_stay_valid_until_the_return_to_their_predecessor(machines, is_etcd_erased):
     def list_retired_ids():
@@ -579,10 +598,8 @@ def test_upgraded_successor_retires_its_predecessor_only_at_a_confirmation(machi
 
     job, model = JobDirectory(tmp_path / "job-2"), save_model(build_model(), tmp_path / "model")
     run_command(get_released_launcher("0.3.0"), "prepare", f"--model={model}", f"--job-directory={job.path}")
-    write_access_rules(
-        job.path,
-        AccessRules(source_job_id=machines.pool.job.load_settings().job_id, is_confirmed=is_confirmed),
-    )
+    rules = AccessRules(source_job_id=machines.pool.job.load_settings().job_id, is_confirmed=is_confirmed)
+    (job.path / "access.json").write_bytes(msgspec.json.encode(rules))  # In the format of that release.
     options = {"server_count": 1, "etcd_endpoints": machines.etcd.endpoints}
     with ReleasedPool(job, tmp_path / "pool-2", "0.3.0", **options) as pool:
         pool.start_servers()

@@ -136,17 +136,18 @@ def _select_access_rules(options: PrepareOptions) -> AccessRules:
     if options.previous_job is None:
         return AccessRules()
     previous_job_id = options.previous_job.load_settings().job_id
-    rules = options.access_rules or read_access_rules(options.previous_job.secrets_directory)
-    if rules.source_job_id != previous_job_id and options.access_rules is None:
-        rules = read_access_rules(Path(options.model))  # Release 0.1.0 saved them with the exported model.
+    rules = options.access_rules or read_access_rules(
+        options.previous_job.secrets_directory, requires_checksum=True
+    )
     if rules.source_job_id != previous_job_id:
         source = "the pool" if options.access_rules else f"previous_job={options.previous_job.path}"
         raise InvalidInputError(
-            f"{source} does not have the revocations of job_id={previous_job_id}; run `splittune export` "
-            "with that job directory, or pass --previous-url with a server that runs it"
+            f"{source} does not have the revocations of job_id={previous_job_id} with their checksum; run "
+            "`splittune export` with that job directory, or pass --previous-url with a server that runs it"
         )
+    earlier_ids = read_access_rules(options.previous_job.path).predecessor_ids
     # The previous pool may revoke more devices before it stops.
-    return msgspec.structs.replace(rules, format_version=2, is_confirmed=False)
+    return msgspec.structs.replace(rules, is_confirmed=False, earlier_job_ids=earlier_ids)
 
 
 def _get_default_sections(

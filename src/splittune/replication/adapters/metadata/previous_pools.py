@@ -21,14 +21,31 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.ports import MetadataStore
 from splittune.replication.recovery.startup import probe_member, repair_record
 
-PREDECESSOR_KEY = "predecessor/job-id"  # A successor job's servers write it as soon as they serve.
-CONFIRMED_KEY = "predecessor/retired"  # They have retired that job. An operator may restore it afterwards.
+# A line for each predecessor of the job, oldest first. Its servers write it as soon as they serve.
+_PREDECESSOR_KEY = "predecessor/job-id"
+CONFIRMED_KEY = (
+    "predecessor/retired"  # They have retired the last one. An operator may restore it afterwards.
+)
 
 
 class PreviousPool(NamedTuple):
     prefix: str
     metadata: MetadataStore
     record: PoolRecord
+
+    @property
+    def is_retired(self) -> bool:
+        """An incomplete record may be the only one that shows what its recovery has given up."""
+        return bool(self.record.replaced_by) and not self.record.is_incomplete
+
+
+async def store_predecessor_ids(metadata: MetadataStore, job_ids: Sequence[str]) -> None:
+    await metadata.put(_PREDECESSOR_KEY, "\n".join(job_ids).encode())
+
+
+async def read_predecessor_ids(metadata: MetadataStore) -> list[str]:
+    """Release 0.3.1 stored only the last one."""
+    return (await metadata.get(_PREDECESSOR_KEY) or b"").decode(errors="replace").splitlines()
 
 
 @contextlib.asynccontextmanager
@@ -60,9 +77,7 @@ async def open_previous_pools(
                 successions = await _read_successions(pools, includes_unconfirmed=includes_unconfirmed)
                 job_ids = _add_successor_ids(job_ids, successions)
             pools = [pool for pool in pools if pool.prefix != settings.prefix]
-        pools = [pool for pool in pools if pool.record.job_id in job_ids]
-        # An incomplete record may be the only one that shows what its recovery has given up.
-        yield [p for p in pools if includes_retired or not p.record.replaced_by or p.record.is_incomplete]
+        yield [p for p in pools if p.record.job_id in job_ids and (includes_retired or not p.is_retired)]
 
 
 async def _read_successions(
@@ -74,9 +89,8 @@ async def _read_successions(
     for _, metadata, record in pools:
         if (pool_id := get_replacing_pool_id(record)) in job_ids:
             successions.add((record.job_id, job_ids[pool_id]))
-        value = await metadata.get(PREDECESSOR_KEY)
-        if value and (includes_unconfirmed or await metadata.get(CONFIRMED_KEY)):
-            successions.add((value.decode(errors="replace"), record.job_id))
+        if includes_unconfirmed or await metadata.get(CONFIRMED_KEY):
+            successions |= {(job_id, record.job_id) for job_id in await read_predecessor_ids(metadata)}
     return successions
 
 
