@@ -7,13 +7,18 @@ import subprocess
 
 import pytest
 
+from splittune.device import Device
+from splittune.device.client import RejectedError
 from splittune.emulation.pool.local_pool import LocalPool, ServerFailedError
 from splittune.emulation.pool.processes import PortReservation
+from splittune.job.settings import JobDirectory
+from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.replication.adapters.metadata.stores import open_metadata_store
 from splittune.replication.formats.pool_record import POOL_KEY, decode_record
 from tests.support.commands import build_command, run_failing_command, run_json_command
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
+from tests.support.models import SAMPLE_NOTES, build_model, save_model
 
 
 @pytest.fixture
@@ -104,6 +109,41 @@ def test_unmarked_copy_of_the_job_is_refused_after_a_restore_into_a_new_etcd(job
         run_json_command("create-pool", *etcd.build_serve_arguments(), f"--job-directory={other_job.path}")
 
 
+def test_no_copy_of_a_job_acks_a_step_number_again_for_the_devices_of_its_pool(tmp_path):
+    job = prepare_job(PrepareOptions(model=save_model(build_model(), tmp_path / "model")), tmp_path / "job")
+    early_copy = JobDirectory(shutil.copytree(job.path, tmp_path / "early"))
+    run_json_command("enroll", "--job-directory", job.path, "--device-id=a", "--output-directory", tmp_path)
+
+    def train_device(pool_job, name):
+        with LocalPool(pool_job, tmp_path / name, server_count=1, thread_count=1) as pool:
+            pool.start_servers()
+            with Device(pool.urls, tmp_path / "a.json", tmp_path / f"{name}-device", SAMPLE_NOTES) as device:
+                return device.run_step().ack.step_number
+
+    assert train_device(job, "first") == 1
+
+    with pytest.raises(RejectedError, match="unauthorized"):
+        train_device(early_copy, "second")
+    shutil.copytree(job.secrets_directory, early_copy.secrets_directory, dirs_exist_ok=True)
+    arguments = "create-pool", "--job-directory", early_copy.path, "--metadata-file", tmp_path / "third"
+    assert str(tmp_path / "first") in run_failing_command(*arguments)
+
+
+def test_marker_of_an_earlier_release_prevents_a_creation(job, tmp_path):
+    (job.path / "pool.json").write_text('{"format_version": 1, "pool_id": "old", "metadata_options": ""}')
+
+    arguments = "create-pool", "--job-directory", job.path, "--metadata-file", tmp_path / "store"
+    assert "already has pool_id=old" in run_failing_command(*arguments)
+
+
+def test_lost_signing_key_is_not_replaced(job, tmp_path):
+    (job.secrets_directory / "signing.json").unlink()
+
+    for arguments in (["create-pool", "--metadata-file"], ["enroll", "--device-id=a", "--output-directory"]):
+        error = run_failing_command(*arguments, tmp_path / "output", "--job-directory", job.path)
+        assert "signing.json is missing" in error and not (tmp_path / "output").exists()
+
+
 def test_failed_creation_can_be_repeated(job, tmp_path):
     (tmp_path / "notes.txt").write_text("not a database\n" * 20)
     arguments = ["create-pool", "--job-directory", job.path, "--metadata-file"]
@@ -120,8 +160,9 @@ def test_local_pool_resumes_without_a_marker_and_is_never_created_again(job, tmp
             pool.start_servers()
         return read_record(tmp_path / name / "metadata.sqlite").pool_id
 
+    unmarked_key = (key_path := job.secrets_directory / "signing.json").read_bytes()
     pool_id = start_pool("pool")
-    (job.path / "pool.json").unlink()  # As release 0.1.0 leaves a job directory.
+    key_path.write_bytes(unmarked_key)  # As release 0.1.0 leaves a job directory.
     assert start_pool("pool") == pool_id
 
     arguments = ["up", "--job-directory", job.path, "--data-directory", tmp_path / "other", "--servers", 1]
@@ -129,7 +170,8 @@ def test_local_pool_resumes_without_a_marker_and_is_never_created_again(job, tmp
         error = run_failing_command(*arguments, "--port", reservation.address.split(":")[1])
     assert f"already has pool_id={pool_id}" in error
 
-    for path in (job.path / "pool.json", *(tmp_path / "pool").glob("metadata.sqlite*")):
+    key_path.write_bytes(unmarked_key)
+    for path in (tmp_path / "pool").glob("metadata.sqlite*"):
         path.unlink()
     with pytest.raises(ServerFailedError, match="metadata store is behind"):
         start_pool("pool")

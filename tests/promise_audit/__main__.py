@@ -18,6 +18,7 @@ from pathlib import Path
 
 import msgspec
 
+from splittune.common.secrets import create_secrets
 from tests.promise_audit import faults, large_rounds, operations, slow_servers
 from tests.promise_audit.deployment import Deployment
 from tests.promise_audit.recorder import Record
@@ -190,7 +191,10 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", *sys.orig_argv])
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     directory = arguments.output_directory.resolve()
-    shutil.copytree(arguments.job_directory, directory / "job", ignore=shutil.ignore_patterns("pool.json"))
+    shutil.copytree(
+        arguments.job_directory, directory / "job", ignore=shutil.ignore_patterns("pool.json", "secrets")
+    )
+    create_secrets(directory / "job" / "secrets", has_signing_key=False)
     asyncio.run(record_suite(arguments.suite, directory, arguments.seed))
     os.execv(sys.executable, [sys.executable, "-m", "tests.promise_audit.checker", str(directory)])
 

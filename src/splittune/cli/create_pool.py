@@ -10,11 +10,11 @@ from splittune.cli._server_arguments import add_metadata_arguments, build_metada
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.epilog = (
-        "It adds pool.json to the job directory, and refuses a job that has had a pool. Copy the job "
+        "It records the pool in secrets/signing.json, and refuses a job that has had a pool. Copy the job "
         "directory to the servers afterwards."
     )
     parser.add_argument("--job-directory", type=Path, required=True, help="output of `splittune prepare`")
-    parser.add_argument("--json", action="store_true", help="print pool.json")
+    parser.add_argument("--json", action="store_true", help="print the pool's id and options as JSON")
     add_metadata_arguments(parser)
 
 

@@ -13,6 +13,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.job.settings import JobDirectory
 
     secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
+    secrets.initialize_signing_key()
     secrets.write_monitor_credential()
     print(f"Wrote {secrets.monitor_credential_path}. Running servers accept it without a restart.")
     return 0

@@ -60,9 +60,11 @@ def read_credential(path: Path) -> Credential:
     return credential
 
 
-def write_credential(path: Path, credential: Credential) -> None:
+def write_credential(path: Path, credential: Credential, *, is_durable: bool = False) -> None:
     """Write credential as a JSON file that only its owner can read."""
-    write_private_file(path, msgspec.json.format(msgspec.json.encode(credential)) + b"\n")
+    write_private_file(
+        path, msgspec.json.format(msgspec.json.encode(credential)) + b"\n", is_durable=is_durable
+    )
 
 
 def write_private_file(path: Path, content: bytes, *, is_durable: bool = False) -> None:

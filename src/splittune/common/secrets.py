@@ -6,11 +6,15 @@
 | `ca.key`        | CA private key                    | reissuing the server certificate   |
 | `server.pem`    | Server certificate and key        | servers                            |
 | `balancer.pem`  | Optional certificate and key      | a load balancer that ends TLS      |
-| `signing.json`  | Key that signs tokens and tickets | servers, `enroll`                  |
+| `signing.json`  | Signing key, and markers of pools | servers, `enroll`                  |
 | `operator.json` | Operator credential               | administration                     |
 | `monitor.json`  | Read-only credential              | Prometheus, the dashboard          |
 | `enrolled.json` | Enrolled device ids and sites     | `enroll`, `limit-site`             |
 | `access.json`   | Access rules at the last `export` | `prepare` of a successor job       |
+
+`prepare` writes only the certificates. The signing key and the credentials follow at their first use, and
+the key's file later gets the marker of the job's pool. So a copy of the job that could serve that pool's
+devices also shows that the pool exists (journal/1364).
 """
 
 import contextlib
@@ -43,7 +47,7 @@ from splittune.common.credentials import (
     write_credential,
     write_private_file,
 )
-from splittune.common.durability import sync_path
+from splittune.common.durability import lock_directory, sync_path
 from splittune.common.errors import InvalidInputError
 from splittune.common.names import is_printable_name, normalize_name
 from splittune.common.signing import SIGNING_KEY_SIZE_BYTES, Identity, InvalidTokenError, Signer
@@ -53,8 +57,15 @@ MAX_NAME_SIZE_BYTES = 80
 _VERIFICATION_ERRORS = InvalidSignature, InvalidTokenError, UnsupportedAlgorithm, x509.InvalidVersion
 
 
-class _SigningKeyFile(msgspec.Struct, frozen=True):
+class PoolMarker(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = 1
+    pool_id: str
+    metadata_options: str  # The options of `serve` that select the pool's record.
+
+
+class _SigningKeyFile(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1]
+    pools: dict[str, PoolMarker] = {}  # By job_id, since a successor job inherits the file.
     key: Annotated[bytes, msgspec.Meta(min_length=SIGNING_KEY_SIZE_BYTES)]
 
 
@@ -95,10 +106,47 @@ class SecretsDirectory:
 
     @cached_property
     def signer(self) -> Signer:
+        return Signer(self._read_signing_key().key)
+
+    def initialize_signing_key(self) -> None:
+        """Generate the key and the operator's and monitor's credentials, unless that has happened."""
+        with lock_directory(self.path):
+            if self.monitor_credential_path.exists() or self.enrolled_devices_path.exists():
+                return  # A missing key is then an error, since a new one would invalidate the credentials.
+            if not (self.signing_key_path.exists() or self.operator_credential_path.exists()):
+                self._write_signing_key(
+                    _SigningKeyFile(format_version=1, key=os.urandom(SIGNING_KEY_SIZE_BYTES))
+                )
+            for role, path in (
+                (Role.OPERATOR, self.operator_credential_path),
+                (Role.MONITOR, self.monitor_credential_path),
+            ):
+                if not path.exists():
+                    write_credential(path, self.issue_credential(role.value, role=role), is_durable=True)
+                    sync_path(self.path)
+
+    def read_pool_marker(self, job_id: str) -> PoolMarker | None:
+        return self._read_signing_key().pools.get(job_id) if self.signing_key_path.exists() else None
+
+    def write_pool_marker(self, job_id: str, marker: PoolMarker) -> None:
+        with lock_directory(self.path):
+            file = self._read_signing_key()
+            self._write_signing_key(msgspec.structs.replace(file, pools=file.pools | {job_id: marker}))
+
+    def _read_signing_key(self) -> _SigningKeyFile:
         try:
-            return Signer(msgspec.json.decode(self.signing_key_path.read_bytes(), type=_SigningKeyFile).key)
-        except msgspec.DecodeError as error:
+            return msgspec.json.decode(self.signing_key_path.read_bytes(), type=_SigningKeyFile)
+        except FileNotFoundError as error:
+            raise InvalidInputError(
+                f"{self.signing_key_path} is missing. A job's first `enroll` or `create-pool` generates it; "
+                "if one has run, use a copy of the job from after that command"
+            ) from error
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InvalidInputError(f"{self.signing_key_path} is not a signing key: {error}") from error
+
+    def _write_signing_key(self, file: _SigningKeyFile) -> None:
+        write_private_file(self.signing_key_path, msgspec.json.encode(file), is_durable=True)
+        sync_path(self.path)
 
     def issue_credential(self, holder_id: str, site: str = "", role: Role = Role.DEVICE) -> Credential:
         """Return a credential without writing anything. Equal arguments give an equal credential."""
@@ -217,7 +265,7 @@ def _report_mismatch(path: Path, reference: Path | str) -> Iterator[None]:
         ) from error
 
 
-def create_secrets(path: Path) -> SecretsDirectory:
+def create_secrets(path: Path, *, has_signing_key: bool = True) -> SecretsDirectory:
     """Create a secrets directory of mode 0700 at path, atomically. Existing secrets are never replaced."""
     if path.exists() and any(path.iterdir()):
         raise InvalidInputError(f"secrets directory {path} is not empty")
@@ -227,12 +275,9 @@ def create_secrets(path: Path) -> SecretsDirectory:
         authority = create_authority()
         write_private_file(staged.ca_certificate_path, authority.encode_certificate())
         write_private_file(staged.ca_key_path, authority.encode_private_key())
-        signing_key = _SigningKeyFile(format_version=1, key=os.urandom(SIGNING_KEY_SIZE_BYTES))
-        write_private_file(staged.signing_key_path, msgspec.json.encode(signing_key))
         staged.reissue_server_certificate()
-        operator = staged.issue_credential("operator", role=Role.OPERATOR)
-        write_credential(staged.operator_credential_path, operator)
-        staged.write_monitor_credential()
+        if has_signing_key:
+            staged.initialize_signing_key()
         for staged_path in (*staged.path.iterdir(), staged.path):
             sync_path(staged_path)
         staged.path.rename(path)

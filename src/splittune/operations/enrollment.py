@@ -38,13 +38,14 @@ def enroll_devices(
 ) -> dict[str, Path]:
     """Write a credential file for each (device id, site) and return the files by device id.
 
-    Invalid input raises InvalidInputError before anything is written. Repeating a call rewrites the same
+    Invalid input raises InvalidInputError before any of them is written. Repeating a call rewrites the same
     content, so an interrupted enrolment can simply be run again. are_sites_confirmed states that each id
     whose site an earlier release did not record keeps that site.
     """
     for device_id, site in device_sites.items():
         if site in (REHEARSAL_SITE, OTHER_SITES):
             raise InvalidInputError(f"{device_id=} has {site=}, which is reserved; choose another site name")
+    secrets.initialize_signing_key()
     secrets.verify_files()
     credentials = [secrets.issue_credential(device_id, site) for device_id, site in device_sites.items()]
     paths = {device_id: get_credential_path(output_directory, device_id) for device_id in device_sites}

@@ -1,25 +1,24 @@
 """Creates a job's pool, and refuses to create a second one, which would ack every step number again.
 
-A creation leaves the same marker in two stores, because neither sees every repetition. The one in the job
-directory outlasts the metadata store. The one under the job's default etcd prefix is visible from every
-copy of the job directory, whichever prefix the pool uses. A restore or a recovery leaves no marker, so a
-record of the job under any prefix counts too.
+A creation leaves the same marker in two stores, because neither sees every repetition. The one in the signing
+key's file outlasts the metadata store, and a copy of the job without that file generates another key, which
+no device of the first pool has. The one under the job's default etcd prefix is visible from every copy of the
+job directory, whichever prefix the pool uses. A restore or a recovery leaves no marker, so a record of the
+job under any prefix counts too.
 """
 
 import contextlib
 import dataclasses
-import fcntl
 import logging
-import os
 import secrets
 import tempfile
-from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
-from splittune.common.durability import commit_file
+from splittune.common.durability import lock_directory
 from splittune.common.errors import InvalidInputError
+from splittune.common.secrets import PoolMarker, SecretsDirectory
 from splittune.job.settings import JobDirectory
 from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings, build_default_prefix
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
@@ -34,17 +33,11 @@ from splittune.replication.formats.pool_record import (
 from splittune.replication.ports import MetadataStore
 from splittune.server.shared_settings import get_settings_key
 
-MARKER_NAME = "pool.json"
+_EARLIER_MARKER_NAME = "pool.json"  # Releases before 0.4.0 stored the marker in this file of the job.
 _MARKER_KEY = "creation"
 _ETCD_TIMEOUT_SECONDS = 10.0
 
 _logger = logging.getLogger(__name__)
-
-
-class PoolMarker(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = 1
-    pool_id: str
-    metadata_options: str  # The options of `serve` that select the pool's record.
 
 
 class PoolExistsError(InvalidInputError):
@@ -61,10 +54,13 @@ class PoolExistsError(InvalidInputError):
 async def create_pool(job: JobDirectory, settings: EtcdSettings | Path) -> PoolMarker:
     """Store the record of the job's first pool. Raises PoolExistsError if the job has had one."""
     job_id = job.load_settings().job_id
-    with _lock_job(job):
+    job_secrets = SecretsDirectory(job.secrets_directory)
+    with lock_directory(job.path):
         if marker := await mark_existing_pool(job, settings) or await _find_marker(job, settings):
             raise PoolExistsError(job_id, marker)
-        tempfile.TemporaryFile(dir=job.path).close()  # Fail now if the marker cannot be written.
+        job_secrets.initialize_signing_key()
+        job_secrets.verify_files()
+        tempfile.TemporaryFile(dir=job_secrets.path).close()  # Fail now if the marker cannot be written.
         marker = await store_first_record(job_id, settings)
         await _write_markers(job, settings, marker)
         return marker
@@ -80,25 +76,29 @@ async def store_first_record(job_id: str, settings: EtcdSettings | Path) -> Pool
 
 
 async def mark_existing_pool(job: JobDirectory, settings: EtcdSettings | Path) -> PoolMarker | None:
-    """Return the pool in the store, if any, and add its markers if the job directory has none.
+    """Return the pool in the store, if any, and add its markers if the signing key's file has none.
 
-    A pool lacks them if release 0.1.0 created it, or if its creation was interrupted.
+    A pool lacks them if an earlier release created it, or if its creation was interrupted.
     """
     if (record := await _read_record(settings)) is None:
         return None
     job.check_job_id(record.job_id)
     marker = PoolMarker(pool_id=record.pool_id, metadata_options=_describe_store(settings))
-    if not (job.path / MARKER_NAME).exists():
+    job_secrets = SecretsDirectory(job.secrets_directory)
+    if job_secrets.signing_key_path.exists() and not job_secrets.read_pool_marker(record.job_id):
         try:
             await _write_markers(job, settings, marker)
         except OSError as error:  # An existing pool also runs from a read-only job directory.
-            _logger.warning("cannot write %s: %s", job.path / MARKER_NAME, error)
+            _logger.warning("cannot write %s: %s", job_secrets.signing_key_path, error)
     return marker
 
 
 async def _find_marker(job: JobDirectory, settings: EtcdSettings | Path) -> PoolMarker | None:
+    job_id, earlier_path = job.load_settings().job_id, job.path / _EARLIER_MARKER_NAME
+    if marker := SecretsDirectory(job.secrets_directory).read_pool_marker(job_id):
+        return marker
     with contextlib.suppress(FileNotFoundError):
-        return _decode_marker((job.path / MARKER_NAME).read_bytes(), str(job.path / MARKER_NAME))
+        return _decode_marker(earlier_path.read_bytes(), str(earlier_path))
     if isinstance(settings, Path):
         return None
     default_settings = _select_default_prefix(job, settings)
@@ -107,7 +107,6 @@ async def _find_marker(job: JobDirectory, settings: EtcdSettings | Path) -> Pool
             return _decode_marker(value, f"the etcd key {default_settings.prefix}{_MARKER_KEY}")
     if record := await _read_record(default_settings):
         return PoolMarker(pool_id=record.pool_id, metadata_options=_describe_store(default_settings))
-    job_id = job.load_settings().job_id
     async with open_previous_pools(_extend_timeout(settings), job_id, includes_retired=True) as pools:
         if not pools:
             await _check_no_damaged_record(job_id, settings)
@@ -135,9 +134,7 @@ async def _write_markers(job: JobDirectory, settings: EtcdSettings | Path, marke
     if isinstance(settings, EtcdSettings):
         async with open_metadata_store(_extend_timeout(_select_default_prefix(job, settings))) as metadata:
             await _create_key(metadata, _MARKER_KEY, content)
-    temporary_path = job.path / f".{MARKER_NAME}.tmp"
-    temporary_path.write_bytes(content)
-    commit_file(temporary_path, job.path / MARKER_NAME)
+    SecretsDirectory(job.secrets_directory).write_pool_marker(job.load_settings().job_id, marker)
 
 
 async def _create_key(metadata: MetadataStore, key: str, value: bytes) -> bool:
@@ -158,16 +155,6 @@ def _decode_marker(content: bytes, source: str) -> PoolMarker:
         return msgspec.json.decode(content, type=PoolMarker)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"{source} shows that the job has a pool, but is damaged: {error}") from error
-
-
-@contextlib.contextmanager
-def _lock_job(job: JobDirectory) -> Iterator[None]:
-    descriptor = os.open(job.path, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def _select_default_prefix(job: JobDirectory, settings: EtcdSettings) -> EtcdSettings:

@@ -22,7 +22,7 @@ from splittune.model.preparation.export_source import ExportSource
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.model.preparation.settings_files import write_settings
 from splittune.model.transformer import TorchOperations, build_positions, run_model
-from splittune.protocol.access import AccessRules
+from splittune.protocol.access import AccessRules, read_access_rules, write_access_rules
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
 from tests.support.jobs import copy_tiny_job
@@ -120,6 +120,7 @@ def test_successor_inherits_settings_and_credentials_under_a_new_id(tmp_path, mo
     first = prepare_job(
         PrepareOptions(model=model_directory, cut_layer=1, overrides=overrides), tmp_path / "a"
     )
+    SecretsDirectory(first.secrets_directory).initialize_signing_key()
     credential = SecretsDirectory(first.secrets_directory).issue_credential("device-1")
     options = PrepareOptions(
         model=model_directory,
@@ -138,8 +139,25 @@ def test_successor_inherits_settings_and_credentials_under_a_new_id(tmp_path, mo
     assert stat.S_IMODE(second.secrets_directory.stat().st_mode) == 0o700
 
 
+def test_successor_needs_checksummed_rules_and_names_every_predecessor(tmp_path, model_directory):
+    previous = copy_tiny_job(tmp_path / "a", job_id="third")
+    write_access_rules(previous.path, AccessRules(source_job_id="second", earlier_job_ids=("first",)))
+    (previous.secrets_directory / "access.json").write_text('{"format_version": 2, "source_job_id": "third"}')
+    options = PrepareOptions(model=model_directory, previous_job=previous)
+    with pytest.raises(InvalidInputError, match="--previous-url"):
+        prepare_job(options, tmp_path / "b")
+
+    write_access_rules(previous.secrets_directory, AccessRules(source_job_id="third"))
+
+    assert read_access_rules(prepare_job(options, tmp_path / "b").path).predecessor_ids == (
+        "first",
+        "second",
+        "third",
+    )
+
+
 def test_successor_of_a_job_with_retired_settings_gets_the_current_ones(tmp_path, model_directory):
-    first = prepare_job(PrepareOptions(model=model_directory), tmp_path / "a")
+    first = copy_tiny_job(tmp_path / "a")
     training = {
         "schedule": "linear",
         "token_budget": 9,

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.common.errors import InvalidInputError
+from splittune.common.signing import Ticket
 from splittune.operations.recovery.commit_record import (
     InsufficientEvidenceError,
     recover_record,
@@ -16,11 +17,13 @@ from splittune.operations.recovery.commit_record import (
 )
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import RecordRollback, SetAccessConfirmed, SetPaused, SetRevoked
+from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.formats.peer_messages import FetchManifest
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
 from splittune.replication.recovery.startup import check_member_id_unused
+from splittune.server.admission.rollback import RollbackDetector
 from tests.operations.recovery.test_simulated_recovery import TILE_SIZES, build_reports
 from tests.simulation.copy_checks import list_real_copies
 from tests.simulation.harness import JOB_ID, Simulation
@@ -481,18 +484,39 @@ def test_recovery_over_an_unused_second_pool_stops_no_device():
         start_servers(simulation, simulation.names)
 
 
-@pytest.mark.xfail(reason="no server has evidence of the lost commits (journal/0370)", strict=True)
-@pytest.mark.parametrize("lose_commits", [roll_everything_back, create_second_pool])
-def test_pool_without_evidence_of_its_lost_commits_reuses_no_step_number(lose_commits):
+def test_pool_that_is_rolled_back_with_its_store_reuses_step_numbers_until_a_ticket_stops_it():
+    """That is a stated limit: the servers read the same bytes as after a power loss (journal/0370)."""
     simulation = Simulation(82)
 
+    def list_acked_numbers():
+        return {ack.step_number for acks in simulation.acks.values() for ack in acks}
+
     async def serve_other_devices():
-        await lose_commits(simulation)
-        acked_numbers = {ack.step_number for acks in simulation.acks.values() for ack in acks}
+        await roll_everything_back(simulation)
+        lost_numbers = {number for number in list_acked_numbers() if number > simulation.record.step_count}
+        device_key, acks = max(simulation.acks.items(), key=lambda item: item[1][-1].step_number)
+        ticket = Ticket(
+            job_id=JOB_ID,
+            device_key=device_key,
+            sequence=len(acks) + 1,
+            chain_hash=hash_steps(EMPTY_CHAIN_HASH, ((ack.seed, ack.scalar) for ack in acks)),
+            version=acks[-1].scored_version + 1,
+            issued_at_seconds=0.0,
+        )
         replace_clients(simulation)
         start_servers(simulation, ["s0", "s1"])
         await asyncio.sleep(10)
-        assert acked_numbers.isdisjoint(ack.step_number for acks in simulation.acks.values() for ack in acks)
+        assert lost_numbers and lost_numbers <= list_acked_numbers() and not get_rollback_evidence(simulation)
+
+        process = simulation.processes["s0"]
+        detector = RollbackDetector(process.member, process.member.wait_until_current)
+        process.create_task(detector.commit_evidence_forever(process.member._metadata))
+        await detector.check_ticket("returning", ticket, is_diverged=True)
+        await asyncio.sleep(2)
+        assert "acks that the pool now lacks" in get_rollback_evidence(simulation)
+        step_count = simulation.record.step_count
+        await asyncio.sleep(5)
+        assert simulation.record.step_count == step_count
 
     simulation.run(serve_other_devices)
 

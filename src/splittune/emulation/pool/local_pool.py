@@ -28,6 +28,7 @@ from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_def
 
 SPLITTUNE_COMMAND = (sys.executable, "-m", "splittune")
 
+_SERVER_DATA_PATTERN = "server-*/*"
 _POLL_SECONDS = 0.1
 _MAX_RESTART_COUNT = 3
 _RESTART_WINDOW_SECONDS = 60.0
@@ -104,6 +105,8 @@ class LocalPool:
         self.directory = directory
         self.thread_count = thread_count or min(8, math.ceil(count_usable_cores() / server_count))
         self.secrets = SecretsDirectory(job.secrets_directory)
+        if not any(directory.glob(_SERVER_DATA_PATTERN)):  # An existing pool must keep its key.
+            self.secrets.initialize_signing_key()
         self.operator_credential = read_credential(self.secrets.operator_credential_path)
         self.servers: list[LocalServer] = []
         self._is_single_server = server_count == 1
@@ -267,7 +270,7 @@ class LocalPool:
         if server.etcd_endpoints:
             prefix = build_default_prefix(job_id)
             settings = EtcdSettings(endpoints=list(server.etcd_endpoints), prefix=prefix)
-        has_server_data = any(self.directory.glob("server-*/*"))
+        has_server_data = any(self.directory.glob(_SERVER_DATA_PATTERN))
         if self._is_temporary:
             if not has_server_data:
                 await store_first_record(job_id, settings)

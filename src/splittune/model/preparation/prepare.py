@@ -92,7 +92,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     with stage_directory(job_directory, job.settings_path.name) as staging_directory:
         staged = JobDirectory(staging_directory)
         if options.previous_job is None:
-            create_secrets(staged.secrets_directory)
+            create_secrets(staged.secrets_directory, has_signing_key=False)
         else:
             shutil.copytree(options.previous_job.secrets_directory, staged.secrets_directory)
             SecretsDirectory(staged.secrets_directory).write_monitor_credential()
