@@ -1,4 +1,4 @@
-# A flipped bit in the saved access rules drops a revocation (open)
+# A flipped bit in the saved access rules drops a revocation
 
 **Found by.** An independent, model-labelled test of successor jobs.
 
@@ -6,6 +6,4 @@
 
 **Cause.** That file has no checksum.
 
-**Fix.** None was tried. It needs a new format of the file.
-
-**Test.** `test_flipped_bit_in_a_revoked_id_is_an_error`, which is expected to fail.
+**Fix.** See [1362](1362-damaged-access-rules.md).
