@@ -12,9 +12,11 @@ import msgspec
 import numpy as np
 
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, build_ack
+from splittune.protocol.stored_steps import StoredSteps
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.history.step_history import StepHistory
+from splittune.replication.state.ledger import Ledger
 
 _PAGE_SIZE = 2048
 
@@ -27,14 +29,15 @@ async def time_history(directory: Path, ack_count: int, device_count: int) -> fl
     records["device_key"], records["sequence"] = indexes % device_count, indexes // device_count + 1
     disk = DirectoryDisk(directory)
     files = HistoryFiles(disk)
-    await files.write_records(records)
-    history = StepHistory(files, SimpleNamespace(step_count=len(records)), None, None, None, lambda: True)
+    await files.write_steps(StoredSteps.from_bytes(records.tobytes()))
+    ledger = SimpleNamespace(step_count=len(records), has_foreign_tag=Ledger("job", 1).has_foreign_tag)
+    history = StepHistory(files, ledger, None, None, None, lambda: True)
     await history.store.load_coverage()
 
     start_seconds, cursor, read_count = time.process_time(), len(records), 0
     while cursor is not None:
         page, cursor = await history.read_device_steps(device_count - 1, 0, cursor, _PAGE_SIZE)
-        msgspec.msgpack.encode([build_ack("job", record) for record in page])
+        msgspec.msgpack.encode([build_ack("job", record) for record in page.records])
         read_count += len(page)
     disk.close()
     assert read_count == ack_count

@@ -22,6 +22,7 @@ import psutil
 from splittune.cli.main import main as run_splittune
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
+from splittune.protocol.stored_steps import StoredSteps
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.formats import history_files
 from splittune.replication.formats.history_coverage import HistoryCoverage
@@ -59,7 +60,7 @@ async def write_full_histories(directories: list[Path], record_count: int, segme
                     records = np.zeros(record_count, STEP_RECORD_DTYPE)
                     records["step_number"] = index * record_count + 1 + np.arange(record_count)
                     records["token_count"] = 1
-                    await files.write_records(records)
+                    await files.write_steps(StoredSteps.from_bytes(records.tobytes()))
                 else:
                     name = f"history-{index:08d}"
                     (directory / name).hardlink_to(directories[0] / name)

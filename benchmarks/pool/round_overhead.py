@@ -22,7 +22,6 @@ from tests.simulation import harness
 
 _TILE = bytes(1 << 20)
 _UPDATE = bytes(1 << 17)
-_PAYLOAD = StepPayload(note_lengths=b"", labels=bytes(4 * 32), plus=b"", minus=b"")
 
 
 class ConstantTrainer:
@@ -56,16 +55,20 @@ class ConstantTrainer:
         return b""
 
 
-async def run_round(simulation, device_keys):
+async def run_round(simulation, device_keys, note_counts):
     """Give every member an equal share of new devices' steps, and return the CPU time until their acks."""
     processes = list(simulation.processes.values())
+    payloads = [
+        StepPayload(note_lengths=b"", labels=bytes(4 * 32), plus=b"", minus=b"", note_keys=bytes(8 * count))
+        for count in note_counts
+    ]
     steps = [
         PendingStep(
             device_key=key,
             sequence=1,
             chain_hash=EMPTY_CHAIN_HASH,
             ticket_version=simulation.committed_version,
-            payload=_PAYLOAD,
+            payload=payloads[key % len(payloads)],
             payload_hash=bytes(16),
             outcome=simulation.loop.create_future(),
             site=f"site{key % 40}",
@@ -86,6 +89,7 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=24)
     parser.add_argument("--round-steps", type=int, default=7000)
     parser.add_argument("--sessions", type=int, default=60_000)
+    parser.add_argument("--note-counts", type=int, nargs="+", default=[2, 3], help="of the steps, in turn")
     parser.add_argument("--profile", action="store_true")
     arguments = parser.parse_args()
     simulation = harness.Simulation(
@@ -96,13 +100,14 @@ def main() -> None:
     async def measure_rounds():
         simulation.stop_clients()
         await simulation.wait_for_full_pool()
-        await run_round(simulation, range(1, arguments.sessions))
+        await run_round(simulation, range(1, arguments.sessions), arguments.note_counts)
         first_keys = range(
             arguments.sessions, arguments.sessions + 4 * arguments.round_steps, arguments.round_steps
         )
         with profile if arguments.profile else nullcontext():
             times = [
-                await run_round(simulation, range(key, key + arguments.round_steps)) for key in first_keys
+                await run_round(simulation, range(key, key + arguments.round_steps), arguments.note_counts)
+                for key in first_keys
             ]
         print(json.dumps({"milliseconds": [round(1e3 * value / arguments.members, 1) for value in times]}))
 

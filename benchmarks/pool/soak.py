@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.support.loaded_pool import LoadedPool, add_load_arguments, start_loaded_pool
+from splittune.replication.formats.history_files import parse_segment_name
 
 _SAMPLE_INTERVAL_SECONDS = 1.0
 _WINDOW_COUNT = 6
@@ -36,10 +37,11 @@ def take_sample(run: LoadedPool) -> dict[str, int]:
         "step_count": version.step_count,
         "version": version.version,
         "history_bytes": max(
-            sum_file_sizes(p for p in paths if p.match("history-*")) for paths in server_files
+            sum_file_sizes(p for p in paths if parse_segment_name(p.name) is not None)
+            for paths in server_files
         ),
         "other_disk_bytes": max(
-            sum_file_sizes(p for p in paths if not p.match("history-*")) for paths in server_files
+            sum_file_sizes(p for p in paths if parse_segment_name(p.name) is None) for paths in server_files
         ),
         "file_count": max(map(len, server_files)),
         "resident_bytes": max(process.memory_info().rss for process in processes),

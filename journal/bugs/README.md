@@ -80,6 +80,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1224 A job and its successor of 0.3.0 do not both survive an erased etcd (open)](1224-two-fleets-after-an-erased-etcd.md)
 - [1225 A flipped bit in the saved access rules drops a revocation (open)](1225-damaged-access-rules.md)
 - [1226 Deep mode passes P4 without recomputing a checkpoint (open)](1226-deep-mode-passes-unchecked-checkpoints.md)
+- [1331 Steps of another history were served](1331-steps-of-another-history-were-served.md)
 
 ## Copies, disks and pins
 

@@ -81,8 +81,8 @@ def install_observer(directory: Path, sample_interval: int) -> None:
         attempt.features = [name for name, is_present in features.items() if step_count and is_present]
         return step_count
 
-    async def observe_result(attempt):
-        result, channel = await collect_result(attempt), attempt.channel
+    async def observe_result(attempt, branch_tag):
+        result, channel = await collect_result(attempt, branch_tag), attempt.channel
         updates = [result.updates[index] for index in range(len(attempt.plan.owners))]
         features = getattr(attempt, "features", []) if attempt.plan.step_counts.get(channel.rank) else []
         content = {

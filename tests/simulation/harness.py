@@ -2,11 +2,12 @@
 
 import asyncio
 import contextvars
+import hashlib
 import random
 from collections import Counter, deque
 
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
-from splittune.protocol.messages import Ack, Rejection, RejectionCause, StepPayload
+from splittune.protocol.messages import NOTE_KEY_SIZE_BYTES, Ack, Rejection, RejectionCause, StepPayload
 from splittune.protocol.step_records import build_ack, get_parent_versions
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
@@ -36,6 +37,11 @@ DEFAULT_SETTINGS = {
     "snapshot_interval_versions": 4,
     "max_stale_fraction": 0.5,
 }
+
+
+def derive_note_keys(activations):
+    """Return 0 to 3 keys."""
+    return hashlib.sha256(activations).digest()[: activations[0] % 4 * NOTE_KEY_SIZE_BYTES]
 
 
 class StepQueue:
@@ -195,10 +201,12 @@ class Simulation:
         self.loss_rate = self.delay_rate = self.swap_delay_rate = self.non_finite_rate = 0.0
         self.step_seconds = 0.0  # Of new processes.
         self.token_counts = {}  # Of each step, by device key. Other devices draw from 1 to 4.
+        self.has_note_keys = False  # Whether uploads have those of `derive_note_keys`.
         self.fault_counts = Counter()
         # What clients observed.
         self.acks = {device_key: [] for device_key in range(1, device_count + 1)}
         self.uploads = {}  # Payload hash -> (activations, ticket version)
+        self.note_keys = {}  # By payload hash.
         self.checkpoints = []  # (version, weights)
         self.acked_version = 0
         self._client_tasks = []
@@ -353,9 +361,10 @@ class Simulation:
             await self.wait_until(lambda: all(p.replica_version == self.record.version for p in processes))
         step_count = self.record.step_count
         final_weights = [list(process.trainer.weights) for process in processes]
-        histories = [await process.member.history.read_steps(1, step_count) for process in processes]
-        assert len({history.tobytes() for history in histories}) == 1, "histories differ"
-        records = histories[0]
+        histories = [await process.member.history.read_stored_steps(1, step_count) for process in processes]
+        assert len({history.encode() for history in histories}) == 1, "histories differ"
+        records = histories[0].records
+        self.check_note_keys(histories[0])
         assert records["step_number"].tolist() == list(range(1, step_count + 1))
         for key, acks in self.acks.items():
             committed = [build_ack(JOB_ID, record) for record in records[records["device_key"] == key]]
@@ -367,6 +376,10 @@ class Simulation:
         expected_weights = self._replay_records(records, version)
         assert all(weights == expected_weights[version] for weights in final_weights), "P1: wrong weights"
         assert all(weights == expected_weights[v] for v, weights in self.checkpoints), "P4: torn checkpoint"
+
+    def check_note_keys(self, steps):
+        expected_keys = [self.note_keys.get(value, b"") for value in steps.records["payload_hash"].tolist()]
+        assert steps.list_note_keys() == expected_keys, "a step has other note keys than its upload"
 
     def _replay_records(self, records, final_version):
         """Return the expected weights of every version, checking each scalar on the way."""
@@ -416,7 +429,11 @@ class Simulation:
         rng = self.rng
         activations = NON_FINITE_ACTIVATIONS if rng.random() < self.non_finite_rate else rng.randbytes(8)
         token_count = self.token_counts.get(device_key) or rng.randint(1, 4)
-        payload = StepPayload(note_lengths=b"", labels=bytes(4 * token_count), plus=activations, minus=b"")
+        note_keys = derive_note_keys(activations) if self.has_note_keys else b""
+        payload = StepPayload(
+            note_lengths=b"", labels=bytes(4 * token_count), plus=activations, minus=b"", note_keys=note_keys
+        )
+        self.note_keys[hash_payload(payload)] = note_keys
         self.uploads[hash_payload(payload)] = (activations, ticket_version)
 
         def send_upload(delay_seconds):

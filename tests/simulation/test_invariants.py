@@ -152,8 +152,8 @@ def keep_computation_on_uncommitted_weights(monkeypatch):
 
 
 def ack_before_commit(monkeypatch):
-    async def collect_result(original, attempt):
-        result = await original(attempt)
+    async def collect_result(original, attempt, branch_tag):
+        result = await original(attempt, branch_tag)
         ledger = copy.deepcopy(attempt._state.ledger)
         ledger.apply_update(result.updates[LEDGER_PART])
         for step in attempt.computation.steps if attempt.computation else ():

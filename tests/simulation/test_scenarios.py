@@ -263,13 +263,13 @@ def test_new_member_serves_device_history_in_pages():
         await simulation.wait_until(lambda: member.is_serving)
         expected_numbers = [ack.step_number for ack in simulation.acks[1][2:]]
         await member.wait_until_current()
-        records, cursor = await member.history.read_device_steps(1, 2, None, 3)
+        steps, cursor = await member.history.read_device_steps(1, 2, None, 3)
         with pytest.raises(InvalidInputError, match="not a step of this device"):
             await member.history.read_device_steps(2, 0, cursor, 3)
-        step_numbers = records["step_number"].tolist()
+        step_numbers = steps.step_numbers.tolist()
         while cursor is not None:
-            records, cursor = await member.history.read_device_steps(1, 2, cursor, 3)
-            step_numbers[:0] = records["step_number"].tolist()
+            steps, cursor = await member.history.read_device_steps(1, 2, cursor, 3)
+            step_numbers[:0] = steps.step_numbers.tolist()
         assert step_numbers[: len(expected_numbers)] == expected_numbers
 
 

@@ -16,6 +16,7 @@ from splittune.protocol.messages import (
     BeginRequest,
     Grant,
     HistoryPage,
+    HistoryRequest,
     JobDescription,
     Prediction,
     Refusal,
@@ -94,9 +95,17 @@ class RawDevice:
         self.chain_hash = extend_chain_hash(self.chain_hash, ack.seed, ack.scalar)
         return ack
 
-    def take_step(self) -> Ack:
+    def take_step(self, **changes: bytes) -> Ack:
         def attempt_step() -> Reply:
             reply = self.begin_step()
-            return self.submit_step(reply.ticket) if isinstance(reply, Grant) else reply
+            payload = self.build_payload(**changes)
+            return self.submit_step(reply.ticket, payload) if isinstance(reply, Grant) else reply
 
         return self.apply_ack(retry_refusals(attempt_step))
+
+    def read_note_keys(self) -> list[bytes] | None:
+        """Return those of the newest page of the history."""
+        request = HistoryRequest(job_id=self.settings.job_id, after_sequence=0, includes_note_keys=True)
+        page = retry_refusals(lambda: self.send_message("/v1/history", request))
+        assert isinstance(page, HistoryPage), page
+        return page.note_keys

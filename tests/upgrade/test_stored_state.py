@@ -92,6 +92,14 @@ def test_stopped_pool_and_its_devices_continue(deployment, release, signal_numbe
     deployment.pool.upgrade_servers(signal.SIGKILL)
     assert_same_state(trained_backup, deployment.create_backup(CURRENT, "restarted"))
 
+    if release == "0.3.1":  # It would take the tagged rows for damage, and report too few steps.
+        deployment.pool.stop_servers(signal.SIGKILL)
+        server = deployment.pool.servers[0]
+        options = f"--data-directory={server.data_directory}", f"--member-id={server.member_id}"
+        output_option = f"--output-file={deployment.directory / 'report.json'}"
+        command = [*released, "inspect-log", deployment.job_options[0], *options, output_option]
+        assert "format_version=3" in subprocess.run(command, capture_output=True, text=True).stderr
+
 
 def test_released_backup_restores_and_takes_the_same_next_step(deployment):
     released, directory = deployment.released, deployment.directory

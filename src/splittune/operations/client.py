@@ -40,6 +40,7 @@ from splittune.protocol.operator import (
 )
 from splittune.protocol.status import JobState, PoolStatus
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
+from splittune.protocol.stored_steps import StoredSteps
 
 _ROLLBACK_POLL_SECONDS = 0.2
 _Reply = TypeVar("_Reply")
@@ -207,10 +208,10 @@ class OperatorClient:
                 break
         return np.concatenate(pages)
 
-    def read_available_steps(self, first_step_number: int, count: int) -> StepRecords:
-        """Return the records of one page, without those that no reachable server holds."""
-        query = urlencode({"first_step_number": first_step_number, "count": count, "skip_missing": "true"})
-        return np.frombuffer(self._send_request("GET", f"/steps?{query}"), STEP_RECORD_DTYPE)
+    def read_stored_steps(self, first_step_number: int, count: int) -> StoredSteps:
+        """Return the steps of one page, without those that no reachable server holds."""
+        query = urlencode({"first_step_number": first_step_number, "count": count})
+        return StoredSteps.decode(self._send_request("GET", f"/stored-steps?{query}"))
 
     def read_device_acks(self, device_id: str) -> list[Ack]:
         """Return all of a device's acks in ascending sequence."""

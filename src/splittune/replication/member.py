@@ -104,7 +104,6 @@ class Member:
         disk = MonitoredDisk(disk, info.incarnation, write_timeout_seconds, signal)
         log = RoundLog(disk)
         self._history_files = HistoryFiles(disk)
-        self._step_commit_lock = asyncio.Lock()
         self._start_files = StartFiles(disk)
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
         self.history = StepHistory(self._history_files, self.ledger, peers, info, disk, self._has_all_copies)
@@ -524,14 +523,6 @@ class Member:
                 await self.history.flush_records()
             except OSError:  # The next round repeats the write and reports the failure.
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            await self._save_step_commit()
-
-    async def _save_step_commit(self) -> None:
-        """A server outside the pool has no log that shows the history of its records (journal/1004)."""
-        if self.history.is_verified.is_set() and not self._is_holder():
-            with suppress(OSError):  # A full disk must still truncate its log.
-                async with self._step_commit_lock:
-                    await self._history_files.write_step_commit(self._context.view.record.ancestry)
 
     async def _truncate_log_forever(self) -> None:
         await self.history.is_verified.wait()  # Otherwise the log may be the only copy of acked rounds.
@@ -542,7 +533,6 @@ class Member:
             record = self._context.view.record
             if not record.lacks_copies and truncated_at != (record.epoch, record.snapshot_version):
                 truncated_at = (record.epoch, record.snapshot_version)
-                await self._save_step_commit()
                 await self._context.committed_log.delete_obsolete_entries(record)
                 with suppress(OSError):
                     await self._context.spilled_tiles.delete_tiles_before(record.version)

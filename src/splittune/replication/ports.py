@@ -35,7 +35,7 @@ class Disk(Protocol):
         """Return up to size_bytes bytes; fewer at the end of the file and none if it is missing."""
 
     async def read_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
-        """Like `read` for each (name, offset, size_bytes). None of the files may have a pending write."""
+        """Like `read` for each (name, offset, size_bytes). It does not wait for pending writes."""
 
     async def read_linked(
         self, name: str, offset: int, size_bytes: int, find_next: Callable[[bytes], int | None]

@@ -78,19 +78,25 @@ class PoolReader:
         self, device_key: int, after_sequence: int, cursor: int | None, limit: int
     ) -> tuple[StepRecords, int | None]:
         await self._member.wait_until_current()
-        return await self._member.history.read_device_steps(device_key, after_sequence, cursor, limit)
+        steps, cursor = await self._member.history.read_device_steps(
+            device_key, after_sequence, cursor, limit
+        )
+        return steps.records, cursor
 
-    async def read_history(self, device_key: int, after_sequence: int, cursor: int | None) -> HistoryPage:
+    async def read_history(
+        self, device_key: int, after_sequence: int, cursor: int | None, *, includes_note_keys: bool = False
+    ) -> HistoryPage:
         await self._member.wait_until_current()
         # Nothing is awaited between here and the history's own lookup, so both read one session.
         [session] = self._member.ledger.get_sessions(np.array([device_key], np.uint64))
-        records, next_cursor = await self._member.history.read_device_steps(
+        steps, next_cursor = await self._member.history.read_device_steps(
             device_key, after_sequence, cursor, _HISTORY_PAGE_SIZE
         )
         return HistoryPage(
-            acks=[build_ack(self._job_id, record) for record in records],
+            acks=[build_ack(self._job_id, record) for record in steps.records],
             next_cursor=next_cursor,
             chain_hash=session["chain_hash"].tobytes() if cursor is None else None,
+            note_keys=steps.list_note_keys() if includes_note_keys else None,
         )
 
     def get_local_version(self) -> PoolVersion:

@@ -13,6 +13,7 @@ from splittune.operations.recovery.backup import verify_backup
 from splittune.protocol.control import SetAccessConfirmed, SetPaused, SetRevoked
 from tests.support.backups import load_state, load_tiles
 from tests.support.models import SAMPLE_NOTES
+from tests.support.raw_devices import RawDevice
 
 
 def run_backup(deployment, directory, *options):
@@ -69,6 +70,30 @@ def test_restored_pool_continues_as_if_it_had_not_stopped(create_deployment, tmp
     deployment.assert_promises_hold()
 
 
+def test_restored_pool_has_the_note_keys_and_tags_and_adds_more(deployment, tmp_path):
+    device, keys = (
+        RawDevice(deployment.job, deployment.pool.urls[1], "keyed"),
+        [b"1st note", b"", b"3rd note"],
+    )
+    for key in keys[:2]:
+        device.take_step(note_keys=key)
+    deployment.stop_devices(deployment.devices)
+    step_count = run_backup(deployment, tmp_path / "backup").step_count
+    device.connection.close()
+    with deployment.create_client() as client:
+        steps = client.read_stored_steps(1, step_count)
+        destroy_pool(deployment)
+        assert run_restore(deployment, tmp_path / "backup") == 0
+        deployment.start_servers()
+        client.execute_command(SetAccessConfirmed())
+        device.take_step(note_keys=keys[2])
+
+        assert client.read_stored_steps(1, step_count).encode() == steps.encode()
+        [new_tag] = client.read_stored_steps(step_count + 1, 1).extensions["branch_tag"]
+    assert steps.extensions["branch_tag"].all() and new_tag not in steps.extensions["branch_tag"]
+    assert device.read_note_keys() == keys
+
+
 def test_backup_under_load_is_consistent_and_a_later_device_keeps_its_list(deployment, tmp_path):
     def open_device(**options):
         credential = deployment.pool.secrets.issue_credential("handheld")
@@ -118,7 +143,7 @@ def test_restore_refuses_existing_data_and_damaged_backups(deployment, tmp_path,
     arguments = [f"--data-directory={tmp_path / 'new'}", "--etcd-prefix=/restored/"]
     assert_refused("already holds pool_id", arguments[0])
     assert_refused("is not empty", arguments[1])
-    for name in ("state.bin", "history.bin", "job/back.safetensors"):
+    for name in ("state.bin", "history.bin", "extensions.bin", "job/back.safetensors"):
         content = (backup_directory / name).read_bytes()
         (backup_directory / name).write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
         assert_refused(f"{name} is missing or damaged", *arguments)
@@ -127,7 +152,7 @@ def test_restore_refuses_existing_data_and_damaged_backups(deployment, tmp_path,
     manifest = json.loads(manifest_path.read_text())
     manifest_path.write_text(json.dumps(manifest | {"step_count": manifest["step_count"] ^ 1}))
     assert_refused("backup.json is damaged", *arguments)
-    manifest_path.write_text(json.dumps(json.loads(manifest_path.read_text()) | {"format_version": 2}))
+    manifest_path.write_text(json.dumps(json.loads(manifest_path.read_text()) | {"format_version": 3}))
     assert_refused("format_version", *arguments)
 
 

@@ -71,11 +71,11 @@ def test_lost_history_gives_a_warning_and_a_backup_that_states_the_gap(deploymen
 
 
 def test_reported_gap_does_not_excuse_steps_that_one_read_has_missed(deployment, tmp_path, monkeypatch):
-    read_available_steps, failed_reads = OperatorClient.read_available_steps, [True]
+    read_stored_steps, failed_reads = OperatorClient.read_stored_steps, [True]
 
     def read_without_holder(client, first_step_number, count):
-        records = read_available_steps(client, first_step_number, count)
-        return records[-1:] if failed_reads and failed_reads.pop() else records
+        steps = read_stored_steps(client, first_step_number, count)
+        return steps.take_steps([len(steps) - 1]) if failed_reads and failed_reads.pop() else steps
 
     with deployment.create_client() as client:
         deployment.wait_for_progress()
@@ -83,7 +83,7 @@ def test_reported_gap_does_not_excuse_steps_that_one_read_has_missed(deployment,
         for index in range(3):
             erase_second_and_third_steps(deployment, index)
         deployment.wait_until(lambda: "missing_history" in list_warning_kinds(client), "the warning")
-    monkeypatch.setattr(OperatorClient, "read_available_steps", read_without_holder)
+    monkeypatch.setattr(OperatorClient, "read_stored_steps", read_without_holder)
 
     assert run_backup(deployment, tmp_path / "backup").missing_step_ranges == [(2, 3)]
     assert not failed_reads

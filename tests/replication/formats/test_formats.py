@@ -7,15 +7,12 @@ import threading
 from contextlib import closing
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.formats import blob_file
 from splittune.replication.formats.blob_file import BlobFile, UnsupportedFormatError, write_blob_file
-from splittune.replication.formats.history_files import HistoryFiles
 from tests.simulation.ports import DiskImage, SimulatedDisk
 
 BLOBS = {"first": b"alpha" * 5, "empty": b"", "second": b"beta" * 9}
@@ -40,13 +37,6 @@ def disk(request, tmp_path):
 async def read_blobs(disk, name):
     file = await BlobFile.open(disk, name)
     return {key: blob for key in BLOBS if (blob := await file.read_blob(key)) is not None}
-
-
-def create_records(step_numbers):
-    data = random.Random(0).randbytes(len(step_numbers) * STEP_RECORD_DTYPE.itemsize)
-    records = np.frombuffer(data, STEP_RECORD_DTYPE).copy()
-    records["step_number"] = step_numbers
-    return records
 
 
 def test_disk_contract(disk):
@@ -144,49 +134,8 @@ def test_every_flipped_bit_and_torn_tail_is_detected(disk, write_blobs):
 def test_later_format_version_is_refused(disk, monkeypatch):
     with monkeypatch.context() as patch:
         encode_header = blob_file._encode_header
-        patch.setattr(blob_file, "_encode_header", lambda _, index: encode_header(3, index))
+        patch.setattr(blob_file, "_encode_header", lambda _, index: encode_header(4, index))
         asyncio.run(write_blob_file(disk, "file", BLOBS))
 
-    with pytest.raises(UnsupportedFormatError, match="format_version=3"):
+    with pytest.raises(UnsupportedFormatError, match="format_version=4"):
         asyncio.run(BlobFile.open(disk, "file"))
-
-
-def test_history_omits_gaps_and_damaged_records(disk, monkeypatch):
-    monkeypatch.setattr("splittune.replication.formats.history_files.SEGMENT_RECORD_COUNT", 8)
-    records = create_records([2, 3, 7, 8, 9, 10, 30])
-    files = HistoryFiles(disk)
-
-    async def check_history():
-        await files.write_records(records)
-        assert (await files.read_records(1, 40)).tobytes() == records.tobytes()
-        assert (await files.read_records(8, 2))["step_number"].tolist() == [8, 9]
-        assert await files.get_last_step_number() == 30
-        row = await disk.read("history-00000001", 0, STEP_RECORD_DTYPE.itemsize + 8)
-        for bit_index in range(8 * len(row)):
-            flipped = (int.from_bytes(row) ^ 1 << bit_index).to_bytes(len(row))
-            await disk.write("history-00000001", 0, [flipped])
-            assert (await files.read_records(8, 3))["step_number"].tolist() == [8, 10]
-
-    asyncio.run(check_history())
-
-
-def test_device_records_follow_links_up_to_a_damaged_record_or_another_file(disk, monkeypatch):
-    monkeypatch.setattr("splittune.replication.formats.history_files.SEGMENT_RECORD_COUNT", 16)
-    records = create_records(list(range(1, 33))).copy()
-    records["previous_step_number"] = [max(0, number - 3) for number in range(1, 33)]
-    files = HistoryFiles(disk)
-
-    async def read_step_numbers(step_number, max_count=100):
-        return (await files.read_device_records(step_number, max_count))["step_number"].tolist()
-
-    async def check_history():
-        assert await read_step_numbers(31) == []
-        await files.write_records(records)
-        assert await read_step_numbers(31) == [31, 28, 25, 22, 19]
-        assert await read_step_numbers(16) == [16, 13, 10, 7, 4, 1]
-        assert await read_step_numbers(16, max_count=2) == [16, 13]
-        link_offset = 9 * (STEP_RECORD_DTYPE.itemsize + 8) + 8
-        await disk.write("history-00000000", link_offset, [b"\x05"])
-        assert await read_step_numbers(16) == [16, 13]
-
-    asyncio.run(check_history())

@@ -44,7 +44,7 @@ def get_verdicts(ledger, *proposals):
 
 def commit_round(ledger, steps=(), commands=()):
     groups = group_steps("job", ledger.version, 0, steps, [StepScore(0.1, 2.0)] * len(steps))
-    ledger.apply_update(msgspec.msgpack.encode(build_ledger_update(groups, list(commands), ledger)))
+    ledger.apply_update(msgspec.msgpack.encode(build_ledger_update(groups, list(commands), ledger, 1)))
 
 
 def test_duplicate_stale_and_out_of_order_steps_are_dropped():
@@ -153,7 +153,7 @@ def test_stale_steps_are_numbered_first_and_belong_to_their_round_after_an_impor
         for group in group_steps("job", 1, rank, list(map(create_step, keys)), scores)
     ]
 
-    records = ledger.apply_update(msgspec.msgpack.encode(build_ledger_update(groups, [], ledger)))
+    records = ledger.apply_update(msgspec.msgpack.encode(build_ledger_update(groups, [], ledger, 1)))
     imported.import_state(ledger.export_state())
 
     fields = ["device_key", "member_rank", "scored_version", "staleness"]

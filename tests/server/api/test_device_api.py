@@ -48,6 +48,19 @@ def test_pass_marker_ends_the_payload_hash(create_device, size_bytes):
     assert ack.payload_hash == hash_payload(device.build_payload())[:-size_bytes] + marker
 
 
+def test_history_returns_the_committed_note_keys_on_request(create_device):
+    device, note_lengths = create_device(), np.array([1] * 8, "<u2").tobytes()
+    payload = device.build_payload(note_keys=b"only key")
+    assert device.take_step(note_keys=b"only key").payload_hash == hash_payload(payload)
+    assert hash_payload(payload) != hash_payload(msgspec.structs.replace(payload, note_keys=b"next key"))
+    device.take_step()
+    device.take_step(note_lengths=note_lengths, note_keys=bytes(range(64)))
+
+    assert device.read_note_keys() == [b"only key", b"", bytes(range(64))]
+    request = HistoryRequest(job_id=device.settings.job_id, after_sequence=0)
+    assert retry_refusals(lambda: device.send_message("/v1/history", request)).note_keys is None
+
+
 def test_retry_gets_original_ack_from_every_server_even_if_paused_and_stale(pool, operator, create_device):
     device, other = create_device(), create_device()
     grant = device.obtain_grant()

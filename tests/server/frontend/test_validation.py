@@ -40,6 +40,8 @@ def job_settings(tmp_path_factory):
         ({"plus": bytes(2 * 8 * 32)}, "plus has 512 bytes"),
         ({"minus": b""}, "minus has 0 bytes"),
         ({"pass_marker": bytes(16)}, "pass_marker has 16 bytes"),
+        ({"note_keys": bytes(7)}, "note_keys has 7 bytes"),
+        ({"note_keys": bytes(16)}, "8 for each of note_count=1 notes"),
         ({"unseen_token_count": 9}, "unseen_token_count=9"),
         ({"unseen_token_count": -1}, "unseen_token_count=-1"),
     ],

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from splittune.replication.formats import ancestry
 from splittune.replication.formats.round_log import parse_entry_names
 from tests.simulation.harness import Simulation
 from tests.simulation.lineage.test_histories import take_idle_snapshots
@@ -53,17 +54,47 @@ def test_running_server_refuses_a_directory_with_other_step_records(has_failed_p
     simulation.run(attach_disk)
 
 
-@pytest.mark.xfail(reason="a segment does not name its history (journal/0585)", strict=True)
-def test_server_neither_serves_nor_extends_a_segment_that_is_copied_into_its_directory():
+@pytest.mark.parametrize("has_forgotten_branches", [False, True])
+def test_server_serves_no_step_of_a_segment_that_is_copied_into_its_directory(
+    has_forgotten_branches, monkeypatch
+):
+    if has_forgotten_branches:
+        monkeypatch.setattr(ancestry, "MAX_RECENT_BRANCH_COUNT", 1)
     simulation = Simulation(2)
 
     async def copy_segment():
         segment = (await roll_back_and_continue(simulation))[SEGMENT_NAME]
+        if has_forgotten_branches:
+            simulation.kill_process("s0")
+            await simulation.wait_for_acks()
+            simulation.start_server("s0")
+            await simulation.wait_for_full_pool()
         disk, step_count = simulation.disks["s2"], simulation.record.step_count
+        own_rows = disk.files[SEGMENT_NAME][: len(segment)]
+        assert own_rows != segment
         disk.files[SEGMENT_NAME] = segment
         await simulation.wait_for_acks()
 
         histories = [await p.member.history.read_steps(1, step_count) for p in simulation.processes.values()]
-        assert (len({h.tobytes() for h in histories}), disk.files[SEGMENT_NAME] == segment) == (1, True)
+        assert len({history.tobytes() for history in histories}) == 1
+        assert disk.files[SEGMENT_NAME].startswith(own_rows)
+
+    simulation.run(copy_segment)
+
+
+def test_device_receives_no_step_of_a_segment_that_is_copied_into_a_directory():
+    simulation = Simulation(2)
+
+    async def copy_segment():
+        segment = (await roll_back_and_continue(simulation))[SEGMENT_NAME]
+        await become_idle(simulation)
+        history, disk = simulation.processes["s2"].member.history, simulation.disks["s2"]
+        records = await history.read_steps(1, simulation.record.step_count)
+        own_segment = disk.files[SEGMENT_NAME]
+
+        for key in set(records["device_key"].tolist()):
+            disk.files[SEGMENT_NAME] = segment + own_segment[len(segment) :]
+            steps, _ = await history.read_device_steps(key, 0, None, len(records))
+            assert steps.records.tobytes() == records[records["device_key"] == key].tobytes()
 
     simulation.run(copy_segment)

@@ -94,11 +94,11 @@ def test_server_joins_without_the_history_only_if_three_members_in_two_zones_hol
 def test_permanent_gap_neither_blocks_a_join_nor_repeats_the_copy(monkeypatch):
     monkeypatch.setattr(history_store, "CHUNK_RECORD_COUNT", 8)
     simulation = Simulation(42)
-    written_numbers, write_records = [], HistoryFiles.write_records
+    written_numbers, write_steps = [], HistoryFiles.write_steps
 
-    async def record_write(files, records):
-        written_numbers.extend(records["step_number"].tolist())
-        await write_records(files, records)
+    async def record_write(files, steps):
+        written_numbers.extend(steps.step_numbers.tolist())
+        await write_steps(files, steps)
 
     def have_gap():
         return all(
@@ -115,7 +115,7 @@ def test_permanent_gap_neither_blocks_a_join_nor_repeats_the_copy(monkeypatch):
         await simulation.wait_until(lambda: get_state(simulation, "s0") == "serving" and have_gap(), 10)
         await simulation.wait_for_acks(10)
 
-        monkeypatch.setattr(HistoryFiles, "write_records", record_write)
+        monkeypatch.setattr(HistoryFiles, "write_steps", record_write)
         restart_pool(simulation)
         await simulation.wait_for_acks()
         assert have_gap() and min(written_numbers) > 16

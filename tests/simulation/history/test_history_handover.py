@@ -310,17 +310,17 @@ def test_signal_to_the_remaining_servers_ends_a_stop_in_turn_without_moving_the_
 
 def test_stop_in_turn_writes_no_step_twice_to_one_disk(monkeypatch):
     simulation = Simulation(82, server_count=10, device_count=16)
-    write_counts, write_records = Counter(), HistoryFiles.write_records
+    write_counts, write_steps = Counter(), HistoryFiles.write_steps
 
-    async def count_and_write(files, records):
-        write_counts.update((files, int(number)) for number in records["step_number"])
-        await write_records(files, records)
+    async def count_and_write(files, steps):
+        write_counts.update((files, int(number)) for number in steps.step_numbers)
+        await write_steps(files, steps)
 
     @run_after_warm_up(simulation)
     async def stop_in_turn():
         await fill_segments(simulation, monkeypatch, 20)
         monkeypatch.setattr(history_handover, "_POOL_STOP_TIMEOUT_SECONDS", 5.0)
-        monkeypatch.setattr(HistoryFiles, "write_records", count_and_write)
+        monkeypatch.setattr(HistoryFiles, "write_steps", count_and_write)
         for name in simulation.names:
             await stop_servers(simulation, [name])
         assert set(write_counts.values()) == {1}

@@ -58,7 +58,7 @@ async def check_device_histories(simulation):
         await member.wait_until_current()
         while not pages or cursor:
             page, cursor = await member.history.read_device_steps(key, 0, cursor, 7)
-            pages.insert(0, page)
+            pages.insert(0, page.records)
         assert [build_ack(JOB_ID, record) for record in np.concatenate(pages)][
             : len(expected_acks)
         ] == expected_acks

@@ -136,12 +136,7 @@ def test_disk_of_another_history_supplies_no_step_while_no_peer_can_compare_it(h
         (False, 0, False),
         (False, 1, False),
         (False, 2, False),
-        pytest.param(
-            False,
-            3,
-            False,
-            marks=pytest.mark.xfail(reason="the evidence is in the gap too (journal/1004)", strict=True),
-        ),
+        (False, 3, False),
     ],
 )
 def test_disk_of_another_history_fills_no_gap_of_the_pool(has_log, later_step_count, has_left):
@@ -197,5 +192,5 @@ def test_ledger_contradicts_no_record_of_its_own_history():
         member = simulation.processes["s0"].member
         for _ in range(10):
             await simulation.wait_for_acks(1)
-            records = await member.history.read_steps(1, member.ledger.step_count)
-            assert not len(member.ledger.find_foreign_records(records))
+            steps = await member.history.read_stored_steps(1, member.ledger.step_count)
+            assert len(steps) and not len(member.ledger.find_foreign_steps(steps))

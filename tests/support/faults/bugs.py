@@ -61,9 +61,9 @@ def _replace_one_computation(injector: Injector, min_step_count: int = 1):
             return await compute_faulty_steps(compute_correct_steps, trainer, list(payloads), emit_gradient)
 
         @wrap_function(RoundAttempt, "collect_result")
-        async def collect_result(original, attempt):
+        async def collect_result(original, attempt, branch_tag):
             nonlocal is_persisted
-            result = await original(attempt)
+            result = await original(attempt, branch_tag)
             payload = faulty_payloads.pop(attempt.channel.version, None)
             if attempt.computation and attempt.computation.steps[0].payload is payload:
                 is_persisted = True
@@ -123,8 +123,8 @@ def ack_before_fsync(injector: Injector, has_next_grant: bool = False) -> None:
         return has_next_grant
 
     @wrap_function(RoundAttempt, "collect_result")
-    async def collect_result(original, attempt):
-        result = await original(attempt)
+    async def collect_result(original, attempt, branch_tag):
+        result = await original(attempt, branch_tag)
         if not attempt.computation or injector.faults.crash_point != "before_fsync":
             return result
         ledger, step = copy.deepcopy(attempt._state.ledger), attempt.computation.steps[0]

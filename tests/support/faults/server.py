@@ -165,8 +165,8 @@ def inject_round_faults(injector: Injector) -> None:
         return injector.faults.has_permanent_backlog or original(scheduler, round_count)
 
     @wrap_function(RoundAttempt, "collect_result")
-    async def collect_result(original, attempt):
-        result = await original(attempt)
+    async def collect_result(original, attempt, branch_tag):
+        result = await original(attempt, branch_tag)
         if attempt.plan.arithmetics:  # Only in the first round of an epoch.
             injector.crash_at("during_regrouping")
         if injector.faults.crash_point == "during_overlap" and attempt.computation:

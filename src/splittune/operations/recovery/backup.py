@@ -6,6 +6,8 @@
 | `job/`               | The job directory, including its secrets                    |
 | `state.bin`          | Weights, optimizer state and ledger (`replication.state_export`) |
 | `history.bin`        | The pool's steps to step_count, as `STEP_RECORD_DTYPE` rows |
+| `extensions.bin`     | An `EXTENSION_DTYPE` row for each; since format version 2   |
+| `note-keys.bin`      | Their note keys; since format version 2                     |
 | `pinned.safetensors` | The pinned checkpoint, if there is one                      |
 """
 
@@ -33,21 +35,21 @@ from splittune.operations.client import (
 from splittune.operations.downloads import download_file
 from splittune.operations.enrollment import read_enrolled_device_ids
 from splittune.operations.job_comparison import compare_job_files, compare_job_settings
-from splittune.protocol.operator import MAX_STEP_RECORDS_PER_REQUEST
 from splittune.protocol.status import HeldoutPoint, WarningKind, count_missing_steps
+from splittune.protocol.stored_steps import MAX_STORED_STEPS_PER_REQUEST
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
 from splittune.replication.recovery.state_export import verify_state
 
 MANIFEST_NAME = "backup.json"
 JOB_NAME = "job"
 STATE_NAME = "state.bin"
-HISTORY_NAME = "history.bin"
+HISTORY_NAMES = "history.bin", "extensions.bin", "note-keys.bin"  # See `StoredSteps.list_contents`.
 PINNED_NAME = "pinned.safetensors"
 _RETRY_SECONDS = 0.5
 
 
 class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     job_id: str
     version: int
     step_count: int
@@ -92,9 +94,7 @@ def create_backup(job: JobDirectory, client: OperatorClient, output_directory: P
                 pinned = header.pinned_checkpoint
             if not pinned:
                 path.unlink()
-        missing_step_ranges = _download_history(
-            client, header.step_count, directory / HISTORY_NAME, client.timeout_seconds
-        )
+        missing_step_ranges = _download_history(client, header.step_count, directory, client.timeout_seconds)
         heldout_curve = client.get_status().health.heldout_curve
         shutil.copytree(job.path, directory / JOB_NAME)
         _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client, client.credential)
@@ -159,31 +159,33 @@ def _verify_job(job: JobDirectory, credential: Credential) -> None:
 
 
 def _download_history(
-    client: OperatorClient, step_count: int, path: Path, timeout_seconds: float
+    client: OperatorClient, step_count: int, directory: Path, timeout_seconds: float
 ) -> list[StepRange]:
     """Write steps 1 to step_count, and return the inclusive ranges that the pool lacks."""
     gaps: list[StepRange] = []
     missing_count = surveyed_count = 0
-    with path.open("wb") as file:
-        for first_step_number in range(1, step_count + 1, MAX_STEP_RECORDS_PER_REQUEST):
-            count = min(MAX_STEP_RECORDS_PER_REQUEST, step_count + 1 - first_step_number)
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context((directory / name).open("wb")) for name in HISTORY_NAMES]
+        for first_step_number in range(1, step_count + 1, MAX_STORED_STEPS_PER_REQUEST):
+            count = min(MAX_STORED_STEPS_PER_REQUEST, step_count + 1 - first_step_number)
             deadline = time.monotonic() + timeout_seconds
             # A read also omits the steps of a holder that is restarting, or whose answer was lost.
-            while len(records := client.read_available_steps(first_step_number, count)) < count:
-                total_count = missing_count + count - len(records)
+            while len(steps := client.read_stored_steps(first_step_number, count)) < count:
+                total_count = missing_count + count - len(steps)
                 if total_count <= surveyed_count or total_count <= count_missing_steps(client.get_status()):
                     break
                 if time.monotonic() > deadline:  # A server with a read-only disk surveys only on request.
                     if total_count <= (surveyed_count := client.get_history_holders().missing_step_count):
                         break
                     raise OperatorUnavailableError(
-                        f"the pool sent only {len(records)} of {count=} steps from {first_step_number=} "
+                        f"the pool sent only {len(steps)} of {count=} steps from {first_step_number=} "
                         f"within {timeout_seconds=:g}, and does not report the others as lost"
                     )
                 time.sleep(_RETRY_SECONDS)
-            file.write(records.tobytes())
-            missing_count += count - len(records)
-            gaps += find_gaps((first_step_number, first_step_number + count - 1), records["step_number"])
+            for file, content in zip(files, steps.list_contents(), strict=True):
+                file.write(content)
+            missing_count += count - len(steps)
+            gaps += find_gaps((first_step_number, first_step_number + count - 1), steps.step_numbers)
     return list(HistoryCoverage(step_count).add_gaps(gaps).gaps)
 
 

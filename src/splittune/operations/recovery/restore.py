@@ -5,10 +5,11 @@ steps. The other servers start empty and copy it, as after any restart of a whol
 """
 
 import contextlib
+import io
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -20,7 +21,7 @@ from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.engine.codecs import build_state_update
 from splittune.job.settings import JobDirectory
 from splittune.operations.recovery.backup import (
-    HISTORY_NAME,
+    HISTORY_NAMES,
     JOB_NAME,
     MANIFEST_NAME,
     PINNED_NAME,
@@ -30,6 +31,7 @@ from splittune.operations.recovery.backup import (
 )
 from splittune.protocol.control import RecordRollback
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
+from splittune.protocol.stored_steps import EXTENSION_DTYPE, NOTE_KEY_DTYPE, StoredSteps
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.adapters.metadata.previous_pools import (
     PreviousPool,
@@ -39,7 +41,7 @@ from splittune.replication.adapters.metadata.previous_pools import (
 from splittune.replication.formats.ancestry import BRANCH_ID_BYTES, Ancestry
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.history_coverage import HistoryCoverage
-from splittune.replication.formats.history_files import SEGMENT_RECORD_COUNT, HistoryFiles
+from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.placement import HOLDER_COUNT
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
@@ -63,6 +65,7 @@ from splittune.server.services import CHECKPOINT_DIRECTORY_NAME
 from splittune.server.shared_settings import encode_shared_settings, store_shared_settings
 
 _EPOCH = 1
+_HISTORY_CHUNK_STEP_COUNT = 1 << 16
 
 
 async def restore_backup(
@@ -139,7 +142,7 @@ async def _fill_directory(
     ):
         await RoundLog(disk).write_pool_id(pool_id, header.job_id, header.base_digest)
         manifest = await _write_entries(RoundLog(disk), entry, backup_directory / STATE_NAME, member_id)
-        await _write_history(HistoryFiles(disk), backup_directory / HISTORY_NAME, backup)
+        await _write_history(HistoryFiles(disk), backup_directory, backup)
         save_heldout_points(directory, backup.heldout_curve)
         if (pinned := header.pinned_checkpoint) and not backup.is_pinned_checkpoint_missing:
             path = directory / CHECKPOINT_DIRECTORY_NAME / f"{pinned.sha256}.safetensors"
@@ -193,10 +196,24 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state_path: Path, membe
     return manifest
 
 
-async def _write_history(files: HistoryFiles, path: Path, backup: BackupManifest) -> None:
-    with path.open("rb") as file:
-        while chunk := file.read(SEGMENT_RECORD_COUNT * STEP_RECORD_DTYPE.itemsize):
-            await files.write_records(np.frombuffer(chunk, STEP_RECORD_DTYPE))
+def _read_history(directory: Path, backup: BackupManifest) -> Iterator[StoredSteps]:
+    """A backup of a release before 0.4.0 has only the first of HISTORY_NAMES."""
+    names = HISTORY_NAMES[:1] if backup.format_version == 1 else HISTORY_NAMES
+    with contextlib.ExitStack() as stack:
+        records_file, extensions_file, keys_file = (
+            stack.enter_context((directory / name).open("rb") if name in names else io.BytesIO())
+            for name in HISTORY_NAMES
+        )
+        while records := records_file.read(_HISTORY_CHUNK_STEP_COUNT * STEP_RECORD_DTYPE.itemsize):
+            extensions = extensions_file.read(_HISTORY_CHUNK_STEP_COUNT * EXTENSION_DTYPE.itemsize)
+            key_count = int(np.frombuffer(extensions, EXTENSION_DTYPE)["note_key_count"].sum())
+            note_keys = keys_file.read(key_count * NOTE_KEY_DTYPE.itemsize)
+            yield StoredSteps.from_bytes(records, extensions, note_keys)
+
+
+async def _write_history(files: HistoryFiles, directory: Path, backup: BackupManifest) -> None:
+    for steps in _read_history(directory, backup):
+        await files.write_steps(steps)
     await files.write_coverage(
         HistoryCoverage(backup.step_count).add_gaps(backup.missing_step_ranges), backup.step_count
     )

@@ -25,6 +25,11 @@ class CommitId(NamedTuple):
     branch_id: bytes = b""  # Empty for version 0, and for a commit of a release before 0.3.1.
     version: int = 0
 
+    @property
+    def branch_tag(self) -> int:
+        """32 bits of branch_id, which are stored with the commit's steps. Never 0, which means no tag."""
+        return int.from_bytes(self.branch_id[:4], "little") or 1
+
 
 class Ancestry(NamedTuple):
     branches: bytes  # Packed, oldest first. They may extend past version.

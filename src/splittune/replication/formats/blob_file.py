@@ -5,12 +5,13 @@ the index (a MessagePack map from name to offset, size and checksum), then the b
 unreadable blob reads as missing and leaves the others readable.
 
 In format version 2, which is written as a stream, the index follows the blobs, and the header's index only
-locates it.
+locates it. Version 3 has the layout of version 1; only a data directory's identity file has it.
 """
 
 import asyncio
 import struct
 from collections.abc import AsyncIterable, Collection, Mapping, Sequence
+from typing import Literal
 
 import msgspec
 import xxhash
@@ -19,7 +20,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.errors import SplittuneError
 from splittune.replication.ports import Disk, is_damage_error
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _MAGIC = b"SPLTBLOB"
 _PREFIX = struct.Struct("<8sII")
 _HEADER_SIZE_BYTES = _PREFIX.size + 16
@@ -51,11 +52,13 @@ async def compute_checksums(buffers: Sequence[Buffer]) -> list[bytes]:
     return compute_all() if is_small else await asyncio.to_thread(compute_all)
 
 
-async def write_blob_file(disk: Disk, name: str, blobs: Mapping[str, Buffer]) -> None:
+async def write_blob_file(
+    disk: Disk, name: str, blobs: Mapping[str, Buffer], format_version: Literal[1, 3] = 1
+) -> None:
     """Write blobs and return once they are durable."""
     index: _Index = {}
     await _extend_index(index, 0, blobs)
-    buffers = [_encode_header(1, msgspec.msgpack.encode(index)), *blobs.values()]
+    buffers = [_encode_header(format_version, msgspec.msgpack.encode(index)), *blobs.values()]
     try:
         await disk.write(name, 0, buffers)
     except OSError as error:
@@ -126,7 +129,8 @@ async def read_unless_damaged(disk: Disk, name: str, offset: int, size_bytes: in
 class BlobFile:
     """Reads the intact blobs of a file. A missing file, or one with a damaged index, has none."""
 
-    def __init__(self, disk: Disk, name: str, index: _Index, data_offset: int) -> None:
+    def __init__(self, disk: Disk, name: str, index: _Index, data_offset: int, format_version: int) -> None:
+        self.format_version = format_version  # 0 for a missing or damaged file.
         self._disk = disk
         self._name = name
         self._index = index
@@ -137,7 +141,7 @@ class BlobFile:
         async def read_range(offset: int, size_bytes: int) -> bytes:
             return await read_unless_damaged(disk, name, offset, size_bytes) or b""
 
-        empty_file = cls(disk, name, {}, 0)
+        empty_file = cls(disk, name, {}, 0, 0)
         header = await read_range(0, _HEADER_SIZE_BYTES)
         if len(header) < _HEADER_SIZE_BYTES:
             return empty_file
@@ -155,7 +159,9 @@ class BlobFile:
             encoded_index = await read_range(data_offset + offset, size_bytes)
             if compute_checksum(encoded_index) != checksum:
                 return empty_file
-        return cls(disk, name, msgspec.msgpack.decode(encoded_index, type=_Index), data_offset)
+        return cls(
+            disk, name, msgspec.msgpack.decode(encoded_index, type=_Index), data_offset, format_version
+        )
 
     @property
     def blob_names(self) -> Collection[str]:

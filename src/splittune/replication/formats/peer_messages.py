@@ -89,6 +89,7 @@ class StepGroup(msgspec.Struct, frozen=True, array_like=True):
     version_lag: int
     rows: bytes  # See `plan.group_steps`.
     observations: bytes  # See `encode_observations`.
+    note_keys: bytes  # Of all steps, in the order of rows.
 
 
 class MemberScores(msgspec.Struct, frozen=True, array_like=True):
@@ -120,6 +121,8 @@ class FetchOptimizerState(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 
 class FetchHistory(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    """Its answer, like those of `FetchDeviceHistory` and `CompareRecords`, is a `StoredSteps.encode`."""
+
     first_step_number: int
     count: int
 
@@ -143,9 +146,9 @@ class FetchManifest(msgspec.Struct, frozen=True, array_like=True, tag=20):
 
 
 class CompareRecords(msgspec.Struct, frozen=True, array_like=True, tag=21):
-    """Asks for those of some step records that the peer's ledger contradicts."""
+    """Asks for those of some steps that the peer's ledger contradicts."""
 
-    records: bytes
+    steps: bytes  # See `StoredSteps.encode`.
 
 
 HistoryQuery = FetchHistory | FetchDeviceHistory | FetchHistoryInventory | CompareRecords

@@ -268,6 +268,11 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         branch_id = compute_checksum(msgspec.msgpack.encode(origin))[:BRANCH_ID_BYTES]
         return self.ancestry.start_branch(branch_id, is_deliberate=is_deliberate)
 
+    def derive_next_branch_tag(self) -> int:
+        """Return the tag of the next round's steps. A branch that its commands start tags only later ones."""
+        branches = self.build_next_branches(is_rolled_back=bool(self.is_rolled_back))
+        return Ancestry(branches, self.version + 1).get_last_commit().branch_tag
+
     def check_not_fenced(self) -> None:
         if self.is_incomplete:
             raise PoolMismatchError("`splittune recover-metadata` was interrupted; repeat that command")

@@ -7,7 +7,7 @@ with the same pair holds each of its parts at the version from which that round 
 import re
 from collections.abc import AsyncIterable, Container, Iterable, Mapping
 from enum import StrEnum
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from splittune.common.buffers import Buffer
 from splittune.replication.formats.blob_file import (
@@ -20,6 +20,8 @@ from splittune.replication.ports import Disk
 
 _ENTRY_NAME = re.compile(r"(round|snapshot|optimizer)-(\d+)-(\d+)")
 _IDENTITY_NAME = "identity"
+# Of the identity file. Releases before 0.4.0 refuse it; they would take tagged history rows for damage.
+_DIRECTORY_FORMAT_VERSION: Final = 3
 _PARTIAL_PREFIX = "partial-"  # Of the file that is about to replace an entry.
 _PROBE_NAME = "probe"
 _PROBE_SIZE_BYTES = 1 << 16
@@ -147,7 +149,12 @@ class RoundLog:
 
     async def write_pool_id(self, pool_id: str, job_id: str, base_digest: bytes) -> None:
         blobs = {"pool_id": pool_id.encode(), "job_id": job_id.encode(), "base_digest": base_digest}
-        await write_blob_file(self._disk, _IDENTITY_NAME, blobs)
+        await write_blob_file(self._disk, _IDENTITY_NAME, blobs, _DIRECTORY_FORMAT_VERSION)
+
+    async def has_current_identity(self) -> bool:
+        """Return whether the identity file is intact and has this release's format version."""
+        file = await BlobFile.open(self._disk, _IDENTITY_NAME)
+        return file.format_version == _DIRECTORY_FORMAT_VERSION and await file.verify_blobs()
 
     async def sync_pool_id(self) -> None:
         await sync_blob_file(self._disk, _IDENTITY_NAME)

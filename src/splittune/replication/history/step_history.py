@@ -8,7 +8,7 @@ Once a segment is sealed, `history_repair` reduces it to three copies.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Collection
 
 import msgspec
 import numpy as np
@@ -17,6 +17,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.concurrency import run_all
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, get_parent_versions
+from splittune.protocol.stored_steps import StoredSteps
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
 from splittune.replication.formats.history_files import HistoryFiles
@@ -37,6 +38,7 @@ from splittune.replication.storage.monitored_disk import MonitoredDisk
 
 _LINKED_RECORD_COUNT = 256  # Writes to the file wait for this many random reads.
 _COMPARED_RECORD_COUNT = 64  # More than a damaged sector holds.
+_MAX_PAGE_KEY_COUNT = 1 << 17  # 1 MiB. It exceeds the number of keys that one step can have.
 _logger = logging.getLogger(__name__)
 
 
@@ -51,7 +53,7 @@ class StepHistory:
         has_all_copies: Callable[[], bool] = lambda: True,
     ) -> None:
         """has_all_copies returns `Member._has_all_copies`."""
-        self.store = HistoryStore(files)
+        self.store = HistoryStore(files, ledger.has_foreign_tag)
         # Set once this disk's records are known to be the pool's. Until then it sends and repairs none.
         self.is_verified = asyncio.Event()
         self.needs_backfill = asyncio.Event()
@@ -82,7 +84,7 @@ class StepHistory:
         if not (rounds := self._ledger.unflushed_rounds):
             return True
         return self._get_flushable_step_count() <= min(
-            self.flushed_step_count, int(rounds[0]["step_number"][0]) - 1
+            self.flushed_step_count, int(rounds[0].step_numbers[0]) - 1
         )
 
     def _get_flushable_step_count(self) -> int:
@@ -100,10 +102,10 @@ class StepHistory:
             if self.is_flushed:
                 return
             rounds, step_count = self._ledger.unflushed_rounds, self._get_flushable_step_count()
-            if content := b"".join(r.tobytes() for r in rounds if r["step_number"][-1] <= step_count):
-                await self.store.append_records(np.frombuffer(content, STEP_RECORD_DTYPE))
+            if flushable_rounds := [steps for steps in rounds if steps.step_numbers[-1] <= step_count]:
+                await self.store.append_steps(StoredSteps.concatenate(flushable_rounds))
             self.flushed_step_count = step_count
-            while rounds and rounds[0]["step_number"][-1] <= step_count:
+            while rounds and rounds[0].step_numbers[-1] <= step_count:
                 rounds.popleft()
             if self.store.coverage.checked_count < step_count:
                 self.needs_backfill.set()
@@ -116,30 +118,30 @@ class StepHistory:
         Raises DivergedStepsError if the peer has other records with the same step numbers.
         """
         first = max(1, await files.get_last_step_number() - _COMPARED_RECORD_COUNT + 1)
-        if not len(records := await files.read_records(first, _COMPARED_RECORD_COUNT)):
+        if not len(steps := await files.read_steps(first, _COMPARED_RECORD_COUNT)):
             return True
-        last_record, answered_peers = records[-1:], set()
-        step_number = int(last_record["step_number"][0])
+        step_number, answered_peers = int(steps.step_numbers[-1]), set()
+        last_step = steps.select_steps(steps.step_numbers == step_number)
         async with contextlib.aclosing(
             self._query_peers(FetchHistory(step_number, 1), step_number)
         ) as answers:
             async for peer, answer in answers:
                 if not len(answer):
                     answered_peers.add(peer)
-                elif answer.tobytes() == last_record.tobytes():
+                elif answer.encode() == last_step.encode():
                     return True
                 else:
                     raise DivergedStepsError(step_number)
         is_absent = bool(answered_peers) and answered_peers.issuperset(self.list_current_peers())
         if not (is_absent and await accepts_absence()):
             return False
-        # The session table outlasts a loss of the history.
+        # The ledger outlasts a loss of the history.
         async with contextlib.aclosing(
-            self._query_peers(CompareRecords(records.tobytes()), step_number)
+            self._query_peers(CompareRecords(steps.encode()), step_number)
         ) as answers:
-            async for peer, foreign_records in answers:
-                if len(foreign_records):
-                    raise DivergedStepsError(int(foreign_records["step_number"][0]))
+            async for peer, foreign_steps in answers:
+                if len(foreign_steps):
+                    raise DivergedStepsError(int(foreign_steps.step_numbers[0]))
                 answered_peers.discard(peer)
         return not answered_peers
 
@@ -160,32 +162,34 @@ class StepHistory:
         """Return up to count consecutive committed records. Raises PoolUnavailableError on a gap."""
         count = max(0, min(count, self._ledger.step_count + 1 - first_step_number))
         records = await self.read_available_steps(first_step_number, count)
-        if len(records) < count:
-            raise PoolUnavailableError(
-                f"no reachable member holds {count - len(records)} of the {count} steps from "
-                f"step_number={first_step_number}"
-            )
+        _check_complete(first_step_number, count, len(records))
         return records
 
     async def read_available_steps(self, first_step_number: int, count: int) -> StepRecords:
         """Return the committed records of a range, without those that no reachable member holds."""
+        chunks = [steps.records.tobytes() async for steps in self._iterate_steps(first_step_number, count)]
+        return np.frombuffer(b"".join(chunks), STEP_RECORD_DTYPE)
+
+    async def read_stored_steps(self, first_step_number: int, count: int) -> StoredSteps:
+        """Like read_available_steps, with the note keys and tags."""
+        return StoredSteps.concatenate([s async for s in self._iterate_steps(first_step_number, count)])
+
+    async def _iterate_steps(self, first_step_number: int, count: int) -> AsyncIterator[StoredSteps]:
         if first_step_number < 1:
             raise InvalidInputError(f"first_step_number={first_step_number} must be at least 1")
         step_range = first_step_number, min(first_step_number + count - 1, self._ledger.step_count)
-        chunks = []
         for first, last in split_range(step_range, history_store.CHUNK_RECORD_COUNT):
             try:
-                if len(records := await self._read_local_steps((first, last))) <= last - first:
-                    records = await self.fetch_range((first, last))
+                if len(steps := await self._read_local_steps((first, last))) <= last - first:
+                    steps = await self.fetch_range((first, last))
             except OSError:
-                records = await self._collect_range((first, last))
-            chunks.append(records.tobytes())
-        return np.frombuffer(b"".join(chunks), STEP_RECORD_DTYPE)
+                steps = await self._collect_range((first, last))
+            yield steps
 
     async def read_device_steps(
         self, device_key: int, after_sequence: int, cursor: int | None, limit: int
-    ) -> tuple[StepRecords, int | None]:
-        """Return a device's newest records with sequence > after_sequence, in ascending order.
+    ) -> tuple[StoredSteps, int | None]:
+        """Return up to limit of a device's newest steps with sequence > after_sequence, in ascending order.
 
         The second result is the cursor of the next older page, or None after the oldest.
         """
@@ -194,42 +198,47 @@ class StepHistory:
             cursor = None if last_record is None else int(last_record["step_number"])
         elif cursor < 1:
             raise InvalidInputError(f"cursor={cursor} must be at least 1")
-        chunks, record_count = [], 0  # Newest first.
-        while cursor is not None and record_count < limit:
-            records = await self._read_linked_steps(cursor, min(limit - record_count, _LINKED_RECORD_COUNT))
-            if not len(records) or int(records[0]["device_key"]) != device_key:
+        chunks, step_count, key_count = [], 0, 0  # Newest first.
+        while cursor is not None and step_count < limit and key_count <= _MAX_PAGE_KEY_COUNT:
+            steps = await self._read_linked_steps(cursor, min(limit - step_count, _LINKED_RECORD_COUNT))
+            if not len(steps) or int(steps.records[0]["device_key"]) != device_key:
                 raise InvalidInputError(f"cursor={cursor} is not a step of this device")
-            chunks.append(records[records["sequence"] > after_sequence].tobytes())
-            record_count += len(records)
-            is_oldest = int(records[-1]["sequence"]) <= max(0, after_sequence) + 1
-            cursor = None if is_oldest else int(records[-1]["previous_step_number"])
-        return np.frombuffer(b"".join(chunks), STEP_RECORD_DTYPE)[::-1].copy(), cursor
+            fits_page = key_count + steps.compute_key_boundaries()[1:] <= _MAX_PAGE_KEY_COUNT
+            step_count, key_count = step_count + len(steps), key_count + len(steps.note_keys)
+            chunks.append(steps.select_steps(fits_page & (steps.records["sequence"] > after_sequence)))
+            for record in steps.records[fits_page][-1:]:
+                is_oldest = int(record["sequence"]) <= max(0, after_sequence) + 1
+                cursor = None if is_oldest else int(record["previous_step_number"])
+        page = StoredSteps.concatenate(chunks)
+        return page.take_steps(np.arange(len(page))[::-1]), cursor
 
-    async def fetch_range(self, step_range: StepRange) -> StepRecords:
-        """Return the records that any reachable server has of a range within one segment.
+    async def fetch_range(self, step_range: StepRange) -> StoredSteps:
+        """Return the steps that any reachable server has of a range within one segment.
 
         If this server keeps that segment, they are durable on its disk afterwards.
         """
-        records = await self._collect_range(step_range)
+        steps = await self._collect_range(step_range)
         if self.store.is_kept(step_range[0]):
-            await self.store.repair_range(step_range, records)
-        return records
+            await self.store.repair_range(step_range, steps)
+        return steps
 
-    async def _collect_range(self, step_range: StepRange) -> StepRecords:
+    async def _collect_range(self, step_range: StepRange) -> StoredSteps:
         """Like fetch_range, but it writes nothing, so it also works with a failed disk."""
-        records, count = np.zeros(0, STEP_RECORD_DTYPE), step_range[1] + 1 - step_range[0]
+        count = step_range[1] + 1 - step_range[0]
         try:
-            records = await self._read_local_steps(step_range)
-        except OSError as error:  # Writing the peers' records replaces an unreadable sector.
+            steps = await self._read_local_steps(step_range)
+        except OSError as error:  # Writing the peers' steps replaces an unreadable sector.
             _logger.warning("cannot read the step history: %s", error)
-            records = self._select_recent_records(step_range)
-        if len(records) < count:
+            steps = self._select_recent_steps(step_range)
+        if len(steps) < count:
             query = FetchHistory(step_range[0], count)
             async with contextlib.aclosing(self._query_peers(query, step_range[0])) as answers:
                 async for _, answer in answers:
-                    if len(records := _merge_records(records, answer)) == count:
+                    # The peer's ledger may not have reached these steps yet.
+                    answer = answer.select_steps(~self._ledger.has_foreign_tag(answer))
+                    if len(steps := _merge_steps(steps, answer)) == count:
                         break
-        return records
+        return steps
 
     async def survey_copies(self, segments_by_id: dict[str, list[int]] | None = None) -> HistorySurvey:
         """Ask every reachable server what it holds, and some to confirm the segments of segments_by_id."""
@@ -278,58 +287,74 @@ class StepHistory:
         match query:
             case FetchHistory(first, count):
                 parts = split_range((first, first + count - 1))
-                return b"".join([(await self._read_local_steps(part)).tobytes() for part in parts])
+                return StoredSteps.concatenate([await self._read_local_steps(p) for p in parts]).encode()
             case FetchDeviceHistory(step_number, max_count):
-                return (await self.store.files.read_device_records(step_number, max_count)).tobytes()
+                return (await self.store.files.read_device_steps(step_number, max_count)).encode()
             case CompareRecords(content):
-                return self._ledger.find_foreign_records(np.frombuffer(content, STEP_RECORD_DTYPE)).tobytes()
+                return self._ledger.find_foreign_steps(StoredSteps.decode(content)).encode()
             case FetchHistoryInventory(segments_to_confirm):
                 return msgspec.msgpack.encode(self.build_inventory(segments_to_confirm))
 
-    async def _read_local_steps(self, step_range: StepRange) -> StepRecords:
-        """Return the records of a range within one segment that are on this disk or in the ledger."""
-        recent_records = self._select_recent_records(step_range)  # A flush during the read discards them.
-        if len(records := await self.store.read_records(step_range)) > step_range[1] - step_range[0]:
-            return records
-        return _merge_records(records, recent_records) if len(recent_records) else records
+    async def _read_local_steps(self, step_range: StepRange) -> StoredSteps:
+        """Return the steps of a range within one segment that are on this disk or in the ledger."""
+        recent_steps = self._select_recent_steps(step_range)  # A flush during the read discards them.
+        if len(steps := await self.store.read_steps(step_range)) > step_range[1] - step_range[0]:
+            return steps
+        return _merge_steps(steps, recent_steps) if len(recent_steps) else steps
 
-    def _select_recent_records(self, step_range: StepRange) -> StepRecords:
-        """Return the records of a range that the ledger has in memory."""
-        rounds, (first, last) = self._ledger.unflushed_rounds or [self._ledger.last_records], step_range
-        content = b"".join(
-            r[(r["step_number"] >= first) & (r["step_number"] <= last)].tobytes() for r in rounds
+    def _select_recent_steps(self, step_range: StepRange) -> StoredSteps:
+        """Return the steps of a range that the ledger has in memory."""
+        rounds, (first, last) = self._ledger.unflushed_rounds or [self._ledger.last_steps], step_range
+        return StoredSteps.concatenate(
+            [r.select_steps((r.step_numbers >= first) & (r.step_numbers <= last)) for r in rounds]
         )
-        return np.frombuffer(content, STEP_RECORD_DTYPE)
 
-    async def _read_linked_steps(self, step_number: int, max_count: int) -> StepRecords:
+    async def _read_linked_steps(self, step_number: int, max_count: int) -> StoredSteps:
         """Return a committed step and some of its device's preceding ones, newest first."""
-        if step_number <= self._ledger.step_count and self.store.is_kept(step_number):
-            with contextlib.suppress(OSError):  # read_steps reports it.
-                if len(records := await self.store.files.read_device_records(step_number, max_count)):
-                    return records
+
+        def truncate_at_foreign_step(steps: StoredSteps) -> StoredSteps:
+            return steps.select_steps(~np.logical_or.accumulate(self._ledger.has_foreign_tag(steps)))
+
+        if step_number > self._ledger.step_count:
+            return StoredSteps.from_bytes()
+        if self.store.is_kept(step_number):
+            with contextlib.suppress(OSError):  # read_stored_steps reports it.
+                steps = await self.store.files.read_device_steps(step_number, max_count)
+                if len(steps := truncate_at_foreign_step(steps)):
+                    return steps
         elif step_number <= self.earlier_step_count:
             query = FetchDeviceHistory(step_number, max_count)
             async with contextlib.aclosing(self._query_peers(query, step_number)) as answers:
-                async for _, records in answers:
-                    if len(records):
-                        return records
-        return await self.read_steps(step_number, 1)
+                async for _, answer in answers:
+                    if len(steps := truncate_at_foreign_step(answer)):
+                        return steps
+        steps = await self.read_stored_steps(step_number, 1)
+        _check_complete(step_number, 1, len(steps))
+        return steps
 
     async def _query_peers(
         self, query: FetchHistory | FetchDeviceHistory | CompareRecords, step_number: int
-    ) -> AsyncGenerator[tuple[MemberInfo, StepRecords], None]:
-        """Yield each answering peer and its records, starting with the known holders of step_number."""
+    ) -> AsyncGenerator[tuple[MemberInfo, StoredSteps], None]:
+        """Yield each answering peer and its steps, starting with the known holders of step_number."""
         peers = [heartbeat.info for heartbeat in self._peers.get_heartbeats().values()]
         known_holders = self.survey.list_holders(step_number) if self.survey else []
         for group in ([p for p in peers if p in known_holders], [p for p in peers if p not in known_holders]):
             offset = step_number // history_store.CHUNK_RECORD_COUNT % max(1, len(group))  # Spreads the load.
             for peer in [*group[offset:], *group[:offset]]:
                 if (answer := await self._peers.send_request(peer, query)) is not None:
-                    yield peer, np.frombuffer(answer, STEP_RECORD_DTYPE)
+                    yield peer, StoredSteps.decode(answer)
 
 
-def _merge_records(first: StepRecords, second: StepRecords) -> StepRecords:
+def _check_complete(first_step_number: int, count: int, available_count: int) -> None:
+    if available_count < count:
+        raise PoolUnavailableError(
+            f"no reachable member holds {count - available_count} of the {count} steps from "
+            f"step_number={first_step_number}"
+        )
+
+
+def _merge_steps(first: StoredSteps, second: StoredSteps) -> StoredSteps:
     if not len(first):
         return second
-    records = np.frombuffer(first.tobytes() + second.tobytes(), STEP_RECORD_DTYPE)
-    return records.take(np.unique(records["step_number"], return_index=True)[1])
+    steps = StoredSteps.concatenate([first, second])
+    return steps.take_steps(np.unique(steps.step_numbers, return_index=True)[1])

@@ -5,11 +5,12 @@ coverage never claims a record that a failed or interrupted write may have lost.
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import numpy as np
+import numpy.typing as npt
 
-from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
+from splittune.protocol.stored_steps import StoredSteps
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
 from splittune.replication.formats.history_files import (
     HistoryFiles,
@@ -22,8 +23,12 @@ CHUNK_RECORD_COUNT = 1 << 14  # The unit of copying and scrubbing.
 
 
 class HistoryStore:
-    def __init__(self, files: HistoryFiles) -> None:
+    def __init__(
+        self, files: HistoryFiles, is_foreign: Callable[[StoredSteps], npt.NDArray[np.bool_]]
+    ) -> None:
+        """The steps that is_foreign selects are of another history, and count as missing."""
         self.files = files
+        self._is_foreign = is_foreign
         self.coverage = HistoryCoverage()
         self.kept_segments: set[int] = set()
         self.verified_segments: set[int] = set()  # Reread completely since this process last wrote to them.
@@ -43,6 +48,7 @@ class HistoryStore:
         self.coverage = HistoryCoverage(coverage.checked_count).add_gaps(
             part for gap in coverage.gaps for part in split_range(gap) if self.is_kept(part[0])
         )
+        self._add_gaps(list(map(get_segment_range, await self.files.list_incomplete_segments())))
         self._saved_member_step_count = await self.files.read_member_step_count()
         self.member_step_count = min(self._saved_member_step_count, coverage.checked_count)
 
@@ -68,38 +74,38 @@ class HistoryStore:
         has_gap = any(last > step_count for _, last in self.coverage.gaps[-1:])
         return not has_gap and (keeps_all or self.kept_segments.issuperset(indexes))
 
-    async def read_records(self, step_range: StepRange) -> StepRecords:
-        """Return the intact records of a range within one segment, and note a gap for each other one."""
+    async def read_steps(self, step_range: StepRange) -> StoredSteps:
+        """Return the pool's intact steps of a range within one segment, and note a gap for each other one."""
         first, last = step_range
-        checked_count, records = self.coverage.checked_count, np.zeros(0, STEP_RECORD_DTYPE)
+        checked_count, steps = self.coverage.checked_count, StoredSteps.from_bytes()
         try:
             if self.is_kept(first):
-                records = await self.files.read_records(first, last + 1 - first)
+                steps = await self.files.read_steps(first, last + 1 - first)
         except OSError:
             self._add_gaps([step_range])
             raise
-        if len(records) <= last - first:
-            gaps = find_gaps(step_range, records["step_number"])
+        if len(steps := steps.select_steps(~self._is_foreign(steps))) <= last - first:
+            gaps = find_gaps(step_range, steps.step_numbers)
             self._add_gaps([(start, min(end, checked_count)) for start, end in gaps])
-        return records
+        return steps
 
-    async def append_records(self, records: StepRecords) -> None:
-        """Make consecutive records durable."""
-        step_range = int(records[0]["step_number"]), int(records[-1]["step_number"])
+    async def append_steps(self, steps: StoredSteps) -> None:
+        """Make consecutive steps durable."""
+        step_range = int(steps.step_numbers[0]), int(steps.step_numbers[-1])
         async with self._write_lock:
             for first, _ in split_range(step_range):
                 await self._keep_segment(get_segment_index(first))
-            await self._write_records(records)
+            await self._write_steps(steps)
             self.coverage = self.coverage.replace_range(step_range, [])
 
-    async def repair_range(self, step_range: StepRange, records: StepRecords) -> None:
-        """Make durable the available records of a range within one segment, if that segment is kept."""
-        numbers = records["step_number"]
+    async def repair_range(self, step_range: StepRange, steps: StoredSteps) -> None:
+        """Make durable the available steps of a range within one segment, if that segment is kept."""
+        numbers = steps.step_numbers
         async with self._write_lock:
             if self.is_kept(step_range[0]):
-                # A readable record may be only in the page cache, after a failed sync or a crash before one.
+                # A readable step may be only in the page cache, after a failed sync or a crash before one.
                 # Another sync alone would not write it, because a failed write-back leaves its page clean.
-                await self._write_records(records[~self.coverage.contains_steps(numbers)])
+                await self._write_steps(steps.select_steps(~self.coverage.contains_steps(numbers)))
                 self.coverage = self.coverage.replace_range(step_range, find_gaps(step_range, numbers))
 
     def skip_segments(self, segment_count: int) -> None:
@@ -145,15 +151,15 @@ class HistoryStore:
             self._segment_count = max(self._segment_count, index + 1)
             self._add_gaps([get_segment_range(index)])
 
-    async def _write_records(self, records: StepRecords) -> None:
-        """Store records, or leave them outside the coverage and the saved one. Needs _write_lock."""
-        if not len(records):
+    async def _write_steps(self, steps: StoredSteps) -> None:
+        """Store steps, or leave them outside the coverage and the saved one. Needs _write_lock."""
+        if not len(steps):
             return
-        step_range = int(records[0]["step_number"]), int(records[-1]["step_number"])
+        step_range = int(steps.step_numbers[0]), int(steps.step_numbers[-1])
         self.verified_segments.difference_update(map(get_segment_index, step_range))
         try:
             await self._save_gap(step_range)
-            await self.files.write_records(records)
+            await self.files.write_steps(steps)
         except BaseException:  # A cancelled write has an unknown outcome too.
             self._add_gaps([step_range])
             raise

@@ -119,7 +119,7 @@ async def has_ancestor_round(log: RoundLog, record: PoolRecord, min_step_count: 
 async def may_contain_last_step(record: PoolRecord, log: RoundLog, history_files: HistoryFiles) -> bool:
     """Return False if log has the round of its disk's last step, but only as one that record lacks.
 
-    Raises DivergedStepsError if record lacks the commit that `HistoryFiles.write_step_commit` has stored.
+    Raises DivergedStepsError if record lacks the commit of `HistoryFiles.read_step_commit`.
     """
     step_number = await history_files.get_last_step_number()
     if (commit := await history_files.read_step_commit()) and not record.ancestry.contains_commit(commit):

@@ -299,9 +299,10 @@ class HistoryRepair:
                 await self._reread_segment(segment, _SCRUB_INTERVAL_SECONDS)
 
     async def _reread_segment(self, segment: int, interval_seconds: float) -> None:
-        """Turn damaged records into gaps."""
+        """Turn damaged and foreign steps into gaps."""
         store, (first, last) = self._store, get_segment_range(segment)
-        checked_count, is_reread = store.coverage.checked_count, True
+        checked_count = store.coverage.checked_count
+        is_reread = last <= self._context.replica.ledger.step_count  # Otherwise some tags are unknown.
         for chunk in split_range((first, min(last, checked_count)), history_store.CHUNK_RECORD_COUNT):
             await asyncio.sleep(interval_seconds)
             if self._context.disk.error:
@@ -309,7 +310,7 @@ class HistoryRepair:
             try:
                 if chunk[0] == first:
                     await store.files.evict_segment(segment)
-                await store.read_records(chunk)
+                await store.read_steps(chunk)
             except OSError as error:
                 _logger.warning("cannot scrub the step history: %s", error)
                 is_reread = False

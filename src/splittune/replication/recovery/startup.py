@@ -97,7 +97,7 @@ async def open_pool(
         record = msgspec.structs.replace(record, base_digest=base_digest)
         if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
             return await open_pool(job_id, base_digest, metadata, log, history_files)
-    if disk_pool_id is None or await log.read_job() is None:
+    if disk_pool_id is None or not await log.has_current_identity():
         await log.write_pool_id(record.pool_id, job_id, base_digest)
     elif not entries:  # The previous process may have ended between its write and its sync.
         await log.sync_pool_id()

@@ -80,7 +80,7 @@ class RoundAttempt:
             await self._receive_plan()
         await run_all([self._send_gradients(), self._reduce_tiles(), self._stage_tiles()])
 
-    async def collect_result(self) -> RoundResult:
+    async def collect_result(self, branch_tag: int) -> RoundResult:
         """Call it once the parent is applied, beside `exchange_tiles`. Raises RoundAbortedError."""
         state, channel = self._state, self.channel
         digest = await state.activity.track_operation(state.trainer.compute_digest())
@@ -95,7 +95,7 @@ class RoundAttempt:
             digest, [s.state_digest for rank, s in zip(ranks, scores, strict=True) if rank != channel.rank]
         )
         update = build_ledger_update(
-            (group for s in scores for group in s.groups), plan.commands, state.ledger
+            (group for s in scores for group in s.groups), plan.commands, state.ledger, branch_tag
         )
         arithmetics = collapse_arithmetics(list(state.arithmetics))
         recorded_arithmetics = state.ledger.arithmetic_history.get_arithmetics(state.ledger.version)

@@ -12,6 +12,7 @@ from splittune.engine.interface import RoundProgress, StepScore
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.protocol.control import Command
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
+from splittune.protocol.messages import NOTE_KEY_SIZE_BYTES
 from splittune.protocol.step_records import is_uploaded
 from splittune.replication.formats.peer_messages import StepGroup
 from splittune.replication.interface import MemberSettings, PendingStep
@@ -40,6 +41,7 @@ _SCORE_DTYPE = np.dtype(
         ("loss", "<f4"),
         ("payload_hash", _HASH),
         ("chain_hash", _HASH),  # Including this step.
+        ("note_key_count", "<u2"),
     ]
 )
 _MAX_RECORDED_STALENESS = np.iinfo(np.uint16).max
@@ -220,15 +222,19 @@ def group_steps(
                 extend_chain_hash(
                     step.chain_hash, derive_seed(job_id, step.device_key, step.sequence), score.scalar
                 ),
+                len(step.payload.note_keys) // NOTE_KEY_SIZE_BYTES,
             )
             for step, score in zip(lag_steps, lag_scores, strict=True)
         ]
         observations = encode_observations(lag_steps, lag_scores)
-        groups.append(StepGroup(rank, lag, np.array(rows, _SCORE_DTYPE).tobytes(), observations))
+        note_keys = b"".join([step.payload.note_keys for step in lag_steps])
+        groups.append(StepGroup(rank, lag, np.array(rows, _SCORE_DTYPE).tobytes(), observations, note_keys))
     return groups
 
 
-def build_ledger_update(groups: Iterable[StepGroup], commands: list[Command], ledger: Ledger) -> LedgerUpdate:
+def build_ledger_update(
+    groups: Iterable[StepGroup], commands: list[Command], ledger: Ledger, branch_tag: int
+) -> LedgerUpdate:
     """Number the steps of the round after ledger. Stale ones are first, so scored versions never decrease."""
     groups = sorted(groups, key=lambda group: (-group.version_lag, group.rank))
     scores = np.frombuffer(b"".join(group.rows for group in groups), _SCORE_DTYPE)
@@ -253,4 +259,7 @@ def build_ledger_update(groups: Iterable[StepGroup], commands: list[Command], le
         commands,
         observations=[group.observations for group in groups],
         generated_token_count=_sum_generated_tokens(scores),
+        branch_tag=branch_tag if len(scores) else 0,
+        note_key_counts=scores["note_key_count"].tobytes(),
+        note_keys=b"".join(group.note_keys for group in groups),
     )

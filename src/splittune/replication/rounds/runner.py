@@ -280,7 +280,7 @@ class EpochRunner:
             open_round.exchange.result()
             await asyncio.Future[NoReturn]()
 
-        result = asyncio.create_task(attempt.collect_result())
+        result = asyncio.create_task(attempt.collect_result(parent_record.derive_next_branch_tag()))
         try:
             record = await run_until_first(
                 commit.run(result), watch_exchange(), self._watch_lag(attempt.channel.version)

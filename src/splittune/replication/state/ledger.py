@@ -19,7 +19,10 @@ from splittune.protocol.control import Command, JobControl
 from splittune.protocol.identifiers import extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack, get_parent_versions
+from splittune.protocol.stored_steps import EXTENSION_DTYPE, NOTE_KEY_DTYPE, StoredSteps
 from splittune.replication.formats.blob_file import compute_checksum
+from splittune.replication.formats.history_files import compute_key_offsets
+from splittune.replication.state.branch_tags import BranchTags
 from splittune.replication.state.control_state import ControlState
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
@@ -38,6 +41,10 @@ class LedgerUpdate(msgspec.Struct, frozen=True):
     observations: list[bytes] = []  # Results of `encode_observations`, in the order of sessions.
     arithmetics: list[Arithmetic] = []  # See `collapse_arithmetics`. Empty if they have not changed.
     generated_token_count: int = 0  # Of the round's steps from rehearsal. Absent before release 0.3.1.
+    # The following are absent before release 0.4.0.
+    branch_tag: int = 0  # Of the round's steps.
+    note_key_counts: bytes = b""  # uint16, in the order of sessions.
+    note_keys: bytes = b""
 
 
 class _Summary(msgspec.Struct, kw_only=True):
@@ -55,6 +62,8 @@ class _State(msgspec.Struct, array_like=True):
     summary: _Summary
     sessions: memoryview
     statistics: bytes = b""  # Absent in release 0.1.0.
+    branch_tags: bytes = b""  # This and the next are absent before release 0.4.0.
+    last_steps: bytes = b""  # Sessions have neither keys nor tags.
 
 
 class Ledger:
@@ -67,14 +76,19 @@ class Ledger:
             site_steps_per_second=rules.site_steps_per_second,
             is_access_unconfirmed=not rules.is_confirmed,
         )
-        self.last_records: StepRecords = np.zeros(0, STEP_RECORD_DTYPE)  # Of the last round that had any.
+        self.last_steps = StoredSteps.from_bytes()  # Of the last round that had any.
         # Consecutive rounds that end with that one. `StepHistory` removes those that it has made durable.
-        self.unflushed_rounds: deque[StepRecords] = deque(maxlen=_MAX_UNFLUSHED_ROUND_COUNT)
+        self.unflushed_rounds: deque[StoredSteps] = deque(maxlen=_MAX_UNFLUSHED_ROUND_COUNT)
         self.statistics = TrainingStatistics()  # Lacks the rounds since the last `update_statistics`.
         self._unobserved_rounds: list[tuple[StepRecords, list[bytes]]] = []
         self._summary = _Summary(budget_changes=[(0, token_budget)])
         self._control = ControlState(msgspec.msgpack.encode(control, order="deterministic"))
         self._sessions = SessionTable()
+        self._branch_tags = BranchTags()
+
+    @property
+    def last_records(self) -> StepRecords:
+        return self.last_steps.records
 
     @property
     def control(self) -> JobControl:
@@ -136,9 +150,16 @@ class Ledger:
         record: np.void = np.frombuffer(self._sessions.get_session(device_key), STEP_RECORD_DTYPE, 1)[0]
         return record if record["sequence"] else None
 
-    def find_foreign_records(self, records: StepRecords) -> StepRecords:
-        """Return those of records that their devices' last steps prove to be of another history."""
-        records = records[records["step_number"] <= self.step_count]
+    def has_foreign_tag(self, steps: StoredSteps) -> npt.NDArray[np.bool_]:
+        """Return whether another history has committed each step. Unknown, and False, after step_count."""
+        is_foreign: npt.NDArray[np.bool_] = steps.step_numbers <= self.step_count
+        is_foreign &= steps.extensions["branch_tag"] != self._branch_tags.get_tags(steps.step_numbers)
+        return is_foreign
+
+    def find_foreign_steps(self, steps: StoredSteps) -> StoredSteps:
+        """Return the steps of another history. Their devices' last steps reveal some of the untagged ones."""
+        steps = steps.select_steps(steps.step_numbers <= self.step_count)
+        records = steps.records
         last = self.get_sessions(records["device_key"])["record"]
         is_equal = np.array([a.tobytes() == b.tobytes() for a, b in zip(records, last, strict=True)], bool)
         is_ancestor = np.where(
@@ -147,8 +168,7 @@ class Ledger:
             (last["sequence"] > records["sequence"])
             & (last["previous_step_number"] > records["step_number"]),
         )
-        foreign_records: StepRecords = records[~(is_equal | is_ancestor)]
-        return foreign_records
+        return steps.select_steps(self.has_foreign_tag(steps) | ~(is_equal | is_ancestor))
 
     def check_sequence(self, device_key: int, sequence: int, chain_hash: bytes) -> Ack | Rejection | None:
         """Return None for the device's next step, and the original ack for a retry of its last one.
@@ -183,8 +203,9 @@ class Ledger:
         summary.version += 1
         if len(records):
             self._sessions.store_sessions(sessions)
-            self.last_records = records
-            self.unflushed_rounds.append(records)
+            self._branch_tags.append_steps(summary.step_count + 1, update.branch_tag)
+            self.last_steps = self._build_steps(records, update)
+            self.unflushed_rounds.append(self.last_steps)
             self._unobserved_rounds.append((records, update.observations))
             summary.step_count += len(records)
             summary.token_count += int(records["token_count"].sum())
@@ -195,6 +216,18 @@ class Ledger:
         if self.control.token_budget != summary.budget_changes[-1][1]:
             summary.budget_changes.append((summary.version, self.control.token_budget))
         return records
+
+    def _build_steps(self, records: StepRecords, update: LedgerUpdate) -> StoredSteps:
+        """records directly follow last_steps."""
+        extensions, previous = np.zeros(len(records), EXTENSION_DTYPE), self.last_steps.extensions[-1:]
+        extensions["branch_tag"] = update.branch_tag
+        if update.note_keys:
+            extensions["note_key_count"] = np.frombuffer(update.note_key_counts, "<u2")
+        previous_end = int((previous["note_key_offset"] + previous["note_key_count"]).sum())
+        extensions["note_key_offset"] = compute_key_offsets(
+            self.step_count + 1, extensions["note_key_count"], previous_end
+        )
+        return StoredSteps(records, extensions, np.frombuffer(update.note_keys, NOTE_KEY_DTYPE))
 
     def update_statistics(self) -> None:
         """Add the applied rounds to statistics. A round whose addition fails is left out."""
@@ -209,6 +242,7 @@ class Ledger:
         self.update_statistics()
         summary = msgspec.structs.replace(self._summary, encoded_control=self._control.encode_control())
         state = _State(summary, self._sessions.get_bytes())
+        state.branch_tags, state.last_steps = self._branch_tags.content, self.last_steps.encode()
         with isolate_failure("exporting the training statistics"):
             state.statistics = self.statistics.export_state()
         return msgspec.msgpack.encode(state)
@@ -223,13 +257,20 @@ class Ledger:
         sessions = np.frombuffer(decoded.sessions, SESSION_DTYPE)
         self._sessions = SessionTable()
         self._sessions.store_sessions(sessions)
-        records = sessions["record"]
-        versions = get_parent_versions(records)
-        last_records = records[versions == versions.max(initial=0)]
-        self.last_records = last_records[np.argsort(last_records["step_number"])]
+        self._branch_tags = BranchTags(decoded.branch_tags)
+        self.last_steps = (
+            StoredSteps.decode(decoded.last_steps) if decoded.last_steps else _find_last_steps(sessions)
+        )
         self.unflushed_rounds.clear()
-        self.unflushed_rounds.extend([self.last_records] if len(records) else [])
+        self.unflushed_rounds.extend([self.last_steps] if len(sessions) else [])
 
     def compute_digest(self) -> bytes:
-        summary = msgspec.msgpack.encode(self._summary)
+        summary = msgspec.msgpack.encode(self._summary) + self._branch_tags.content
         return compute_checksum(summary + self._control.compute_digest() + self._sessions.compute_digest())
+
+
+def _find_last_steps(sessions: Sessions) -> StoredSteps:
+    """Return the last round of a state from before release 0.4.0."""
+    versions = get_parent_versions(sessions["record"])
+    records = sessions["record"][versions == versions.max(initial=0)]
+    return StoredSteps.from_bytes(records[np.argsort(records["step_number"])].tobytes())

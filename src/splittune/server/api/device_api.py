@@ -114,7 +114,12 @@ class DeviceApi:
         self._history_readers.add(caller.device_key)
         try:
             reader = self._services.reader
-            page = await reader.read_history(caller.device_key, message.after_sequence, message.cursor)
+            page = await reader.read_history(
+                caller.device_key,
+                message.after_sequence,
+                message.cursor,
+                includes_note_keys=message.includes_note_keys,
+            )
             await asyncio.sleep(len(page.acks) * len(self._history_readers) / _HISTORY_ACKS_PER_SECOND)
         finally:
             self._history_readers.remove(caller.device_key)

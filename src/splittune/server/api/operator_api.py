@@ -38,6 +38,7 @@ from splittune.protocol.operator import (
 )
 from splittune.protocol.status import PoolStatus
 from splittune.protocol.step_records import build_ack
+from splittune.protocol.stored_steps import MAX_STORED_STEPS_PER_REQUEST
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.lineage.read_quorum import select_survivor_reads
 from splittune.replication.member import Member
@@ -79,6 +80,11 @@ class _StepsQuery(msgspec.Struct):
     first_step_number: Annotated[int, msgspec.Meta(ge=1, le=_MAX_INTEGER)]
     count: Annotated[int, msgspec.Meta(ge=0, le=MAX_STEP_RECORDS_PER_REQUEST)]
     skip_missing: bool = False
+
+
+class _StoredStepsQuery(msgspec.Struct):
+    first_step_number: Annotated[int, msgspec.Meta(ge=1, le=_MAX_INTEGER)]
+    count: Annotated[int, msgspec.Meta(ge=0, le=MAX_STORED_STEPS_PER_REQUEST)]
 
 
 class _VersionQuery(msgspec.Struct):
@@ -185,6 +191,7 @@ class OperatorApi:
             ("GET", "/checkpoint/pinned", self._get_pinned_checkpoint),
             ("POST", "/checkpoint/pinned", self._pin_checkpoint),
             ("GET", "/steps", self._get_steps),
+            ("GET", "/stored-steps", self._get_stored_steps),
             ("GET", "/acks", self._get_acks),
             ("GET", "/device", self._get_device),
             ("GET", "/history-holders", self._get_history_holders),
@@ -309,6 +316,12 @@ class OperatorApi:
             query.first_step_number, query.count, skip_missing=query.skip_missing
         )
         return web.Response(body=records.tobytes())
+
+    async def _get_stored_steps(self, request: web.Request) -> web.Response:
+        query, member = _parse_query(request, _StoredStepsQuery), self._services.member
+        await member.wait_until_current()
+        steps = await member.history.read_stored_steps(query.first_step_number, query.count)
+        return web.Response(body=steps.encode())
 
     async def _get_history_holders(self, request: web.Request) -> web.Response:
         member = self._services.member
