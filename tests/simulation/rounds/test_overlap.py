@@ -95,7 +95,10 @@ def test_abort_returns_the_steps_of_all_rounds_and_keeps_the_oldest_computation(
         await simulation.wait_until(lambda: all(step.outcome.done() for step in steps), 0.55)
         assert all(process.member.get_status().aborted_round_count == 1 for process in survivors)
         outcomes = [step.outcome.result() for step in steps]  # Delayed duplicates are rejected.
-        assert not any(isinstance(outcome, RefusalCause) for outcome in outcomes)
+        min_ticket_version = version + 1 - simulation.settings.max_staleness_versions
+        for step, outcome in zip(steps, outcomes, strict=True):  # A delayed upload may be stale on arrival.
+            if isinstance(outcome, RefusalCause):
+                assert outcome is RefusalCause.STALE and step.ticket_version < min_ticket_version
         assert max(ack.scored_version for ack in outcomes if isinstance(ack, Ack)) <= version + 1
         for computation in filter(None, computations):
             acked_versions = [step.outcome.result().scored_version for step in computation.steps]
